@@ -31,7 +31,7 @@ network. Larger tables leave the cache and save few more records, because the ke
 little more than the noise. It stays because it sends no more bytes and spares the probe where keys never repeat.
 
 ## Writing parcels
-The first `Outbox` (c360daf) appended each record to its shard's buffer. That was 13% of the profile, about 39 ns a
+The first `ClientOutput` (c360daf) appended each record to its shard's buffer. That was 13% of the profile, about 39 ns a
 record. Writing the three header varints with one store changed nothing, which pointed at cache misses: 256 streams of
 writes are more than the processor prefetches. Now a batch is sorted by shard and written to the end of one buffer, and
 a flush gathers the runs.

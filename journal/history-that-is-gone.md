@@ -3,7 +3,7 @@
 A replacement builds views again from the log. When retention had removed events, a dependent whose stored text said
 `history = 'available'` was rebuilt from what was left, and its lifetime revenue fell from 1000 to 50 with no error.
 Today each view records the offsets from which it counts, its next version starts exactly there, and anything less
-needs `history = 'discard'` in the statement itself. `BuildStarts` makes the decision.
+needs `history = 'discard'` in the statement itself. `BackfillStarts` makes the decision.
 
 ## Where the starts are kept
 

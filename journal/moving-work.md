@@ -49,7 +49,7 @@ Counted are the leader's loops that move work or give up on a node, and the work
 | Meanings of "behind" | 6, three of them by the producers' timestamps | 1, and "four times behind" for a deep backlog |
 
 Three more controllers are as they were, but go by the new signal: the length and size of epochs (10 constants), the size of backfills (9), and the detection of silence (3). That makes
-**9 controllers with 47 constants: 41 in one class of the coordinator, and 6 in one class of the worker's replicas**. The intervals that grow with the cluster are in `Tempo`. Not counted, and still beside their code,
+**9 controllers with 47 constants: 41 in one class of the coordinator, and 6 in one class of the worker's replicas**. The intervals that grow with the cluster are in `Timings`. Not counted, and still beside their code,
 are the limits of the gateway's admission, of the store, of reading and writing on a lane, and of leases.
 
 The deleted controllers were not switched off one by one in new runs. Their worth comes from [their own measurements](balancing.md).

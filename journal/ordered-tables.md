@@ -37,7 +37,7 @@ fifth mean little. "Before" is the operators of commit 37e5b8a.
   rank order, so a change is a put in place. The price is that a list which runs short reads its
   whole partition. A huge partition that keeps losing its leaders, as a queue does, is the bad case,
   and was not measured.
-- **Chunks** (`ChunkAgenda`). Appended rows that expire within one second share an entry. Rows that
+- **Chunks** (`ChunkTimerTable`). Appended rows that expire within one second share an entry. Rows that
   can be retracted keep an entry each, so that an update frees its old one. The two were not timed
   against each other.
 - The rows of a `now()` filter wait in the shard of the aggregate or join that reads them. That saves

@@ -19,7 +19,7 @@ rollback, which stalled commits for 0.8 to 1.0 s under load.
 A run is a sixth of a worker's copies at most, so that its failure spreads over several others. Always
 taking from the fullest worker is what keeps a copy from moving twice. The plan is made only when the
 workers or their weights change. Forming 1,000 workers, choosing their leaders and then losing ten takes
-0.15 s in a cold JVM (`HomesTest`). The check that runs between plans compares one bit set for each worker.
+0.15 s in a cold JVM (`ReplicaPlacerTest`). The check that runs between plans compares one bit set for each worker.
 
 Nodes get what has changed since their version, deflated once for all of them. The log holds the same.
 

@@ -83,7 +83,7 @@ factors are judgement; we compared no others.
 | --- | --- | --- | --- |
 | Leader's silence (`Backoff`) | 0.4 s | doubles for each leader lost within 10 s, up to 4.8 s | halves with each 5 s of one leader |
 | Overdue epoch (`Patience`) | 2 s | 6 s in a generation's first five epochs, if a node is still at work; four times the usual epoch, up to 8 s | after a few quick epochs |
-| Worker's silence (`Workers`) | 1 s | 2.5 s for a node that was heard again after 1 to 4 s | after 20 s |
+| Worker's silence (`WorkerHeartbeats`) | 1 s | 2.5 s for a node that was heard again after 1 to 4 s | after 20 s |
 
 MicroRaft's timeout is fixed at its start, so `Backoff` slows its clock. Heartbeats keep their
 period. In `ElectionTest`, 30 stalls of the leader of 1 s each cause under 15 elections, and 15 s

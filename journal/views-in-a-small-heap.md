@@ -11,7 +11,7 @@ shrank.
 
 Operators hold only scratch memory, so any of them can be dropped between two uses and made again.
 
-- A lane makes an operator when rows first reach it (`Rack`). All lanes share a budget of a sixth of
+- A lane makes an operator when rows first reach it (`ScratchPool`). All lanes share a budget of a sixth of
   the heap. An operator that it does not cover is dropped after each use.
 - Sizes are estimates: 8 KB, and 160 bytes for each row of the largest input. So that a wrong
   estimate or a burst cannot last, a lane drops everything after 256 flushes.

@@ -7,11 +7,11 @@ import io.tidemark.plan.SessionRow;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.Command;
+import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.NodeVerb;
 import io.tidemark.protocol.Placement;
-import io.tidemark.protocol.Roster;
 import io.tidemark.protocol.ShardResponse;
-import io.tidemark.protocol.Tempo;
+import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
@@ -43,7 +43,7 @@ public final class ClusterClient implements Cluster {
   private final LocalShards localShards;
   private final Loop loop;
   private final EpochFeed feed;
-  private final Confirmer confirmer;
+  private final EpochConfirmer confirmer;
   private final PressureGauge gauge;
   private final ReadRouter reads;
   private final ReadBatches batches;
@@ -63,7 +63,8 @@ public final class ClusterClient implements Cluster {
   private long usedNanos;
   private long heartbeatNanos;
 
-  private ClusterClient(Platform platform, Supplier<Roster> roster, LocalShards localShards) {
+  private ClusterClient(
+      Platform platform, Supplier<CoordinatorList> roster, LocalShards localShards) {
     this.platform = platform;
     this.localShards = localShards;
     loop = platform.newLoop("client");
@@ -73,7 +74,7 @@ public final class ClusterClient implements Cluster {
     usedNanos = platform.clock().nanos();
     heartbeatNanos = usedNanos;
     lease = new Lease(platform, roster, feed);
-    confirmer = new Confirmer(platform, loop, roster, feed, lease);
+    confirmer = new EpochConfirmer(platform, loop, roster, feed, lease);
     gauge = new PressureGauge(platform.clock());
     reads = new ReadRouter(platform, feed, lease, gauge);
     batches = new ReadBatches(platform, feed, lease, gauge, reads);
@@ -86,7 +87,8 @@ public final class ClusterClient implements Cluster {
   }
 
   /** Connects, and stays connected for as long as the node lives. */
-  public static Cluster start(Platform platform, Supplier<Roster> roster, LocalShards localShards) {
+  public static Cluster start(
+      Platform platform, Supplier<CoordinatorList> roster, LocalShards localShards) {
     ClusterClient client = new ClusterClient(platform, roster, localShards);
     client.feed.onChange(() -> client.loop.execute(client::feedChanged));
     // Handled on the network's threads, so that a query waits for no further hop.
@@ -320,6 +322,6 @@ public final class ClusterClient implements Cluster {
       return TICK;
     }
     EpochSnapshot newest = feed.newest();
-    return newest != null && newest.precedesRest() ? Tempo.RESTING_HEARTBEAT : HEARTBEAT;
+    return newest != null && newest.precedesRest() ? Timings.RESTING_HEARTBEAT : HEARTBEAT;
   }
 }

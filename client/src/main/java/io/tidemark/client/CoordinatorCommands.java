@@ -2,14 +2,14 @@ package io.tidemark.client;
 
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.Command;
+import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.Outcome;
-import io.tidemark.protocol.Roster;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Channel;
-import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
+import io.tidemark.runtime.codec.Codec;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -18,10 +18,10 @@ import java.util.function.Supplier;
 final class CoordinatorCommands {
   private final Platform platform;
   private final Loop loop;
-  private final Supplier<Roster> roster;
+  private final Supplier<CoordinatorList> roster;
   private final Requester requester;
 
-  CoordinatorCommands(Platform platform, Loop loop, Supplier<Roster> roster) {
+  CoordinatorCommands(Platform platform, Loop loop, Supplier<CoordinatorList> roster) {
     this.platform = platform;
     this.loop = loop;
     this.roster = roster;

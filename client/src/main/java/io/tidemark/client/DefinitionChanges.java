@@ -2,8 +2,8 @@ package io.tidemark.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.dataflow.DataflowPlan;
-import io.tidemark.dataflow.graph.Succession;
+import io.tidemark.dataflow.graph.StateReuse;
+import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
@@ -112,7 +112,7 @@ final class DefinitionChanges {
         .thenCompose(snapshot -> {
           Catalog catalog = catalogFor(ddl, snapshot);
           List<ViewError> errors = ((EpochSnapshot) snapshot).committed().errors();
-          Statement.Ddl planned = Succession.plan(ddl, catalog, snapshot.shardCount(), errors);
+          Statement.Ddl planned = StateReuse.plan(ddl, catalog, snapshot.shardCount(), errors);
           checkCompiles(planned, catalog, snapshot);
           return commands.define(planned, cancel);
         })

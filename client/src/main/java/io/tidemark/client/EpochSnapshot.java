@@ -2,16 +2,16 @@ package io.tidemark.client;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogSchema;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.postgres.CatalogRows;
-import io.tidemark.plan.postgres.CatalogSchema;
 import io.tidemark.protocol.CommittedEpoch;
-import io.tidemark.protocol.Origin;
+import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.query.ReadCache;
-import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.codec.Codec;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableDirectory;
 import io.tidemark.storage.TableId;
@@ -134,7 +134,7 @@ final class EpochSnapshot implements Snapshot {
 
   @Override
   public byte[] origin() {
-    return Codec.encode(new Origin(shardCount, heard.epoch(), catalog()));
+    return Codec.encode(new RestorePoint(shardCount, heard.epoch(), catalog()));
   }
 
   @Override

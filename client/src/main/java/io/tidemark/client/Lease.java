@@ -1,6 +1,6 @@
 package io.tidemark.client;
 
-import io.tidemark.protocol.Roster;
+import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Platform;
@@ -24,7 +24,7 @@ final class Lease {
   private static final long OVERDUE_NANOS = Duration.ofMillis(250).toNanos();
 
   private final Platform platform;
-  private final Supplier<Roster> roster;
+  private final Supplier<CoordinatorList> roster;
   private final EpochFeed feed;
   private final long incarnation;
   private final Map<Long, Integer> held = new ConcurrentHashMap<>();
@@ -35,7 +35,7 @@ final class Lease {
 
   private record Sample(long atNanos, long epoch) {}
 
-  Lease(Platform platform, Supplier<Roster> roster, EpochFeed feed) {
+  Lease(Platform platform, Supplier<CoordinatorList> roster, EpochFeed feed) {
     this.platform = platform;
     this.roster = roster;
     this.feed = feed;

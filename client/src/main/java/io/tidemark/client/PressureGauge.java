@@ -1,7 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.protocol.CommittedEpoch;
-import io.tidemark.protocol.Tempo;
+import io.tidemark.protocol.Timings;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,7 +23,7 @@ final class PressureGauge {
   }
 
   /** Takes the newest commit's word on whether ingest is behind. */
-  void observe(CommittedEpoch epoch, Tempo tempo) {
+  void observe(CommittedEpoch epoch, Timings tempo) {
     if (observedEpoch.getAndSet(epoch.epoch()) != epoch.epoch()
         && tempo.isBehind(epoch.lagMillis())) {
       behindUntilNanos = clock.nanos() + BEHIND_FOR_NANOS;

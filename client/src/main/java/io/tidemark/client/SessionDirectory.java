@@ -3,7 +3,7 @@ package io.tidemark.client;
 import io.tidemark.plan.SessionOrder;
 import io.tidemark.plan.SessionRow;
 import io.tidemark.plan.SystemRelations;
-import io.tidemark.protocol.Roster;
+import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Channel;
@@ -35,7 +35,7 @@ final class SessionDirectory {
 
   private final Network network;
   private final Loop loop;
-  private final Supplier<Roster> roster;
+  private final Supplier<CoordinatorList> roster;
   private final Map<Long, Inquiry> open = new HashMap<>();
   private volatile Cluster.Sessions own = _ -> CompletableFuture.completedFuture(List.of());
   private long lastId;
@@ -45,7 +45,7 @@ final class SessionDirectory {
       SortedMap<NodeId, List<SessionRow>> answers,
       CompletableFuture<SortedMap<NodeId, List<SessionRow>>> result) {}
 
-  SessionDirectory(Platform platform, Loop loop, Supplier<Roster> roster) {
+  SessionDirectory(Platform platform, Loop loop, Supplier<CoordinatorList> roster) {
     network = platform.network();
     this.loop = loop;
     this.roster = roster;

@@ -18,7 +18,7 @@ final class Visibility {
   private final Clock clock;
   private final Loop loop;
   private final EpochFeed feed;
-  private final Confirmer confirmer;
+  private final EpochConfirmer confirmer;
   private final List<Wait> waits = new ArrayList<>();
 
   /** A wait, which fails with {@code onTimeout} after a while unless that is null. */
@@ -30,7 +30,7 @@ final class Visibility {
 
   private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
 
-  Visibility(Clock clock, Loop loop, EpochFeed feed, Confirmer confirmer) {
+  Visibility(Clock clock, Loop loop, EpochFeed feed, EpochConfirmer confirmer) {
     this.clock = clock;
     this.loop = loop;
     this.feed = feed;

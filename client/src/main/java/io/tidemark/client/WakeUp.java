@@ -1,6 +1,6 @@
 package io.tidemark.client;
 
-import io.tidemark.protocol.Roster;
+import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Loop;
@@ -24,7 +24,7 @@ final class WakeUp {
 
   private final Platform platform;
   private final Loop loop;
-  private final Supplier<Roster> roster;
+  private final Supplier<CoordinatorList> roster;
   private final EpochFeed feed;
 
   // These are guarded by this.
@@ -33,7 +33,7 @@ final class WakeUp {
   private long askedNanos;
   private long givenUpOn;
 
-  WakeUp(Platform platform, Loop loop, Supplier<Roster> roster, EpochFeed feed) {
+  WakeUp(Platform platform, Loop loop, Supplier<CoordinatorList> roster, EpochFeed feed) {
     this.platform = platform;
     this.loop = loop;
     this.roster = roster;

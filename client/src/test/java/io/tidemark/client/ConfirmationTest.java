@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
-import io.tidemark.protocol.Roster;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Channel;
@@ -35,7 +35,7 @@ class ConfirmationTest {
 
   @BeforeEach
   void theGatewayServesEpochFive() {
-    Roster all = new Roster(ERA, List.of(ann.id, bob.id, cy.id), Map.of());
+    CoordinatorList all = new CoordinatorList(ERA, List.of(ann.id, bob.id, cy.id), Map.of());
     simulation
         .addNode(
             new NodeId("gateway"),

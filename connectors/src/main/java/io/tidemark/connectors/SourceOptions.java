@@ -19,7 +19,7 @@ public final class SourceOptions {
   private final Map<String, String> values;
   private final Set<String> known = new TreeSet<>();
 
-  SourceOptions(Map<String, String> values) {
+  public SourceOptions(Map<String, String> values) {
     this.values = new TreeMap<>(values);
   }
 
@@ -80,7 +80,7 @@ public final class SourceOptions {
     return error("invalid value %sfor option \"%s\": expected %s".formatted(shown, name, expected));
   }
 
-  void refuseUnknown() {
+  public void refuseUnknown() {
     for (String name : values.keySet()) {
       if (!known.contains(name)) {
         throw error(

@@ -11,7 +11,7 @@ import java.util.Collections;
 import java.util.List;
 
 /** Real time and one real thread. */
-final class RealSurroundings implements SourceType.Surroundings, AutoCloseable {
+public final class RealSurroundings implements SourceType.Surroundings, AutoCloseable {
   private final List<Throwable> failures = Collections.synchronizedList(new ArrayList<>());
   private final ThreadLoop loop = new ThreadLoop("sources", failures::add);
 

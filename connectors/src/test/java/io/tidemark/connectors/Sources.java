@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.Map;
 
 /** Builds definitions of sources. */
-final class Sources {
+public final class Sources {
   private Sources() {}
 
   /** Takes options as {@code name=value}, with spaces between. */
-  static Relation.Source source(List<Column> columns, String options) {
+  public static Relation.Source source(List<Column> columns, String options) {
     Map<String, String> parsed = new HashMap<>();
     for (String option : options.split(" ", -1)) {
       String[] parts = option.split("=", 2);
@@ -22,7 +22,7 @@ final class Sources {
     return new Relation.Source(new RelationId(100), "s", columns, List.of(), parsed, false);
   }
 
-  static BitSet allColumns(Relation.Source source) {
+  public static BitSet allColumns(Relation.Source source) {
     BitSet columns = new BitSet();
     columns.set(0, source.columns().size());
     return columns;

@@ -3,6 +3,7 @@ package io.tidemark.connectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceMonitor.Found;
+import io.tidemark.connectors.standard.StandardConnectors;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
@@ -20,7 +21,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A topic of events {@code {"n": 1}}, with a monitor and a reader on it. */
-final class TestTopic implements AutoCloseable {
+public final class TestTopic implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   final String name;
@@ -107,7 +108,7 @@ final class TestTopic implements AutoCloseable {
     return received.rows.stream().map(row -> Integer.valueOf(row.replaceAll("[()]", ""))).toList();
   }
 
-  static void await(BooleanSupplier condition) {
+  public static void await(BooleanSupplier condition) {
     long start = System.nanoTime();
     while (!condition.getAsBoolean()) {
       assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(PATIENCE);

@@ -1,13 +1,13 @@
 package io.tidemark.consensus;
 
-import io.tidemark.consensus.log.Condition;
+import io.tidemark.consensus.log.DiskCondition;
 import io.tidemark.consensus.log.Era;
+import io.tidemark.consensus.log.LogSnapshot;
 import io.tidemark.consensus.log.LogStore;
 import io.tidemark.consensus.log.Operation;
 import io.tidemark.consensus.log.Position;
-import io.tidemark.consensus.log.Snapshot;
 import io.tidemark.consensus.raft.RaftEngine;
-import io.tidemark.consensus.wire.Message;
+import io.tidemark.consensus.wire.VoterMessage;
 import io.tidemark.consensus.wire.Voters;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
@@ -54,18 +54,18 @@ final class ActiveVoter implements RaftEngine.Listener {
     raft = new RaftEngine(platform, loop, voters, store, entriesPerSnapshot, this);
   }
 
-  void receive(NodeId from, Message message) {
+  void receive(NodeId from, VoterMessage message) {
     switch (message) {
-      case Message.Raft raftMessage -> raft.receive(from, raftMessage);
-      case Message.Survey survey ->
-          voters.answer(from, survey, Condition.INTACT, store.term(), store.log().history());
-      case Message.AskAdmission(long run) -> {
+      case VoterMessage.Raft raftMessage -> raft.receive(from, raftMessage);
+      case VoterMessage.Survey survey ->
+          voters.answer(from, survey, DiskCondition.INTACT, store.term(), store.log().history());
+      case VoterMessage.AskAdmission(long run) -> {
         var admit = new Operation.Admit(from, run);
         if (leading && admissionsUnderWay.add(admit)) {
           append(admit);
         }
       }
-      case Message.Report _, Message.Admitted _ -> {}
+      case VoterMessage.Report _, VoterMessage.Admitted _ -> {}
     }
   }
 
@@ -79,7 +79,7 @@ final class ActiveVoter implements RaftEngine.Listener {
 
   void handOverTo(NodeId voter) {
     if (leading) {
-      voters.send(voter, new Message.TakeOver(store.term(), store.log().end()));
+      voters.send(voter, new VoterMessage.TakeOver(store.term(), store.log().end()));
     }
   }
 
@@ -115,12 +115,13 @@ final class ActiveVoter implements RaftEngine.Listener {
       case Operation.Apply(byte[] record) -> machine.apply(record);
       case Operation.OpenTerm() -> setLeading(raft.leadsIn(position.term()));
       case Operation.EndEra(var seats) ->
-          onEnd.accept(voters.era().next(seats, new Snapshot(position, machine.snapshot())));
+          onEnd.accept(voters.era().next(seats, new LogSnapshot(position, machine.snapshot())));
       case Operation.Admit admit -> {
         if (admissionsUnderWay.remove(admit)) {
           voters.send(
               admit.voter(),
-              new Message.Admitted(admit.run(), new Snapshot(position, machine.snapshot())));
+              new VoterMessage.Admitted(
+                  admit.run(), new LogSnapshot(position, machine.snapshot())));
         }
       }
     }
@@ -132,7 +133,7 @@ final class ActiveVoter implements RaftEngine.Listener {
   }
 
   @Override
-  public void restore(Snapshot snapshot) {
+  public void restore(LogSnapshot snapshot) {
     applied = snapshot.position();
     machine.restore(snapshot.state());
   }

@@ -1,7 +1,7 @@
 package io.tidemark.consensus;
 
 import io.tidemark.consensus.log.Era;
-import io.tidemark.consensus.log.History;
+import io.tidemark.consensus.log.LogContents;
 import io.tidemark.consensus.log.LogFile;
 import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Loop;
@@ -36,7 +36,7 @@ public final class ReplicatedLogs {
       throw new IllegalStateException(
           "cannot create a cluster: " + disk + " already holds a coordinator's log");
     }
-    file.rewrite(Era.first(sorted(voters)), 0, History.EMPTY);
+    file.rewrite(Era.first(sorted(voters)), 0, LogContents.EMPTY);
   }
 
   /** Returns whether the data folder holds a log, in whatever condition. */

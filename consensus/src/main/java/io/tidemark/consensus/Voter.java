@@ -1,14 +1,14 @@
 package io.tidemark.consensus;
 
-import io.tidemark.consensus.log.Condition;
+import io.tidemark.consensus.log.DiskCondition;
 import io.tidemark.consensus.log.Era;
-import io.tidemark.consensus.log.History;
+import io.tidemark.consensus.log.LogContents;
 import io.tidemark.consensus.log.LogFile;
 import io.tidemark.consensus.log.LogStore;
 import io.tidemark.consensus.log.Operation;
-import io.tidemark.consensus.restart.Admission;
-import io.tidemark.consensus.wire.Letter;
-import io.tidemark.consensus.wire.Message;
+import io.tidemark.consensus.restart.RestartGuard;
+import io.tidemark.consensus.wire.Envelope;
+import io.tidemark.consensus.wire.VoterMessage;
 import io.tidemark.consensus.wire.Voters;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Loop;
@@ -43,9 +43,9 @@ final class Voter implements ReplicatedLog {
   private final LogFile file;
   private final long run;
   private final Set<NodeId> lost = new TreeSet<>();
-  private Condition condition;
+  private DiskCondition condition;
   private Voters voters;
-  private @Nullable Admission admission;
+  private @Nullable RestartGuard admission;
   private @Nullable LogStore store;
   private @Nullable ActiveVoter active;
 
@@ -65,7 +65,7 @@ final class Voter implements ReplicatedLog {
     file = new LogFile(platform.disk(), firstVoters);
     LogFile.Contents found = file.read();
     condition = found.condition();
-    boolean isGuess = condition != Condition.INTACT && found.era().number() == 1;
+    boolean isGuess = condition != DiskCondition.INTACT && found.era().number() == 1;
     voters =
         new Voters(
             isGuess && !firstVoters.contains(network.self()) ? Era.NONE : found.era(),
@@ -76,7 +76,7 @@ final class Voter implements ReplicatedLog {
 
   /** Starts the voter, which from now on belongs to its loop. */
   Voter start() {
-    network.listen(Channel.RAFT, Letter.class, loop, this::receive);
+    network.listen(Channel.RAFT, Envelope.class, loop, this::receive);
     loop.repeat(KNOCK, this::knock);
     return this;
   }
@@ -124,7 +124,7 @@ final class Voter implements ReplicatedLog {
 
   @Override
   public Era era() {
-    return condition == Condition.INTACT || voters.era().number() > 1 ? voters.era() : Era.NONE;
+    return condition == DiskCondition.INTACT || voters.era().number() > 1 ? voters.era() : Era.NONE;
   }
 
   @Override
@@ -136,7 +136,7 @@ final class Voter implements ReplicatedLog {
       admission = null;
     }
     if (!isVoter() && store == null) {
-      keep(0, History.EMPTY);
+      keep(0, LogContents.EMPTY);
     }
   }
 
@@ -164,11 +164,11 @@ final class Voter implements ReplicatedLog {
     return voters.all().contains(network.self());
   }
 
-  private void receive(NodeId from, Letter letter) {
+  private void receive(NodeId from, Envelope letter) {
     switch (letter) {
-      case Letter.Moved(Era era) -> moveTo(era);
-      case Letter.Knock(int era) -> compare(from, era);
-      case Letter.Within(int era, Message message) -> {
+      case Envelope.Moved(Era era) -> moveTo(era);
+      case Envelope.Knock(int era) -> compare(from, era);
+      case Envelope.Within(int era, VoterMessage message) -> {
         if (era != voters.era().number()) {
           compare(from, era);
         } else if (voters.all().contains(from) && active != null) {
@@ -183,9 +183,9 @@ final class Voter implements ReplicatedLog {
   private void compare(NodeId other, int otherEra) {
     Era era = voters.era();
     if (otherEra > era.number()) {
-      network.send(other, Channel.RAFT, new Letter.Knock(era.number()));
+      network.send(other, Channel.RAFT, new Envelope.Knock(era.number()));
     } else if (otherEra < era.number() && era.number() > 1) {
-      network.send(other, Channel.RAFT, new Letter.Moved(era));
+      network.send(other, Channel.RAFT, new Envelope.Moved(era));
     }
   }
 
@@ -194,8 +194,8 @@ final class Voter implements ReplicatedLog {
     if (!isVoter()) {
       voters
           .all()
-          .forEach(
-              voter -> network.send(voter, Channel.RAFT, new Letter.Knock(voters.era().number())));
+          .forEach(voter ->
+              network.send(voter, Channel.RAFT, new Envelope.Knock(voters.era().number())));
     }
   }
 
@@ -219,17 +219,20 @@ final class Voter implements ReplicatedLog {
     machine.eraMayEnd();
     enter(
         new LogFile.Contents(
-            condition, era, era.start().position().term(), new History(era.start(), List.of())));
-    if (!isVoter() && condition == Condition.INTACT) {
+            condition,
+            era,
+            era.start().position().term(),
+            new LogContents(era.start(), List.of())));
+    if (!isVoter() && condition == DiskCondition.INTACT) {
       standBy();
     }
-    voters.others().forEach(voter -> network.send(voter, Channel.RAFT, new Letter.Moved(era)));
+    voters.others().forEach(voter -> network.send(voter, Channel.RAFT, new Envelope.Moved(era)));
   }
 
   private void enter(LogFile.Contents found) {
     voters.era().seats().forEach((voter, seat) -> network.introduce(voter, seat.address()));
     if (isVoter()) {
-      var waiting = new Admission(voters, loop, found, this::admitted);
+      var waiting = new RestartGuard(voters, loop, found, this::admitted);
       admission = waiting;
       lost.retainAll(voters.all());
       if (!lost.isEmpty()) {
@@ -239,7 +242,7 @@ final class Voter implements ReplicatedLog {
     }
   }
 
-  private void admitted(int term, History history) {
+  private void admitted(int term, LogContents history) {
     // The operator's word was about logs that this run has now done without.
     lost.clear();
     LogStore opened = keep(term, history);
@@ -249,10 +252,10 @@ final class Voter implements ReplicatedLog {
                 platform, loop, voters, opened, entriesPerSnapshot, machine, this::moveTo));
   }
 
-  private LogStore keep(int term, History history) {
+  private LogStore keep(int term, LogContents history) {
     var opened = new LogStore(file, loop, diskLoop, voters.era(), term, history);
     store = opened;
-    opened.whenDurable(() -> condition = Condition.INTACT);
+    opened.whenDurable(() -> condition = DiskCondition.INTACT);
     return opened;
   }
 }

@@ -2,7 +2,7 @@ package io.tidemark.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.consensus.wire.Message;
+import io.tidemark.consensus.wire.VoterMessage;
 import io.tidemark.fakes.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -101,8 +101,8 @@ class ElectionTest {
     SimulatedNode second = cluster.followers().getLast();
     network.dropIf(sent ->
         sent.to().equals(behind.id())
-            && (sent.message() instanceof Message.Append
-                || sent.message() instanceof Message.Install));
+            && (sent.message() instanceof VoterMessage.Append
+                || sent.message() instanceof VoterMessage.Install));
     cluster.simulation.runFor(SECOND);
     network.isolate(List.of(first.id()));
     // Each term that the second wins and cannot use raises the term of the one behind.

@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.consensus.ReplicatedLogs;
-import io.tidemark.coordinator.membership.Register;
-import io.tidemark.coordinator.placement.Supervisor;
-import io.tidemark.coordinator.placement.Workers;
+import io.tidemark.coordinator.membership.NodeRegistry;
+import io.tidemark.coordinator.placement.PlacementManager;
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.reads.Announcement;
+import io.tidemark.coordinator.reads.EpochWitness;
+import io.tidemark.coordinator.reads.GatewayLeases;
+import io.tidemark.coordinator.reads.PinLimits;
 import io.tidemark.coordinator.state.ClusterState;
-import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.Outcome;
@@ -21,12 +25,12 @@ import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Channel;
-import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Packed;
 import io.tidemark.runtime.Platform;
 import io.tidemark.runtime.Ticker;
+import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.List;
@@ -52,15 +56,15 @@ public final class Coordinator {
   private final Network network;
   private final SortedMap<NodeId, String> firstCoordinators;
   private final Connectors connectors;
-  private final Supervisor.Formation formation;
+  private final PlacementManager.Formation formation;
   private final Loop loop;
   private final Ticker ticker;
-  private final Workers workers;
-  private final Gateways gateways;
+  private final WorkerHeartbeats workers;
+  private final GatewayLeases gateways;
   private final EpochWitness witness;
-  private final Reporter reporter;
+  private final ClusterReporter reporter;
   private @Nullable ReplicatedLog log;
-  private @Nullable Register register;
+  private @Nullable NodeRegistry register;
   private ClusterState state = ClusterState.empty();
   private @Nullable Leader leader;
   private long tickedNanos;
@@ -70,7 +74,7 @@ public final class Coordinator {
       Platform platform,
       SortedMap<NodeId, String> coordinators,
       Connectors connectors,
-      Supervisor.Formation formation) {
+      PlacementManager.Formation formation) {
     this.platform = platform;
     this.network = platform.network();
     this.firstCoordinators = coordinators;
@@ -78,10 +82,10 @@ public final class Coordinator {
     this.formation = formation;
     loop = platform.newLoop("coordinator");
     ticker = new Ticker(loop, platform.clock(), this::tick);
-    workers = new Workers(platform.clock(), network);
-    gateways = new Gateways(platform.clock());
+    workers = new WorkerHeartbeats(platform.clock(), network);
+    gateways = new GatewayLeases(platform.clock());
     witness = new EpochWitness(network, platform.clock());
-    reporter = new Reporter(platform, workers, gateways);
+    reporter = new ClusterReporter(platform, workers, gateways);
     tickedNanos = platform.clock().nanos();
   }
 
@@ -96,7 +100,7 @@ public final class Coordinator {
       SortedMap<NodeId, String> coordinators,
       Set<NodeId> lost,
       Connectors connectors,
-      Supervisor.Formation formation) {
+      PlacementManager.Formation formation) {
     Coordinator coordinator = new Coordinator(platform, coordinators, connectors, formation);
     coordinator.loop.execute(() -> coordinator.open(lost));
   }
@@ -105,7 +109,7 @@ public final class Coordinator {
     log =
         ReplicatedLogs.open(platform, loop, List.copyOf(firstCoordinators.keySet()), new Applier());
     platform.offerProbe(loop, log::waitingFor);
-    register = new Register(platform, log, firstCoordinators);
+    register = new NodeRegistry(platform, log, firstCoordinators);
     if (!lost.isEmpty()) {
       log.proceedWithout(lost);
     }
@@ -123,7 +127,7 @@ public final class Coordinator {
     return requireNonNull(log);
   }
 
-  private Register register() {
+  private NodeRegistry register() {
     return requireNonNull(register);
   }
 
@@ -274,7 +278,7 @@ public final class Coordinator {
         && PinLimits.refusal(pin, state.history(), workers) instanceof Outcome.Failed refusal) {
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, refusal));
     } else if (leader != null && receipts.isNew(id)) {
-      leader.submit(new LogRecord.Submitted(gateway, id, command));
+      leader.submit(new CommitLogRecord.Submitted(gateway, id, command));
     }
   }
 
@@ -297,13 +301,14 @@ public final class Coordinator {
     @Override
     public void apply(byte[] bytes) {
       Placement before = state.placement();
-      LogRecord record = Codec.decodeStored(bytes, LogRecord.class, "the coordinators' log");
+      CommitLogRecord record =
+          Codec.decodeStored(bytes, CommitLogRecord.class, "the coordinators' log");
       List<ClusterState.Reply> replies = state.apply(record);
       announce();
       if (leader == null) {
         return;
       }
-      if (!(record instanceof LogRecord.Commit)) {
+      if (!(record instanceof CommitLogRecord.Commit)) {
         leader.stir();
         ticker.within(Duration.ZERO);
       }
@@ -312,9 +317,9 @@ public final class Coordinator {
       if (placement.version() != before.version()) {
         leader.placed(placement.generation() != before.generation());
         leader.herald().placed(before);
-      } else if (record instanceof LogRecord.Commit) {
+      } else if (record instanceof CommitLogRecord.Commit) {
         leader.herald().committed();
-      } else if (record instanceof LogRecord.StopSource stop) {
+      } else if (record instanceof CommitLogRecord.StopSource stop) {
         LOG.error(
             "Source {} has stopped: {}",
             state

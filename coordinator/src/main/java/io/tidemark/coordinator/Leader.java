@@ -2,33 +2,36 @@ package io.tidemark.coordinator;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
-import io.tidemark.coordinator.epochs.BuildMeter;
-import io.tidemark.coordinator.epochs.EarlyRehearsals;
+import io.tidemark.coordinator.epochs.BackfillMeter;
+import io.tidemark.coordinator.epochs.Broadcast;
+import io.tidemark.coordinator.epochs.EarlyWarmUps;
 import io.tidemark.coordinator.epochs.EpochDriver;
-import io.tidemark.coordinator.epochs.Pacing;
-import io.tidemark.coordinator.epochs.Readers;
+import io.tidemark.coordinator.epochs.EpochSizer;
+import io.tidemark.coordinator.epochs.PartitionAssigner;
 import io.tidemark.coordinator.epochs.Resumptions;
 import io.tidemark.coordinator.epochs.SourceWatch;
-import io.tidemark.coordinator.membership.Register;
-import io.tidemark.coordinator.membership.Steward;
-import io.tidemark.coordinator.placement.CopyIndex;
-import io.tidemark.coordinator.placement.Limits;
-import io.tidemark.coordinator.placement.Stalls;
-import io.tidemark.coordinator.placement.Supervisor;
-import io.tidemark.coordinator.placement.Workers;
+import io.tidemark.coordinator.membership.MembershipManager;
+import io.tidemark.coordinator.membership.NodeRegistry;
+import io.tidemark.coordinator.placement.PlacementLimits;
+import io.tidemark.coordinator.placement.PlacementManager;
+import io.tidemark.coordinator.placement.ReplicaIndex;
+import io.tidemark.coordinator.placement.StallDetector;
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.reads.GatewayLeases;
+import io.tidemark.coordinator.reads.PinTimers;
 import io.tidemark.coordinator.state.ClusterState;
-import io.tidemark.coordinator.state.History;
-import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.coordinator.state.ReadableEpochs;
 import io.tidemark.protocol.ClusterReport.Decision;
 import io.tidemark.protocol.CommittedEpoch;
-import io.tidemark.protocol.Origin;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
-import io.tidemark.protocol.Tempo;
+import io.tidemark.protocol.RestorePoint;
+import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Clock;
-import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Platform;
+import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -77,19 +80,19 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final Clock clock;
   private final ReplicatedLog log;
   private final ClusterState state;
-  private final Workers workers;
-  private final Gateways gateways;
-  private final Steward steward;
-  private final Supervisor supervisor;
+  private final WorkerHeartbeats workers;
+  private final GatewayLeases gateways;
+  private final MembershipManager steward;
+  private final PlacementManager supervisor;
   private final Broadcast broadcast;
-  private final Herald herald;
+  private final WorkerNotifier herald;
   private final SourceWatch watch;
-  private final BuildMeter meter;
+  private final BackfillMeter meter;
   private final Resumptions resumptions;
-  private final Pacing pacing = new Pacing();
-  private final Readers readers;
-  private final Stalls stalls;
-  private final EarlyRehearsals rehearsals;
+  private final EpochSizer pacing = new EpochSizer();
+  private final PartitionAssigner readers;
+  private final StallDetector stalls;
+  private final EarlyWarmUps rehearsals;
   private final long author;
   private final long startedNanos;
   private final PinTimers pinTimers;
@@ -107,11 +110,11 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       Platform platform,
       ReplicatedLog log,
       ClusterState state,
-      Workers workers,
-      Gateways gateways,
-      Register register,
+      WorkerHeartbeats workers,
+      GatewayLeases gateways,
+      NodeRegistry register,
       Connectors connectors,
-      Supervisor.Formation formation) {
+      PlacementManager.Formation formation) {
     this.platform = platform;
     this.clock = platform.clock();
     pinTimers = new PinTimers(clock);
@@ -121,41 +124,43 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     this.state = state;
     this.workers = workers;
     this.gateways = gateways;
-    steward = new Steward(platform, log, state, workers, register);
-    Optional<Origin> origin =
-        state.placement().version() == 0 ? OriginFile.read(platform.disk()) : Optional.empty();
-    origin.ifPresent(backup -> append(new LogRecord.Restore(backup)));
+    steward = new MembershipManager(platform, log, state, workers, register);
+    Optional<RestorePoint> origin =
+        state.placement().version() == 0
+            ? RestorePointFile.read(platform.disk())
+            : Optional.empty();
+    origin.ifPresent(backup -> append(new CommitLogRecord.Restore(backup)));
     supervisor =
-        new Supervisor(
+        new PlacementManager(
             clock,
             workers,
             steward.departures(),
             origin
                 .map(backup ->
-                    new Supervisor.Formation(
+                    new PlacementManager.Formation(
                         backup.shards(), formation.workers(), formation.groupedFrom()))
                 .orElse(formation),
             state.placement());
     broadcast = new Broadcast(platform.network(), state, workers);
-    herald = new Herald(platform, state, workers, broadcast);
+    herald = new WorkerNotifier(platform, state, workers, broadcast);
     watch = new SourceWatch(clock, connectors);
-    meter = new BuildMeter(state, watch);
+    meter = new BackfillMeter(state, watch);
     resumptions = new Resumptions(clock, state, watch, this::append);
     author = platform.newRandom().nextLong();
     startedNanos = clock.nanos();
     checkedNanos = startedNanos - checkNanos();
     grownNanos = startedNanos;
     reviewedNanos = startedNanos;
-    readers = new Readers(clock);
+    readers = new PartitionAssigner(clock);
     inheritCosts(state.history());
-    stalls = new Stalls(clock);
-    rehearsals = new EarlyRehearsals(platform.network(), state, workers);
-    proposed = origin.map(Origin::epoch).orElse(state.history().latest()).stamp();
+    stalls = new StallDetector(clock);
+    rehearsals = new EarlyWarmUps(platform.network(), state, workers);
+    proposed = origin.map(RestorePoint::epoch).orElse(state.history().latest()).stamp();
     gateways.inherit(state.history());
     watch.follow(state.history().newestCatalog());
   }
 
-  Herald herald() {
+  WorkerNotifier herald() {
     return herald;
   }
 
@@ -163,7 +168,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     return supervisor.awaitsCopies(node, state.placement());
   }
 
-  Steward steward() {
+  MembershipManager steward() {
     return steward;
   }
 
@@ -196,7 +201,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     return all;
   }
 
-  BuildMeter meter() {
+  BackfillMeter meter() {
     return meter;
   }
 
@@ -211,7 +216,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   }
 
   /** Logs a gateway's command, at once unless it has to wait for a source's answer. */
-  void submit(LogRecord.Submitted request) {
+  void submit(CommitLogRecord.Submitted request) {
     if (!resumptions.take(request)) {
       append(request);
     }
@@ -278,23 +283,23 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   @Override
   public void commit(Stamp predecessor, CommittedEpoch epoch, List<RelationId> written) {
-    History history = state.history();
+    ReadableEpochs history = state.history();
     // A new leader first gives the gateways time to renew their leases.
-    boolean informed = clock.nanos() - startedNanos > Workers.SILENCE.toNanos();
+    boolean informed = clock.nanos() - startedNanos > WorkerHeartbeats.SILENCE.toNanos();
     long floor = informed ? gateways.floor(history.latest().epoch()) : history.floor();
-    append(new LogRecord.Commit(predecessor, epoch, floor, gateways.holds(history), written));
+    append(new CommitLogRecord.Commit(predecessor, epoch, floor, gateways.holds(history), written));
     proposed = epoch.stamp();
     meter.observe();
     stalls.committed(driver().orElseThrow().overdueNanos(), tempo());
   }
 
   @Override
-  public CopyIndex copies() {
+  public ReplicaIndex copies() {
     return supervisor.index(state.placement());
   }
 
   @Override
-  public void append(LogRecord record) {
+  public void append(CommitLogRecord record) {
     log.append(Codec.encode(record));
   }
 
@@ -303,7 +308,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     watch.close();
   }
 
-  private void inheritCosts(History history) {
+  private void inheritCosts(ReadableEpochs history) {
     CommittedEpoch earlier = history.atFloor();
     CommittedEpoch latest = history.latest();
     Duration between = Duration.of(latest.timeMicros() - earlier.timeMicros(), ChronoUnit.MICROS);
@@ -317,7 +322,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
                 between));
   }
 
-  private Tempo tempo() {
+  private Timings tempo() {
     return state.placement().grid().tempo();
   }
 
@@ -396,7 +401,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Stops relying on whoever holds the next commit back, and says why to roll back, if at all. */
   private Optional<String> judgeStall(EpochDriver driver) {
-    Stalls.Verdict verdict =
+    StallDetector.Verdict verdict =
         stalls
             .judge(
                 driver.holdup().believing(workers::isPrompt),
@@ -421,11 +426,11 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   /** Drops what is unfit. If the last move has taken effect, it also takes the next step. */
   private void adjust(boolean mayGrow) {
     long now = clock.nanos();
-    if (now - reviewedNanos >= Limits.REVIEW.toNanos()) {
+    if (now - reviewedNanos >= PlacementLimits.REVIEW.toNanos()) {
       reviewedNanos = now;
       supervisor.review(state.placement(), tempo().isBehind(state.history().latest().lagMillis()));
     }
-    boolean grow = mayGrow && now - grownNanos > Limits.CHECKS_PER_STEP * checkNanos();
+    boolean grow = mayGrow && now - grownNanos > PlacementLimits.CHECKS_PER_STEP * checkNanos();
     grownNanos = grow ? now : grownNanos;
     Placement next = supervisor.adjust(state.placement(), proposed.epoch(), grow);
     if (next != null) {
@@ -451,7 +456,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   private void propose(Placement placement) {
     phase = new Placing(phase);
-    append(new LogRecord.Place(PlacementChange.between(state.placement(), placement), author));
+    append(
+        new CommitLogRecord.Place(PlacementChange.between(state.placement(), placement), author));
   }
 
   /** Rolls back at once, and without the view if it keeps failing. */
@@ -465,6 +471,6 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private void expirePins() {
     pinTimers
         .lapsed(state.history().pins(), gateways.heard())
-        .forEach(pin -> append(new LogRecord.ExpirePin(pin.epoch(), pin.serial())));
+        .forEach(pin -> append(new CommitLogRecord.ExpirePin(pin.epoch(), pin.serial())));
   }
 }

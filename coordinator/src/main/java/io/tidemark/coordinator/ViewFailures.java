@@ -1,6 +1,6 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.ToCoordinator;
@@ -31,7 +31,7 @@ final class ViewFailures {
   }
 
   /** Notes a failure, and returns the record that sets its view aside if that is due. */
-  Optional<LogRecord> judge(ToCoordinator.ViewFailed report, Catalog catalog) {
+  Optional<CommitLogRecord> judge(ToCoordinator.ViewFailed report, Catalog catalog) {
     long now = clock.nanos();
     latest.values().removeIf(failure -> now - failure.nanos > REMEMBERED_NANOS);
     Failure before = latest.put(report.view(), new Failure(report.generation(), now));
@@ -45,7 +45,7 @@ final class ViewFailures {
     LOG.error("Setting {} aside, because it keeps failing: {}", relation.name(), report.reason());
     return Optional.of(
         relation instanceof Relation.Source
-            ? new LogRecord.StopSource(relation.id(), report.reason())
-            : new LogRecord.SuspendView(relation.id(), report.reason()));
+            ? new CommitLogRecord.StopSource(relation.id(), report.reason())
+            : new CommitLogRecord.SuspendView(relation.id(), report.reason()));
   }
 }

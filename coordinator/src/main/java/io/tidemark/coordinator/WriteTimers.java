@@ -1,7 +1,7 @@
 package io.tidemark.coordinator;
 
 import io.tidemark.coordinator.state.ClusterState;
-import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.Outcome;
@@ -33,13 +33,13 @@ final class WriteTimers {
   }
 
   /** Returns the records that abandon the transactions whose time is up. */
-  List<LogRecord> lapsed(ClusterState state, Predicate<NodeId> isHeard) {
+  List<CommitLogRecord> lapsed(ClusterState state, Predicate<NodeId> isHeard) {
     List<Build> waiting =
         state.history().newestCatalog().builds().stream().filter(Build::awaitsWrites).toList();
     sinceNanos.keySet().retainAll(waiting.stream().map(Build::id).toList());
     // It may be the transaction's own write, or one that this has to wait for.
     boolean writing = state.history().latest().errors().stream().anyMatch(ViewError::isLargeWrite);
-    List<LogRecord> records = new ArrayList<>();
+    List<CommitLogRecord> records = new ArrayList<>();
     for (Build build : waiting) {
       if (writing && isHeard.test(state.gatewayOf(build))) {
         sinceNanos.remove(build.id());
@@ -48,7 +48,7 @@ final class WriteTimers {
       if (waitedNanos
           > (isHeard.test(state.gatewayOf(build)) ? PATIENCE_NANOS : PATIENCE_IN_SILENCE_NANOS)) {
         sinceNanos.remove(build.id());
-        records.add(new LogRecord.FinishBuild(build.id(), LATE));
+        records.add(new CommitLogRecord.FinishBuild(build.id(), LATE));
       }
     }
     return records;

@@ -2,10 +2,11 @@ package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.dataflow.graph.Succession;
+import io.tidemark.dataflow.graph.StateReuse;
 import io.tidemark.dataflow.heap.HeapShard;
+import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.dataflow.layout.StoredLayout;
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.ScratchBudget;
@@ -123,7 +124,7 @@ final class Engine {
             ParsedStatement.parseAll(sql).getFirst().bind(catalog, List.of()).statement();
     return adopt(
         CatalogChanges.apply(
-            catalog, Succession.plan(ddl, catalog, shards.size(), counted), counted));
+            catalog, StateReuse.plan(ddl, catalog, shards.size(), counted), counted));
   }
 
   /** Finishes the builds, and switches to them. */
@@ -402,7 +403,8 @@ final class Engine {
   private List<List<String>> decode(StoredLayout layout, BytesVector keys, BytesVector values) {
     failOnErrors(layout.relation());
     List<SqlType> types = layout.relation().types();
-    return Rows.of(types, layout.newDecoder(Exprs.allColumns(types.size())).decode(keys, values));
+    return Rows.of(
+        types, layout.newDecoder(ExprTrees.allColumns(types.size())).decode(keys, values));
   }
 
   private void failOnErrors(Relation relation) {

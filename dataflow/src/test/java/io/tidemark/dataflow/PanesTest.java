@@ -3,7 +3,7 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.ViewGraphs;
 import io.tidemark.plan.Relation;
 import java.time.Instant;
@@ -38,8 +38,8 @@ class PanesTest {
           """)
   void windowsEqualTheirQuery(String calls, String condition, boolean hasPanes) {
     Relation.View view = view(calls, condition);
-    Node.Grouping node =
-        (Node.Grouping) new ViewGraphs(engine.catalog()).of(view).nodes().getLast();
+    OperatorNode.Grouping node =
+        (OperatorNode.Grouping) new ViewGraphs(engine.catalog()).of(view).nodes().getLast();
     assertThat(node.panes() != null).isEqualTo(hasPanes);
     Random random = new Random(1);
     for (int epoch = 0; epoch < 5; epoch++) {

@@ -1,5 +1,6 @@
 package io.tidemark.expression;
 
+import io.tidemark.expression.program.RowFailures;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;

@@ -1,6 +1,7 @@
 package io.tidemark.expression;
 
 import io.tidemark.expression.program.Program;
+import io.tidemark.expression.program.RowFailures;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Vector;

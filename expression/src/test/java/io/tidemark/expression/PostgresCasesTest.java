@@ -2,13 +2,15 @@ package io.tidemark.expression;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.expression.function.CastContext;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.TypeNames;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
-import io.tidemark.types.text.TypeNames;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;

@@ -2,6 +2,7 @@ package io.tidemark.expression;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlException;

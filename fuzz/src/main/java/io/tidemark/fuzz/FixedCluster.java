@@ -11,7 +11,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewError;
-import io.tidemark.query.Requests;
+import io.tidemark.query.write.Requests;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;

@@ -9,10 +9,10 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Capacity;
-import io.tidemark.gateway.admission.Turns;
+import io.tidemark.gateway.admission.LongStatementQueue;
 import io.tidemark.gateway.auth.Security;
 import io.tidemark.gateway.planning.PlanCache;
-import io.tidemark.gateway.session.Rounds;
+import io.tidemark.gateway.session.QueryBatcher;
 import io.tidemark.gateway.session.Services;
 import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.gateway.wire.Connection;
@@ -133,10 +133,10 @@ final class WireTarget {
 
   private static Services services(EmbeddedChannel channel, Capacity capacity) {
     EventLoop loop = channel.eventLoop();
-    Turns turns = new Turns(loop, CLUSTER::pressure);
+    LongStatementQueue turns = new LongStatementQueue(loop, CLUSTER::pressure);
     return new Services(
         CLUSTER,
-        new Rounds(CLUSTER, loop, new Admission(System::nanoTime, CLUSTER::pressure, 1)),
+        new QueryBatcher(CLUSTER, loop, new Admission(System::nanoTime, CLUSTER::pressure, 1)),
         new PlanCache(loop),
         turns,
         capacity,

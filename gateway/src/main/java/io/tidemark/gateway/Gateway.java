@@ -22,10 +22,10 @@ import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.client.Cluster;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Capacity;
-import io.tidemark.gateway.admission.Turns;
+import io.tidemark.gateway.admission.LongStatementQueue;
 import io.tidemark.gateway.auth.Security;
 import io.tidemark.gateway.planning.PlanCache;
-import io.tidemark.gateway.session.Rounds;
+import io.tidemark.gateway.session.QueryBatcher;
 import io.tidemark.gateway.session.Services;
 import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.gateway.wire.Connection;
@@ -108,11 +108,11 @@ public final class Gateway implements AutoCloseable {
       loop.execute(() -> Affinity.confineTo(cpus));
       Admission admission =
           new Admission(System::nanoTime, cluster::pressure, limits.cpusWhileBehind() / threads);
-      Turns turns = new Turns(loop, cluster::pressure);
+      LongStatementQueue turns = new LongStatementQueue(loop, cluster::pressure);
       Services services =
           new Services(
               cluster,
-              new Rounds(cluster, loop, admission),
+              new QueryBatcher(cluster, loop, admission),
               new PlanCache(background),
               turns,
               capacity,

@@ -1,6 +1,5 @@
 package io.tidemark.plan;
 
-import io.tidemark.plan.postgres.CatalogSchema;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;

@@ -3,10 +3,10 @@ package io.tidemark.plan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.Json;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.Vector;
-import io.tidemark.types.json.Json;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;

@@ -239,7 +239,7 @@ public sealed interface Relation {
       boolean building,
       Map<RelationId, List<Long>> starts,
       int layoutVersion,
-      @Nullable Inheritance inheritance,
+      @Nullable KeptState inheritance,
       List<ColumnDefault> defaults)
       implements Derived {
     /** The layout of new views. Those of release 0.1.0 have 0. */
@@ -374,7 +374,7 @@ public sealed interface Relation {
     }
 
     /** Returns the view as one that keeps some state, with an equal plan that fits that state. */
-    public View inheriting(Rel fitted, int layout, @Nullable Inheritance state) {
+    public View inheriting(Rel fitted, int layout, @Nullable KeptState state) {
       return new View(
           id,
           name,

@@ -13,7 +13,8 @@ import java.util.Map;
  * @param version of the placement that it was taken from
  * @param leaders for each shard, the position of its leader among the members
  */
-public record Assignment(long version, List<Placement.Member> members, int[] leaders, Grid grid) {
+public record Assignment(
+    long version, List<Placement.Member> members, int[] leaders, WorkerGroups grid) {
   public static Assignment of(Placement placement) {
     Map<NodeId, Integer> positions = new HashMap<>();
     placement.members().forEach(member -> positions.put(member.node(), positions.size()));

@@ -14,7 +14,7 @@ import java.util.SortedMap;
  * @param timeMicros never falls, so it stays ahead after a clock that jumped has come back
  * @param wallMillis the leader's time of day at the commit, to compare the sources' progress with
  * @param lagMillis how far the published views trail the sources that this epoch read from, by the
- *     leader's clock alone. {@link Tempo#isBehind} judges it.
+ *     leader's clock alone. {@link Timings#isBehind} judges it.
  * @param precedesRest whether the next epoch may take seconds to come, unless a query asks for it
  */
 public record CommittedEpoch(
@@ -24,7 +24,7 @@ public record CommittedEpoch(
     long lagMillis,
     long catalogVersion,
     SortedMap<RelationId, SourceProgress> sources,
-    SortedMap<RelationId, BuildProgress> builds,
+    SortedMap<RelationId, BackfillProgress> builds,
     List<ViewError> errors,
     boolean precedesRest) {
   public CommittedEpoch(
@@ -34,7 +34,7 @@ public record CommittedEpoch(
       long lagMillis,
       long catalogVersion,
       SortedMap<RelationId, SourceProgress> sources,
-      SortedMap<RelationId, BuildProgress> builds,
+      SortedMap<RelationId, BackfillProgress> builds,
       List<ViewError> errors) {
     this(stamp, timeMicros, wallMillis, lagMillis, catalogVersion, sources, builds, errors, false);
   }
@@ -52,7 +52,7 @@ public record CommittedEpoch(
 
   /** Returns how far a new view has read each partition of a source, if it has begun to. */
   public long[] replayOffsets(RelationId view, RelationId source) {
-    BuildProgress progress = builds.get(view);
+    BackfillProgress progress = builds.get(view);
     return progress == null ? new long[0] : progress.offsets().getOrDefault(source, new long[0]);
   }
 

@@ -25,7 +25,7 @@ public record Placement(
     SortedMap<NodeId, String> addresses,
     int minCopies,
     List<ShardPlacement> shards,
-    Grid grid) {
+    WorkerGroups grid) {
   /** Before the cluster is first formed. */
   public static final Placement NONE =
       new Placement(
@@ -37,7 +37,7 @@ public record Placement(
           Collections.emptySortedMap(),
           1,
           List.of(),
-          Grid.DIRECT);
+          WorkerGroups.DIRECT);
 
   /**
    * One life of a worker.

@@ -1,8 +1,8 @@
 package io.tidemark.protocol;
 
 import io.tidemark.protocol.Placement.Member;
-import io.tidemark.runtime.Codec;
-import io.tidemark.runtime.Stored;
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.runtime.codec.Stored;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import java.io.ByteArrayInputStream;
@@ -42,7 +42,7 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
       SortedMap<NodeId, String> addresses,
       List<NodeId> forgotten,
       SortedMap<Integer, ShardPlacement> shards,
-      @Nullable Grid grid) {}
+      @Nullable WorkerGroups grid) {}
 
   public static PlacementChange between(Placement old, Placement next) {
     Set<Member> oldMembers = new HashSet<>(old.members());

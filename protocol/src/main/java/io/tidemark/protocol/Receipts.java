@@ -1,6 +1,6 @@
 package io.tidemark.protocol;
 
-import io.tidemark.runtime.Stored;
+import io.tidemark.runtime.codec.Stored;
 import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.SessionOrder;
 import io.tidemark.plan.SessionRow;
-import io.tidemark.runtime.Stored;
+import io.tidemark.runtime.codec.Stored;
 import io.tidemark.types.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

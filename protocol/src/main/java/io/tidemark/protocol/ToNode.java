@@ -5,7 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 /** Messages from coordinators to a node as a whole, whatever its roles. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface ToNode {
-  record Coordinators(Roster roster) implements ToNode {}
+  record Coordinators(CoordinatorList roster) implements ToNode {}
 
   /** Asks the node to start the coordinator's role, since it is to become one. */
   record Summons() implements ToNode {}

@@ -45,7 +45,7 @@ class PlacementTest {
             new TreeMap<>(),
             2,
             List.of(),
-            Grid.DIRECT)
+            WorkerGroups.DIRECT)
         .survivingEpoch(head);
   }
 }

@@ -4,9 +4,9 @@ import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.storage.KeyRange;
-import io.tidemark.storage.Loader;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.node.BulkLoader;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
 import java.util.Comparator;
@@ -42,7 +42,7 @@ public final class BackupPages {
   }
 
   /** Puts a page's rows into a shard. */
-  public static void load(byte[] page, Loader.Sink shard) {
+  public static void load(byte[] page, BulkLoader.Sink shard) {
     WireReader in = new WireReader(page);
     var _ = in.readOptionalBytes();
     TableId table = in.readTable();

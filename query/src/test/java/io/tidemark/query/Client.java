@@ -8,10 +8,13 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewError;
 import io.tidemark.query.operator.Futures;
+import io.tidemark.query.planning.Explanations;
 import io.tidemark.query.planning.PlannedQuery;
+import io.tidemark.query.planning.PreparedQuery;
+import io.tidemark.query.write.Transaction;
 import io.tidemark.query.write.Upload;
-import io.tidemark.sql.BoundStatement;
 import io.tidemark.sql.ParsedStatement;
+import io.tidemark.sql.bind.BoundStatement;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -26,14 +29,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Runs SQL text as a gateway would. Parameters are text, and rows are values joined by bars. */
-final class Client {
+public final class Client {
   final FakeAccess access;
   final Database database;
   List<ViewError> errors = List.of();
   QueryMemory memory = QueryMemory.OF_PROCESS;
   List<SqlType> declaredTypes = List.of();
 
-  Client(Database database) {
+  public Client(Database database) {
     this.database = database;
     this.access = new FakeAccess(database);
   }
@@ -58,7 +61,7 @@ final class Client {
     return prepared.query().open(context(prepared.bound(), access, parameters));
   }
 
-  List<String> query(String sql, String... parameters) {
+  public List<String> query(String sql, String... parameters) {
     return query(prepare(sql), parameters);
   }
 

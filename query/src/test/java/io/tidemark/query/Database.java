@@ -1,13 +1,15 @@
 package io.tidemark.query;
 
 import io.tidemark.dataflow.Dataflow;
-import io.tidemark.dataflow.DataflowPlan;
 import io.tidemark.dataflow.heap.HeapShard;
+import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewError;
+import io.tidemark.query.write.Requests;
+import io.tidemark.query.write.Transaction;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
@@ -29,7 +31,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A catalog and its shards, with one thread that applies writes and keeps the views up to date. */
-final class Database {
+public final class Database {
   static final long TIME_MICROS = 1_800_000_000_000_000L;
 
   final ShardRequests requests = Requests.create();
@@ -44,11 +46,11 @@ final class Database {
     this.shards = shards;
   }
 
-  static Database onHeap(int shardCount) {
+  public static Database onHeap(int shardCount) {
     return new Database(Stream.generate(HeapShard::new).limit(shardCount).toList());
   }
 
-  static String example(String file) {
+  public static String example(String file) {
     try {
       return Files.readString(Path.of("../examples/marrowgate", file))
           .replace(":'brokers'", "'localhost:9092'");
@@ -73,7 +75,7 @@ final class Database {
     return catalog.find(name).orElseThrow();
   }
 
-  Database create(String script) {
+  public Database create(String script) {
     for (ParsedStatement statement : ParsedStatement.parseAll(script)) {
       Statement.Create create = (Statement.Create) statement.bind(catalog, List.of()).statement();
       catalog = catalog.adding(create.relation());

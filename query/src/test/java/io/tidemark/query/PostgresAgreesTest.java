@@ -2,6 +2,7 @@ package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.query.write.Transaction;
 import io.tidemark.query.write.Upload;
 import io.tidemark.testkit.PostgresServer;
 import io.tidemark.types.SqlException;

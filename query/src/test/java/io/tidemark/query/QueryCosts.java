@@ -1,13 +1,14 @@
 package io.tidemark.query;
 
 import com.sun.management.ThreadMXBean;
+import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.storage.Retention;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.Store;
-import io.tidemark.storage.Stores;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.node.Stores;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;

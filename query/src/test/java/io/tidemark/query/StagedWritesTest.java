@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.plan.ViewError;
+import io.tidemark.query.write.Transaction;
 import io.tidemark.query.write.Upload;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

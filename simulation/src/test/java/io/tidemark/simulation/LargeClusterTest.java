@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.client.Snapshot;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
-import io.tidemark.protocol.Grid;
+import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.message.MessageCodec;
 import io.tidemark.types.NodeId;
@@ -25,7 +25,8 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class LargeClusterTest {
   private static final int WORKERS = Integer.getInteger("workers", 150);
-  private static final int GROUPED_FROM = Integer.getInteger("groupedFrom", Grid.GROUPED_FROM);
+  private static final int GROUPED_FROM =
+      Integer.getInteger("groupedFrom", WorkerGroups.GROUPED_FROM);
   private static final int PER_MACHINE = 10;
   private static final int SERVERS = 3;
   private static final Duration PATIENCE = Duration.ofSeconds(30);

@@ -3,11 +3,11 @@ package io.tidemark.simulation;
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
-import io.tidemark.protocol.Grid;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.runtime.Platform;
-import io.tidemark.server.node.Attendance;
 import io.tidemark.server.node.NodeConfig;
+import io.tidemark.server.node.NodeLifecycle;
 import io.tidemark.server.node.Roles;
 import io.tidemark.types.NodeId;
 import java.net.InetSocketAddress;
@@ -29,7 +29,7 @@ final class SimulatedCluster {
 
   private final Simulation simulation;
   private final Map<NodeId, Platform> stopping = new HashMap<>();
-  private final Map<NodeId, Attendance> attendances = new HashMap<>();
+  private final Map<NodeId, NodeLifecycle> attendances = new HashMap<>();
   private final SortedMap<NodeId, Session> sessions = new TreeMap<>();
 
   /**
@@ -39,7 +39,7 @@ final class SimulatedCluster {
    */
   record Shape(int nodes, int shards, int groupedFrom, int perMachine) {
     static Shape small(int nodes) {
-      return new Shape(nodes, 6, Grid.GROUPED_FROM, 1);
+      return new Shape(nodes, 6, WorkerGroups.GROUPED_FROM, 1);
     }
 
     Set<Role> roles(boolean coordinates) {
@@ -126,7 +126,7 @@ final class SimulatedCluster {
   }
 
   private void start(NodeConfig config, Platform platform, Map<String, EventLog> logs) {
-    Attendance attendance = new Attendance(platform, config);
+    NodeLifecycle attendance = new NodeLifecycle(platform, config);
     attendances.put(config.name(), attendance);
     Roles.start(
             config,

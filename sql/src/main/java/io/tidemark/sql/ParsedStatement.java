@@ -1,6 +1,7 @@
 package io.tidemark.sql;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.sql.bind.BoundStatement;
 import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.bind.statement.StatementBinder;
 import io.tidemark.sql.grammar.SqlParser.StatementContext;

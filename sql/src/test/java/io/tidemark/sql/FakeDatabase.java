@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.sql.bind.BoundStatement;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;

@@ -3,7 +3,7 @@ package io.tidemark.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.expression.Evaluator;
-import io.tidemark.expression.Functions;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;

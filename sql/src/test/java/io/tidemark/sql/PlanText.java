@@ -5,7 +5,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
-import io.tidemark.types.text.TypeNames;
+import io.tidemark.types.TypeNames;
 import java.util.List;
 import java.util.stream.Collectors;
 

@@ -1,6 +1,5 @@
 package io.tidemark.storage;
 
-import io.tidemark.storage.format.Frame;
 import io.tidemark.types.Stamp;
 
 /**
@@ -10,7 +9,10 @@ import io.tidemark.types.Stamp;
  * @param changes in the store's own checksummed format
  */
 public record Delta(int shard, Stamp predecessor, Stamp stamp, byte[] changes) {
+  /** The length of changes that are only a header: checksum, length, kind and version. */
+  private static final int EMPTY_BYTES = Long.BYTES + 2;
+
   public boolean isEmpty() {
-    return changes.length == Frame.HEADER_BYTES;
+    return changes.length == EMPTY_BYTES;
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.storage;
 
-import io.tidemark.storage.shard.ScatteredReads;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -14,14 +13,6 @@ public interface ShardReader {
    * for the keys overlap, so large batches are much cheaper for each key than small ones.
    */
   void get(TableId table, BytesVector keys, BytesVector values);
-
-  /**
-   * Makes the coming gets of some keys cheaper, each of which is for a reader of its own, or for
-   * none. It waits for nothing and changes nothing.
-   */
-  static void prefetch(@Nullable ShardReader[] readers, TableId table, BytesVector keys) {
-    ScatteredReads.prefetch(readers, table, keys);
-  }
 
   /**
    * Appends up to {@code limit} rows, and returns how many. Fewer than the limit means the end. An

@@ -3,7 +3,7 @@ package io.tidemark.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.runtime.system.SystemPlatform;
-import io.tidemark.storage.node.Limits;
+import io.tidemark.storage.node.StoreLimits;
 import io.tidemark.storage.node.StoreOpener;
 import io.tidemark.types.Stamp;
 import java.nio.file.Path;
@@ -37,7 +37,7 @@ class ConcurrentReadsTest {
   @ValueSource(longs = {1 << 30, 1 << 19, 1 << 16})
   void readersSeeTheirEpochOrAreToldThatItIsGone(long memoryBytes, @TempDir Path folder)
       throws Exception {
-    Limits limits = new Limits(memoryBytes, 16 << 10, 0);
+    StoreLimits limits = new StoreLimits(memoryBytes, 16 << 10, 0);
     try (SystemPlatform here = TestNode.realPlatform(folder, "here");
         SystemPlatform there = TestNode.realPlatform(folder, "there");
         Store store = new StoreOpener(here, limits).get();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.runtime.Disk;
 import io.tidemark.storage.file.FileKind;
+import io.tidemark.storage.node.Stores;
 import io.tidemark.types.Stamp;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

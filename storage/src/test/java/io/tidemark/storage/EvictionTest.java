@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.Simulation;
 import io.tidemark.storage.Holding.Purpose;
-import io.tidemark.storage.node.Limits;
+import io.tidemark.storage.node.StoreLimits;
 import io.tidemark.types.Stamp;
 import java.time.Duration;
 import java.util.Arrays;
@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class EvictionTest {
   private static final int SHARDS = 16;
   private static final long BUDGET_BYTES = 2 << 20;
-  private static final Limits LIMITS = Limits.of(BUDGET_BYTES);
+  private static final StoreLimits LIMITS = StoreLimits.of(BUDGET_BYTES);
   private static final List<String> KEYS = Rows.keys(10_000);
   private static final int KEYS_PER_EPOCH = 100;
   private static final String FIRST = KEYS.getFirst();

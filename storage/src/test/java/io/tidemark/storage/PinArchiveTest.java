@@ -3,7 +3,7 @@ package io.tidemark.storage;
 import static io.tidemark.storage.Rows.STOCK;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.storage.node.Limits;
+import io.tidemark.storage.node.StoreLimits;
 import io.tidemark.types.Stamp;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ class PinArchiveTest extends StoreStory {
   private static final List<String> KEYS = Rows.keys(2000);
 
   PinArchiveTest() {
-    super(new Limits(64 << 20, 8 << 20, 0));
+    super(new StoreLimits(64 << 20, 8 << 20, 0));
   }
 
   @ParameterizedTest

@@ -3,7 +3,7 @@ package io.tidemark.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.Simulation;
-import io.tidemark.storage.node.Limits;
+import io.tidemark.storage.node.StoreLimits;
 import io.tidemark.types.Stamp;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,7 +46,8 @@ final class RandomHistory {
     models.put(Stamp.ORIGIN, Stream.generate(Model::new).limit(SHARDS).toList());
     for (String name : List.of("a", "b", "c")) {
       long logBytes = 1L << (10 + random.nextInt(9));
-      Limits limits = new Limits(isTight ? 1L << (12 + random.nextInt(8)) : 1 << 30, logBytes, 0);
+      StoreLimits limits =
+          new StoreLimits(isTight ? 1L << (12 + random.nextInt(8)) : 1 << 30, logBytes, 0);
       TestNode node = new TestNode(simulation, name, limits);
       IntStream.range(0, SHARDS).forEach(node.store::create);
       node.sync();

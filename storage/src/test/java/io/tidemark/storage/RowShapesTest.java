@@ -4,7 +4,7 @@ import static io.tidemark.storage.Rows.PRICES;
 import static io.tidemark.storage.Rows.STOCK;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.storage.node.Limits;
+import io.tidemark.storage.node.StoreLimits;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keys and values of every length at which a row changes its form, on every path. */
 class RowShapesTest extends StoreStory {
-  private static final Limits SHORT_LOG = new Limits(64 << 20, 16 << 10, 0);
+  private static final StoreLimits SHORT_LOG = new StoreLimits(64 << 20, 16 << 10, 0);
   private static final int FLOOR_LAG = 5;
 
   private final Random random = new Random(1);

@@ -11,13 +11,13 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Reads and writes rows as text. */
-final class Rows {
-  static final TableId STOCK = new TableId(new RelationId(1), 0, false);
-  static final TableId PRICES = new TableId(new RelationId(2), 0, true);
+public final class Rows {
+  public static final TableId STOCK = new TableId(new RelationId(1), 0, false);
+  public static final TableId PRICES = new TableId(new RelationId(2), 0, true);
 
   private Rows() {}
 
-  static void put(Shard shard, TableId table, String key, String value) {
+  public static void put(Shard shard, TableId table, String key, String value) {
     putAll(shard, table, List.of(key), _ -> value);
   }
 
@@ -35,13 +35,13 @@ final class Rows {
     shard.writer().put(table, vector(keys), values);
   }
 
-  static String get(ShardReader reader, TableId table, String key) {
+  public static String get(ShardReader reader, TableId table, String key) {
     BytesVector values = new BytesVector();
     reader.get(table, vector(List.of(key)), values);
     return values.isNull(0) ? null : values.text(0);
   }
 
-  static Map<String, String> scan(ShardReader reader, TableId table) {
+  public static Map<String, String> scan(ShardReader reader, TableId table) {
     BytesVector keys = new BytesVector();
     BytesVector values = new BytesVector();
     reader.scan(table, KeyRange.ALL, null, Integer.MAX_VALUE, keys, values);
@@ -52,11 +52,11 @@ final class Rows {
     return rows;
   }
 
-  static List<String> keys(int count) {
+  public static List<String> keys(int count) {
     return IntStream.range(0, count).mapToObj(i -> "item " + i).toList();
   }
 
-  static BytesVector vector(List<String> texts) {
+  public static BytesVector vector(List<String> texts) {
     BytesVector vector = new BytesVector();
     texts.forEach(vector::add);
     return vector;

@@ -3,14 +3,14 @@ package io.tidemark.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.Simulation;
-import io.tidemark.storage.node.Limits;
+import io.tidemark.storage.node.StoreLimits;
 import io.tidemark.types.Stamp;
 import java.time.Duration;
 
 /** One node with one shard, and the steps that the tests of a store share. */
 abstract class StoreStory {
   /** All rows fit in memory, and the log is short. */
-  static final Limits ROOMY = new Limits(1 << 30, 16 << 10, 0);
+  static final StoreLimits ROOMY = new StoreLimits(1 << 30, 16 << 10, 0);
 
   final Simulation simulation = new Simulation(1);
   final TestNode node;
@@ -19,7 +19,7 @@ abstract class StoreStory {
     this(ROOMY);
   }
 
-  StoreStory(Limits limits) {
+  StoreStory(StoreLimits limits) {
     node = new TestNode(simulation, "a", limits);
     node.store.create(0);
   }

@@ -3,7 +3,7 @@ package io.tidemark.storage;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.runtime.system.SystemPlatform;
-import io.tidemark.storage.node.Limits;
+import io.tidemark.storage.node.StoreLimits;
 import io.tidemark.storage.node.StoreOpener;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
@@ -18,7 +18,7 @@ public final class TestNode {
 
   private final Simulation simulation;
 
-  TestNode(Simulation simulation, String name, Limits limits) {
+  TestNode(Simulation simulation, String name, StoreLimits limits) {
     this.simulation = simulation;
     machine =
         simulation.addNode(

@@ -2,6 +2,7 @@ package io.tidemark.systemtests;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -50,6 +51,11 @@ class ArchitectureTest {
             JavaClass.Predicates.resideInAnyPackage(packages)
                 .or(JavaClass.Predicates.resideOutsideOfPackage("io.tidemark..")))
         .check(CODE);
+  }
+
+  @Test
+  void noPackagesUseEachOtherInACycle() {
+    slices().matching("io.tidemark.(**)").should().beFreeOfCycles().check(CODE);
   }
 
   @Test

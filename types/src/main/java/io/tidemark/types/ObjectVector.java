@@ -1,6 +1,5 @@
 package io.tidemark.types;
 
-import io.tidemark.types.json.Json;
 import java.util.Arrays;
 
 /**

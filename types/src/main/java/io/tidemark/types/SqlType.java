@@ -61,7 +61,7 @@ public record SqlType(Kind kind, int precision, int scale, @Nullable SqlType ele
     UNKNOWN,
     /** Valid JSON as it was written, in a {@link BytesVector}. */
     JSON,
-    /** A normalized {@link io.tidemark.types.json.Json} in an {@link ObjectVector}. */
+    /** A normalized {@link io.tidemark.types.Json} in an {@link ObjectVector}. */
     JSONB
   }
 

@@ -3,15 +3,19 @@ package io.tidemark.worker;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardRequest;
-import io.tidemark.protocol.Tempo;
+import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.query.ShardRequests;
 import io.tidemark.storage.Shard;
 import io.tidemark.types.NodeId;
-import io.tidemark.worker.copies.Copies;
-import io.tidemark.worker.copies.Transfers;
+import io.tidemark.worker.context.GenerationScope;
+import io.tidemark.worker.context.Lane;
+import io.tidemark.worker.context.WorkerContext;
 import io.tidemark.worker.epochs.EpochPipeline;
+import io.tidemark.worker.exchange.DataMessage;
+import io.tidemark.worker.replicas.ReplicaManager;
+import io.tidemark.worker.replicas.Transfers;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +26,7 @@ final class Generation {
   private final ShardRequests requests;
   private final Transfers transfers;
   private Placement placement;
-  private @Nullable Copies copies;
+  private @Nullable ReplicaManager copies;
   private @Nullable EpochPipeline pipeline;
 
   Generation(
@@ -37,7 +41,7 @@ final class Generation {
     return placement.generation();
   }
 
-  Tenure tenure() {
+  GenerationScope tenure() {
     return context.tenure();
   }
 
@@ -46,7 +50,7 @@ final class Generation {
   }
 
   /** Returns null until the rollback is on disk. */
-  @Nullable Copies copies() {
+  @Nullable ReplicaManager copies() {
     return copies;
   }
 
@@ -130,7 +134,7 @@ final class Generation {
       return;
     }
     // Far behind, the tables will be fresh sooner with this worker back at work than without.
-    Tempo tempo = placement.grid().tempo();
+    Timings tempo = placement.grid().tempo();
     copies.committed(
         notice.stamp(),
         tempo.isBehind(notice.lagMillis()) && !tempo.isFarBehind(notice.lagMillis()));
@@ -163,7 +167,7 @@ final class Generation {
   }
 
   private void start(long incarnation, boolean member, Runnable onBaseMissing) {
-    Copies started = new Copies(context, placement, transfers);
+    ReplicaManager started = new ReplicaManager(context, placement, transfers);
     copies = started;
     boolean holdsBase =
         IntStream.range(0, placement.shards().size())

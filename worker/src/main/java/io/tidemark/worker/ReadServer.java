@@ -17,6 +17,7 @@ import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Stamp;
+import io.tidemark.worker.status.Utilisation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -43,7 +44,7 @@ final class ReadServer {
   private final ShardRequests requests;
   private final Worker worker;
   private final Utilisation utilisation;
-  private final ReadBudget budget;
+  private final ReadTimeBudget budget;
   private final ReadQueue scans;
   private final ReadQueue coldReads;
 
@@ -54,7 +55,7 @@ final class ReadServer {
     this.clock = platform.clock();
     this.requests = requests;
     this.worker = worker;
-    budget = new ReadBudget(cpus, clock.nanos());
+    budget = new ReadTimeBudget(cpus, clock.nanos());
     scans = queue(cpus, i -> platform.newBulkLoop("scan-" + i), utilisation::busyLanes);
     coldReads = queue(DISK_READERS, i -> platform.newLoop("cold-read-" + i), () -> 0);
   }

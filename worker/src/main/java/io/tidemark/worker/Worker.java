@@ -9,12 +9,11 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
-import io.tidemark.protocol.Roster;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
-import io.tidemark.query.Requests;
 import io.tidemark.query.ShardRequests;
+import io.tidemark.query.write.Requests;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
@@ -25,25 +24,31 @@ import io.tidemark.storage.Shard;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.Store;
-import io.tidemark.storage.Stores;
 import io.tidemark.storage.TableDirectory;
+import io.tidemark.storage.node.Stores;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
-import io.tidemark.worker.copies.Copies;
-import io.tidemark.worker.copies.CopyMessage;
-import io.tidemark.worker.copies.Transfers;
-import io.tidemark.worker.epochs.Rehearsal;
-import io.tidemark.worker.sources.SharedIntake;
+import io.tidemark.worker.context.GenerationScope;
+import io.tidemark.worker.context.Lane;
+import io.tidemark.worker.context.Overruns;
+import io.tidemark.worker.context.WorkerContext;
+import io.tidemark.worker.epochs.PipelineWarmUp;
+import io.tidemark.worker.exchange.DataMessage;
+import io.tidemark.worker.replicas.ReplicaManager;
+import io.tidemark.worker.replicas.ReplicaMessage;
+import io.tidemark.worker.replicas.Transfers;
+import io.tidemark.worker.sources.SharedSources;
+import io.tidemark.worker.status.CoordinatorLink;
 import io.tidemark.worker.status.StatusReports;
-import io.tidemark.worker.status.Uplink;
+import io.tidemark.worker.status.Utilisation;
+import io.tidemark.worker.status.WorkerSettings;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,7 +75,7 @@ public final class Worker {
   private final Ticker ticker;
   private final List<Lane> lanes;
   private final Utilisation utilisation;
-  private final Uplink uplink;
+  private final CoordinatorLink uplink;
   private final StatusReports reports;
   private final ShardRequests requests = Requests.create();
   private final RandomGenerator random;
@@ -83,25 +88,10 @@ public final class Worker {
   private long incarnation;
   private boolean resting;
 
-  private @Nullable Rehearsal rehearsal;
+  private @Nullable PipelineWarmUp rehearsal;
   private boolean warm;
 
-  /**
-   * How a worker runs.
-   *
-   * @param address where other nodes reach it
-   * @param warmedUp whether the process has run a dataflow before, so that its code is compiled
-   */
-  public record Settings(
-      Supplier<Roster> roster,
-      String address,
-      String machine,
-      String zone,
-      int lanes,
-      long storeBytes,
-      boolean warmedUp) {}
-
-  private Worker(Platform platform, Settings settings, Connectors connectors) {
+  private Worker(Platform platform, WorkerSettings settings, Connectors connectors) {
     this.platform = platform;
     this.network = platform.network();
     this.connectors = connectors;
@@ -113,10 +103,10 @@ public final class Worker {
         new StoreKeeper(
             Stores.opener(platform, settings.storeBytes()), control, copyLoop, this::serve);
     utilisation = new Utilisation(platform.clock());
-    uplink = new Uplink(platform, control, () -> settings.roster().get().coordinators());
+    uplink = new CoordinatorLink(platform, control, () -> settings.roster().get().coordinators());
     reports =
         new StatusReports(platform.clock(), control, uplink, settings, utilisation, this::standing);
-    SharedIntake intake = new SharedIntake(connectors, platform.clock(), settings.lanes());
+    SharedSources intake = new SharedSources(connectors, platform.clock(), settings.lanes());
     Overruns overruns = new Overruns(platform.clock());
     lanes =
         IntStream.range(0, settings.lanes())
@@ -128,7 +118,7 @@ public final class Worker {
   }
 
   /** Starts the role, which runs for as long as the node lives. */
-  public static Worker start(Platform platform, Settings settings, Connectors connectors) {
+  public static Worker start(Platform platform, WorkerSettings settings, Connectors connectors) {
     Worker worker = new Worker(platform, settings, connectors);
     worker.listen();
     worker.lanes.forEach(lane -> lane.loop().execute(HeapGuard::guardThisThread));
@@ -196,7 +186,7 @@ public final class Worker {
         (from, message) -> inGeneration(current -> current.receive(from, message)));
     network.listen(
         Channel.COPY,
-        CopyMessage.class,
+        ReplicaMessage.class,
         Runnable::run,
         (from, message) -> inGeneration(current -> current.transfers().receive(from, message)));
     network.listen(
@@ -262,7 +252,7 @@ public final class Worker {
             warm |= !early;
           };
       rehearsal =
-          new Rehearsal(
+          new PipelineWarmUp(
               platform.newLaneLoop("rehearsal"),
               platform.clock(),
               connectors,
@@ -290,7 +280,7 @@ public final class Worker {
             platform.clock(),
             open,
             lanes,
-            new Tenure(
+            new GenerationScope(
                 control,
                 utilisation,
                 this::fail,
@@ -354,7 +344,7 @@ public final class Worker {
 
   private Duration tick() {
     inGeneration(current -> {
-      Copies copies = current.copies();
+      ReplicaManager copies = current.copies();
       if (copies != null) {
         copies.tick();
       }
@@ -364,7 +354,7 @@ public final class Worker {
 
   private StatusReports.Standing standing() {
     Generation current = generation;
-    Copies copies = current == null ? null : current.copies();
+    ReplicaManager copies = current == null ? null : current.copies();
     if (copies != null) {
       durable = copies.durable();
     }
@@ -408,7 +398,7 @@ public final class Worker {
     renewIncarnation();
     placement = Placement.NONE;
     durable =
-        Copies.holdings(
+        ReplicaManager.holdings(
             opened.shards().stream().boxed().toList(),
             shard -> shard,
             shard -> requireNonNull(opened.shard(shard)).head());

@@ -5,8 +5,8 @@ import io.tidemark.bench.backlog.Rows;
 import io.tidemark.bench.backoffice.Catalog.Entry;
 import io.tidemark.bench.check.Counters;
 import io.tidemark.connectors.marketplace.Event;
+import io.tidemark.connectors.marketplace.EventField;
 import io.tidemark.connectors.marketplace.EventStream;
-import io.tidemark.connectors.marketplace.Field;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -73,12 +73,12 @@ final class CatalogTables {
   }
 
   private void count(EventStream stream, Event event) {
-    int item = (int) event.get(Field.ITEM_ID);
+    int item = (int) event.get(EventField.ITEM_ID);
     stock.raise(item, EVENTS, 1);
     if (stream == EventStream.STOCK_MOVES) {
-      stock.add(item, AVAILABLE, event.get(Field.DELTA));
+      stock.add(item, AVAILABLE, event.get(EventField.DELTA));
     } else if (stream == EventStream.ORDERS) {
-      long units = event.get(Field.QUANTITY) * (Payments.isPlaced(event) ? 1 : -1);
+      long units = event.get(EventField.QUANTITY) * (Payments.isPlaced(event) ? 1 : -1);
       stock.add(item, SOLD, units);
       stock.add(item, AVAILABLE, -units);
     }

@@ -3,8 +3,8 @@ package io.tidemark.bench.backoffice;
 import io.tidemark.bench.backlog.History;
 import io.tidemark.bench.backlog.Rows;
 import io.tidemark.bench.check.Counters;
+import io.tidemark.connectors.marketplace.EventField;
 import io.tidemark.connectors.marketplace.EventStream;
-import io.tidemark.connectors.marketplace.Field;
 import io.tidemark.connectors.marketplace.Marketplace;
 import java.time.Duration;
 import java.time.Instant;
@@ -75,7 +75,7 @@ final class PaymentTables {
         partition,
         (order, offset) -> {
           if (Payments.isPlaced(order) && !captured.get(Math.toIntExact(offset))) {
-            int seller = (int) order.get(Field.SELLER_ID);
+            int seller = (int) order.get(EventField.SELLER_ID);
             sellers.add(seller, COUNT, 1);
             sellers.add(seller, CENTS, Payments.centsOf(order));
           }

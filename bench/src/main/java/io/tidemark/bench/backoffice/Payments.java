@@ -3,8 +3,8 @@ package io.tidemark.bench.backoffice;
 import io.tidemark.bench.backlog.History;
 import io.tidemark.bench.backlog.Topic;
 import io.tidemark.connectors.marketplace.Event;
+import io.tidemark.connectors.marketplace.EventField;
 import io.tidemark.connectors.marketplace.EventStream;
-import io.tidemark.connectors.marketplace.Field;
 import io.tidemark.connectors.marketplace.Marketplace;
 import io.tidemark.connectors.marketplace.Schedule;
 import java.math.BigDecimal;
@@ -54,11 +54,11 @@ final class Payments implements Topic {
   }
 
   static boolean isPlaced(Event order) {
-    return order.get(Field.KIND) == 0;
+    return order.get(EventField.KIND) == 0;
   }
 
   static long centsOf(Event order) {
-    return order.get(Field.QUANTITY) * order.get(Field.UNIT_PRICE);
+    return order.get(EventField.QUANTITY) * order.get(EventField.UNIT_PRICE);
   }
 
   @Override
@@ -98,7 +98,7 @@ final class Payments implements Topic {
       long offset = now - lookBack[(int) (now % DELAYS)];
       if (offset >= 0) {
         marketplace.generate(EventStream.ORDERS, partition, offset, order);
-        RandomGenerator random = new SplittableRandom(salt + order.get(Field.ORDER_ID));
+        RandomGenerator random = new SplittableRandom(salt + order.get(EventField.ORDER_ID));
         if (isPlaced(order) && random.nextInt(100) >= UNPAID_PERCENT) {
           long millis = schedule.dueMillis(EventStream.ORDERS, partition, now);
           action.accept(payment(order, offset, millis, random));
@@ -112,12 +112,12 @@ final class Payments implements Topic {
     int card =
         random.nextInt(100) < BUSY_PERCENT
             ? 1 + random.nextInt(busyCards) * CARDS_PER_BUSY_CARD
-            : (int) order.get(Field.BUYER_ID);
+            : (int) order.get(EventField.BUYER_ID);
     return new Payment(
         new UUID(random.nextLong(), random.nextLong()),
         millis,
         offset,
-        order.get(Field.ORDER_ID),
+        order.get(EventField.ORDER_ID),
         card,
         random.nextInt(100) < DECLINED_PERCENT,
         centsOf(order));

@@ -4,7 +4,7 @@ import static io.tidemark.bench.check.Model.money;
 
 import io.tidemark.bench.load.Query;
 import io.tidemark.connectors.marketplace.Event;
-import io.tidemark.connectors.marketplace.Field;
+import io.tidemark.connectors.marketplace.EventField;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Comparator;
@@ -43,15 +43,15 @@ final class DashboardTables {
   }
 
   void addPlaced(Event order, long cents) {
-    int country = (int) order.get(Field.COUNTRY);
-    int minute = (int) (order.get(Field.TS) / MINUTE_MILLIS) - firstMinute;
+    int country = (int) order.get(EventField.COUNTRY);
+    int minute = (int) (order.get(EventField.TS) / MINUTE_MILLIS) - firstMinute;
     add(countries, country, cents);
     add(byMinute, minute * COUNTRIES + country, cents);
-    add(bySeller, (int) order.get(Field.SELLER_ID) * COUNTRIES + country, cents);
+    add(bySeller, (int) order.get(EventField.SELLER_ID) * COUNTRIES + country, cents);
   }
 
   void addMove(Event move) {
-    add(warehouses, (int) move.get(Field.WAREHOUSE_ID), move.get(Field.DELTA));
+    add(warehouses, (int) move.get(EventField.WAREHOUSE_ID), move.get(EventField.DELTA));
   }
 
   /** Returns the two tables that no query shows whole, with numbers in place of their keys. */

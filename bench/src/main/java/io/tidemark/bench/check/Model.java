@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.bench.load.Query;
 import io.tidemark.bench.watch.Offsets;
 import io.tidemark.connectors.marketplace.Event;
+import io.tidemark.connectors.marketplace.EventField;
 import io.tidemark.connectors.marketplace.EventStream;
-import io.tidemark.connectors.marketplace.Field;
 import io.tidemark.connectors.marketplace.Marketplace;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -151,13 +151,13 @@ final class Model {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       Event event = events[i];
-      sum += items.touch((int) event.get(Field.ITEM_ID));
+      sum += items.touch((int) event.get(EventField.ITEM_ID));
       if (stream != EventStream.STOCK_MOVES) {
-        sum += buyers.touch((int) event.get(Field.BUYER_ID));
+        sum += buyers.touch((int) event.get(EventField.BUYER_ID));
       }
       if (stream == EventStream.ORDERS) {
-        int seller = (int) event.get(Field.SELLER_ID);
-        sum += sellers.touch(seller) + hourly.touch(seller, event.get(Field.TS));
+        int seller = (int) event.get(EventField.SELLER_ID);
+        sum += sellers.touch(seller) + hourly.touch(seller, event.get(EventField.TS));
       }
     }
     touched = sum;
@@ -170,17 +170,18 @@ final class Model {
           case CARTS -> applyCart(event);
           case STOCK_MOVES -> applyMove(event);
         };
-    items.add(stream, (int) event.get(Field.ITEM_ID), event.get(Field.TS), units);
+    items.add(stream, (int) event.get(EventField.ITEM_ID), event.get(EventField.TS), units);
   }
 
   /** Returns the units sold. */
   private long applyOrder(Event order) {
-    long units = signedQuantity(order, Field.KIND);
-    long cents = order.get(Field.UNIT_PRICE);
-    int seller = (int) order.get(Field.SELLER_ID);
+    long units = signedQuantity(order, EventField.KIND);
+    long cents = order.get(EventField.UNIT_PRICE);
+    int seller = (int) order.get(EventField.SELLER_ID);
     sellers.add(seller, units, cents);
-    hourly.add(seller, order.get(Field.TS), units, cents);
-    buyers.addOrder((int) order.get(Field.BUYER_ID), units, cents, order.get(Field.COUNTRY));
+    hourly.add(seller, order.get(EventField.TS), units, cents);
+    buyers.addOrder(
+        (int) order.get(EventField.BUYER_ID), units, cents, order.get(EventField.COUNTRY));
     if (dashboards != null && units > 0) {
       dashboards.addPlaced(order, units * cents);
     }
@@ -192,20 +193,22 @@ final class Model {
     if (dashboards != null) {
       dashboards.addMove(move);
     }
-    return move.get(Field.DELTA);
+    return move.get(EventField.DELTA);
   }
 
   /** Returns the units put into the cart. */
   private long applyCart(Event cart) {
-    long units = signedQuantity(cart, Field.ACTION);
+    long units = signedQuantity(cart, EventField.ACTION);
     if (units > 0) {
-      buyers.addToCart((int) cart.get(Field.BUYER_ID));
+      buyers.addToCart((int) cart.get(EventField.BUYER_ID));
     }
     return units;
   }
 
   /** The field's first word is "placed" or "add". */
-  private static long signedQuantity(Event event, Field direction) {
-    return event.get(direction) == 0 ? event.get(Field.QUANTITY) : -event.get(Field.QUANTITY);
+  private static long signedQuantity(Event event, EventField direction) {
+    return event.get(direction) == 0
+        ? event.get(EventField.QUANTITY)
+        : -event.get(EventField.QUANTITY);
   }
 }

@@ -1,8 +1,8 @@
 package io.tidemark.bench.largestate;
 
 import io.tidemark.connectors.marketplace.Event;
+import io.tidemark.connectors.marketplace.EventField;
 import io.tidemark.connectors.marketplace.EventStream;
-import io.tidemark.connectors.marketplace.Field;
 import io.tidemark.connectors.marketplace.Marketplace;
 import io.tidemark.connectors.marketplace.Schedule;
 import java.util.List;
@@ -72,11 +72,11 @@ final class Baskets {
     for (long at = basket; at < events(); at += rows) {
       marketplace.generate(EventStream.ORDERS, (int) (at % PARTITIONS), at / PARTITIONS, order);
       row[0]++;
-      row[1] += order.get(Field.QUANTITY);
-      row[2] = Math.max(row[2], order.get(Field.BUYER_ID));
-      row[3] = Math.max(row[3], order.get(Field.SELLER_ID));
-      row[4] = Math.min(row[4], order.get(Field.ITEM_ID));
-      row[6] = order.get(Field.ORDER_ID);
+      row[1] += order.get(EventField.QUANTITY);
+      row[2] = Math.max(row[2], order.get(EventField.BUYER_ID));
+      row[3] = Math.max(row[3], order.get(EventField.SELLER_ID));
+      row[4] = Math.min(row[4], order.get(EventField.ITEM_ID));
+      row[6] = order.get(EventField.ORDER_ID);
     }
     return row;
   }

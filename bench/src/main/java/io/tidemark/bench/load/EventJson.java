@@ -1,8 +1,8 @@
 package io.tidemark.bench.load;
 
 import io.tidemark.connectors.marketplace.Event;
+import io.tidemark.connectors.marketplace.EventField;
 import io.tidemark.connectors.marketplace.EventStream;
-import io.tidemark.connectors.marketplace.Field;
 import io.tidemark.connectors.marketplace.Marketplace;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
@@ -18,8 +18,8 @@ public final class EventJson {
   private static final int MILLIS_PER_DAY = 24 * 60 * 60 * 1000;
   private static final byte[] UNKNOWN_FIELDS =
       ascii("\"client\":{\"app\":\"shop \\\"beta\\\"\",\"flags\":[1,true,null]},");
-  private static final Set<Field.Form> NUMBERS =
-      Set.of(Field.Form.NUMBER, Field.Form.LARGE_NUMBER, Field.Form.CENTS);
+  private static final Set<EventField.Form> NUMBERS =
+      Set.of(EventField.Form.NUMBER, EventField.Form.LARGE_NUMBER, EventField.Form.CENTS);
 
   private static final Pattern SLOT = Pattern.compile("\\$(\\w+)");
 
@@ -32,7 +32,7 @@ public final class EventJson {
 
   private final Marketplace marketplace;
   private final EventStream stream;
-  private final Field[] fields;
+  private final EventField[] fields;
   private final byte[][] leads;
   private final byte[][] names;
   private final byte[][] capitalNames;
@@ -51,15 +51,15 @@ public final class EventJson {
   public EventJson(Marketplace marketplace, EventStream stream) {
     this.marketplace = marketplace;
     this.stream = stream;
-    fields = stream.fields().toArray(Field[]::new);
+    fields = stream.fields().toArray(EventField[]::new);
     leads = new byte[fields.length][];
     Arrays.setAll(leads, i -> ascii((i == 0 ? "{\"" : ",\"") + fields[i].sqlName() + "\":"));
     names = Stream.of(fields).map(field -> ascii(field.sqlName())).toArray(byte[][]::new);
     capitalNames = Stream.of(fields).map(field -> ascii(field.name())).toArray(byte[][]::new);
-    words = Stream.of(fields).map(Field::words).toArray(byte[][][]::new);
+    words = Stream.of(fields).map(EventField::words).toArray(byte[][][]::new);
     String template = nestedTemplate(stream).replace('\'', '"');
     nestedTexts = Stream.of(SLOT.split(template, -1)).map(EventJson::ascii).toArray(byte[][]::new);
-    List<String> sqlNames = Stream.of(fields).map(Field::sqlName).toList();
+    List<String> sqlNames = Stream.of(fields).map(EventField::sqlName).toList();
     nestedFields =
         SLOT.matcher(template)
             .results()
@@ -169,8 +169,8 @@ public final class EventJson {
   }
 
   private EventJson putHex(long value) {
-    Field.writeHex(value, out, length);
-    length += Field.HEX_DIGITS;
+    EventField.writeHex(value, out, length);
+    length += EventField.HEX_DIGITS;
     return this;
   }
 

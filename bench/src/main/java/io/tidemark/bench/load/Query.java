@@ -1,6 +1,6 @@
 package io.tidemark.bench.load;
 
-import io.tidemark.connectors.marketplace.Field;
+import io.tidemark.connectors.marketplace.EventField;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 public record Query(Kind kind, int[] keys, boolean prepared) {
   /** The countries' codes, which are in alphabetical order. */
   public static final List<String> COUNTRIES =
-      Stream.of(Field.COUNTRY.words())
+      Stream.of(EventField.COUNTRY.words())
           .map(word -> new String(word, StandardCharsets.US_ASCII))
           .toList();
 

@@ -1,7 +1,7 @@
 package io.tidemark.bench.reading;
 
+import io.tidemark.connectors.marketplace.EventField;
 import io.tidemark.connectors.marketplace.EventStream;
-import io.tidemark.connectors.marketplace.Field;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
@@ -27,7 +27,8 @@ final class Definitions {
 
   /** Returns the columns that Marrowgate's views read. */
   static BitSet wanted(EventStream stream) {
-    Set<Field> unread = EnumSet.of(Field.ORDER_ID, Field.SESSION_ID, Field.WAREHOUSE_ID);
+    Set<EventField> unread =
+        EnumSet.of(EventField.ORDER_ID, EventField.SESSION_ID, EventField.WAREHOUSE_ID);
     BitSet wanted = new BitSet();
     for (int i = 0; i < stream.fields().size(); i++) {
       wanted.set(i, !unread.contains(stream.fields().get(i)));
@@ -35,7 +36,7 @@ final class Definitions {
     return wanted;
   }
 
-  private static SqlType typeOf(Field.Form form) {
+  private static SqlType typeOf(EventField.Form form) {
     return switch (form) {
       case NUMBER, LARGE_NUMBER -> SqlType.BIGINT;
       case MILLIS -> SqlType.TIMESTAMPTZ;

@@ -3,8 +3,8 @@ package io.tidemark.bench.replace;
 import io.tidemark.bench.load.EventJson;
 import io.tidemark.bench.load.EventLoad;
 import io.tidemark.connectors.marketplace.Event;
+import io.tidemark.connectors.marketplace.EventField;
 import io.tidemark.connectors.marketplace.EventStream;
-import io.tidemark.connectors.marketplace.Field;
 import io.tidemark.connectors.marketplace.Marketplace;
 import io.tidemark.connectors.marketplace.Schedule;
 import java.util.concurrent.locks.LockSupport;
@@ -69,8 +69,8 @@ record Orders(Marketplace marketplace, String brokers, boolean untidy) {
           long sum = 0;
           for (long at = schedule().endOffset(STREAM, partition, millis) - 1; at >= 0; at--) {
             marketplace.generate(STREAM, partition, at, event);
-            long sign = event.get(Field.KIND) == 0 ? 1 : -1;
-            sum += sign * event.get(Field.SELLER_ID) * event.get(Field.QUANTITY);
+            long sign = event.get(EventField.KIND) == 0 ? 1 : -1;
+            sum += sign * event.get(EventField.SELLER_ID) * event.get(EventField.QUANTITY);
           }
           return sum;
         })

@@ -11,13 +11,13 @@ public final class RegistryMonitor implements SourceMonitor {
   private static final long PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final SourceMonitor brokers;
-  private final Registry registry;
+  private final SchemaRegistry registry;
   private final Clock clock;
   private @Nullable CompletableFuture<?> probe;
   private long probedNanos;
   private volatile @Nullable String trouble;
 
-  public RegistryMonitor(SourceMonitor brokers, Registry registry, Clock clock) {
+  public RegistryMonitor(SourceMonitor brokers, SchemaRegistry registry, Clock clock) {
     this.brokers = brokers;
     this.registry = registry;
     this.clock = clock;

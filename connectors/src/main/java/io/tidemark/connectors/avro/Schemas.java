@@ -30,7 +30,7 @@ public final class Schemas {
   /** A partition that has moved to another reader does not ask again. */
   private static final long OBSTACLE_LIFE_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private final Registry registry;
+  private final SchemaRegistry registry;
   private final Clock clock;
   private final LinkedHashMap<Integer, Entry> byId = new LinkedHashMap<>(16, 0.75f, true);
 
@@ -39,7 +39,7 @@ public final class Schemas {
 
   private long obstacleNanos;
 
-  public Schemas(Registry registry, Clock clock) {
+  public Schemas(SchemaRegistry registry, Clock clock) {
     this.registry = registry;
     this.clock = clock;
   }
@@ -91,7 +91,7 @@ public final class Schemas {
     /** Why its records wait. */
     private @Nullable String trouble;
 
-    private @Nullable CompletableFuture<Registry.Texts> answer;
+    private @Nullable CompletableFuture<SchemaRegistry.Texts> answer;
     private long askAtNanos = clock.nanos();
     private int denials;
 
@@ -124,7 +124,7 @@ public final class Schemas {
     }
 
     private void fail(Throwable failure) {
-      if (!(failure instanceof Registry.NotFound)) {
+      if (!(failure instanceof SchemaRegistry.NotFound)) {
         trouble = "it waits for schema %d, and %s".formatted(id, registry.trouble(failure));
       } else if (!registry.rejectsUnknown()) {
         trouble =
@@ -136,7 +136,7 @@ public final class Schemas {
       }
     }
 
-    private void parse(Registry.Texts texts) {
+    private void parse(SchemaRegistry.Texts texts) {
       if (!texts.format().equals("AVRO")) {
         problem = "is not an Avro schema, but of the type " + texts.format();
         return;

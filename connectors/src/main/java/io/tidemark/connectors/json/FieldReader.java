@@ -4,20 +4,20 @@ import static io.tidemark.connectors.json.Tokens.DECLINED;
 
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Decimals;
+import io.tidemark.types.Json;
+import io.tidemark.types.JsonParser;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.Utf8;
 import io.tidemark.types.Vector;
-import io.tidemark.types.json.Json;
-import io.tidemark.types.json.JsonParser;
 import io.tidemark.types.text.TextFormat;
-import io.tidemark.types.text.Utf8;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one field of many events. Subclasses have a loop for the usual values of a type, and leave
- * the rest to {@link #readAny}. A loop may run past an event's end, since {@link Shape} declines
- * such an event in the end.
+ * the rest to {@link #readAny}. A loop may run past an event's end, since {@link EventShape}
+ * declines such an event in the end.
  */
 sealed class FieldReader
     permits IntegerReader, NumericReader, TextReader, TimestampReader, FieldSkipper, Brackets {

@@ -26,14 +26,14 @@ final class IntegerReader extends FieldReader {
     for (int event = 0; event < events.size; event++) {
       int at = cursors[event];
       int from = at + lead.length;
-      long word = Words.at(bytes, from);
-      int digits = Words.wholeDigits(word);
+      long word = ByteTests.at(bytes, from);
+      int digits = ByteTests.wholeDigits(word);
       if (digits > 0 && lead.standsAt(bytes, at)) {
-        long value = Words.number(word, digits);
-        long rest = Words.at(bytes, from + digits);
-        if (Words.startsWithDigit(rest)) {
-          int more = Words.first(Words.notDigit(rest));
-          value = value * Decimals.powerOfTen(more) + Words.number(rest, more);
+        long value = ByteTests.number(word, digits);
+        long rest = ByteTests.at(bytes, from + digits);
+        if (ByteTests.startsWithDigit(rest)) {
+          int more = ByteTests.first(ByteTests.notDigit(rest));
+          value = value * Decimals.powerOfTen(more) + ByteTests.number(rest, more);
           digits += more;
         }
         if (value <= max && digits < 2 * Long.BYTES) {

@@ -34,7 +34,7 @@ public final class JsonDecoder {
     INTEGER,
     COPY,
     SKIP,
-    /** A path, which only a {@link Shape} fills. Otherwise its document is delivered. */
+    /** A path, which only a {@link EventShape} fills. Otherwise its document is delivered. */
     PATH,
     NONE
   }
@@ -163,7 +163,7 @@ public final class JsonDecoder {
 
   /** Adds the events that can be read, in order, and empties the list. */
   public void addAll(Events events, Events.Rejections rejections) {
-    Shape shape = events.size == 0 ? null : shapes.next(events);
+    EventShape shape = events.size == 0 ? null : shapes.next(events);
     int firstRow = rows;
     if (shape != null) {
       shape.read(events, firstRow);
@@ -200,7 +200,7 @@ public final class JsonDecoder {
   /**
    * Fills a row's defaults in, or returns false if only the event's text tells missing from null.
    */
-  private boolean hasDefaults(Shape shape, int row) {
+  private boolean hasDefaults(EventShape shape, int row) {
     for (Map.Entry<Integer, Vector> value : defaults.entrySet()) {
       Vector column = vectors[value.getKey()];
       if (shape.lacks(column)) {
@@ -322,9 +322,9 @@ public final class JsonDecoder {
       return;
     }
     if (shortcut == Shortcut.INTEGER && length > 0 && length <= Long.BYTES) {
-      long word = Words.at(texts.bytes, start);
-      if (Words.first(Words.notDigit(word)) >= length) {
-        ((LongVector) vector).add(Words.number(word, length));
+      long word = ByteTests.at(texts.bytes, start);
+      if (ByteTests.first(ByteTests.notDigit(word)) >= length) {
+        ((LongVector) vector).add(ByteTests.number(word, length));
         return;
       }
     } else if (shortcut == Shortcut.COPY && checkedText) {

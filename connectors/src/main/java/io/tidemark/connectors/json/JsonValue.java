@@ -3,7 +3,7 @@ package io.tidemark.connectors.json;
 import static io.tidemark.connectors.json.Tokens.DECLINED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.types.json.Json;
+import io.tidemark.types.Json;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

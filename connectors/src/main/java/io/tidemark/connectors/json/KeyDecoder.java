@@ -3,9 +3,9 @@ package io.tidemark.connectors.json;
 import io.tidemark.connectors.json.JsonValue.Member;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.Utf8;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowOrder;
-import io.tidemark.types.text.Utf8;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -182,7 +182,7 @@ public final class KeyDecoder {
 
   /** Registries count their ids from 1, whereas a small binary number starts with zeros. */
   private static boolean hasId(byte[] bytes, int header) {
-    return (int) Words.at(bytes, header + 1) != 0;
+    return (int) ByteTests.at(bytes, header + 1) != 0;
   }
 
   private static boolean isBinary(byte[] bytes, int from, int end) {

@@ -46,9 +46,9 @@ final class Lead {
     exactName = match.exact();
     signs = match.signs();
     firstMask = length >= Long.BYTES ? -1 : (1L << (Byte.SIZE * length)) - 1;
-    firstWord = Words.at(text, 0);
+    firstWord = ByteTests.at(text, 0);
     lastWordAt = Math.max(0, length - Long.BYTES);
-    lastWord = Words.at(text, lastWordAt);
+    lastWord = ByteTests.at(text, lastWordAt);
   }
 
   /** Returns whether these bytes stand at the position, wholly before the end. */
@@ -58,14 +58,14 @@ final class Lead {
 
   boolean standsAt(byte[] bytes, int at) {
     long differences =
-        (Words.at(bytes, at) ^ firstWord) | (Words.at(bytes, at + lastWordAt) ^ lastWord);
+        (ByteTests.at(bytes, at) ^ firstWord) | (ByteTests.at(bytes, at + lastWordAt) ^ lastWord);
     return (differences & firstMask) == 0 && (length <= 2 * Long.BYTES || hasMiddle(bytes, at));
   }
 
   private boolean hasMiddle(byte[] bytes, int at) {
     long differences = 0;
     for (int i = Long.BYTES; i < lastWordAt; i += Long.BYTES) {
-      differences |= Words.at(bytes, at + i) ^ Words.at(text, i);
+      differences |= ByteTests.at(bytes, at + i) ^ ByteTests.at(text, i);
     }
     return differences == 0;
   }

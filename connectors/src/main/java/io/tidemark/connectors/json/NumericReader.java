@@ -30,17 +30,17 @@ final class NumericReader extends FieldReader {
     for (int event = 0; event < events.size; event++) {
       int at = cursors[event];
       int from = at + lead.length;
-      long whole = Words.at(bytes, from);
-      int digits = Words.wholeDigits(whole);
+      long whole = ByteTests.at(bytes, from);
+      int digits = ByteTests.wholeDigits(whole);
       if (digits > 0 && digits <= maxWholeDigits && lead.standsAt(bytes, at)) {
         boolean hasPoint = (byte) (whole >>> (Byte.SIZE * digits)) == '.';
-        long fraction = Words.at(bytes, from + digits + 1);
-        int places = hasPoint ? Words.first(Words.notDigit(fraction)) : 0;
+        long fraction = ByteTests.at(bytes, from + digits + 1);
+        int places = hasPoint ? ByteTests.first(ByteTests.notDigit(fraction)) : 0;
         if (places <= Math.min(maxScale, MAX_DIGITS)) {
           int scale = declared ? maxScale : places;
-          long unscaled = Words.number(whole, digits) * Decimals.powerOfTen(scale);
+          long unscaled = ByteTests.number(whole, digits) * Decimals.powerOfTen(scale);
           if (places > 0) {
-            unscaled += Words.number(fraction, places) * Decimals.powerOfTen(scale - places);
+            unscaled += ByteTests.number(fraction, places) * Decimals.powerOfTen(scale - places);
             digits += 1 + places;
           }
           column.set(firstRow + event, unscaled, scale);

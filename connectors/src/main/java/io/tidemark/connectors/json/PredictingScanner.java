@@ -4,7 +4,7 @@ import static io.tidemark.connectors.json.Tokens.DECLINED;
 import static io.tidemark.connectors.json.Tokens.expect;
 import static io.tidemark.connectors.json.Tokens.skipSpace;
 
-import io.tidemark.types.text.Utf8;
+import io.tidemark.types.Utf8;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -88,8 +88,8 @@ final class PredictingScanner {
       return null;
     }
     int length = after - from;
-    long head = Words.at(bytes, from) << (Byte.SIZE * Math.max(0, Long.BYTES - length));
-    long tail = length > Long.BYTES ? Words.at(bytes, after - Long.BYTES) : 0;
+    long head = ByteTests.at(bytes, from) << (Byte.SIZE * Math.max(0, Long.BYTES - length));
+    long tail = length > Long.BYTES ? ByteTests.at(bytes, after - Long.BYTES) : 0;
     int hash = (int) (((31 * head + tail + length) * MIXER) >>> (Long.SIZE - Byte.SIZE));
     // Two slots, so that two names with one hash do not keep evicting each other.
     int slot = Math.floorMod(hash, KNOWN_LEADS);

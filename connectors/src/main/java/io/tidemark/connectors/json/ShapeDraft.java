@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the {@link Shape} of one valid event. An object with wanted paths is opened: its braces
- * become part of the leads, so its fields are read as those at the top are.
+ * Makes the {@link EventShape} of one valid event. An object with wanted paths is opened: its
+ * braces become part of the leads, so its fields are read as those at the top are.
  */
 final class ShapeDraft {
   private static final int MAX_FIELDS = 256;
@@ -58,11 +58,11 @@ final class ShapeDraft {
   }
 
   /** Returns null if no shape can read the event. */
-  static @Nullable Shape of(Target target, byte[] event) {
+  static @Nullable EventShape of(Target target, byte[] event) {
     return new ShapeDraft(target, event).shape();
   }
 
-  private @Nullable Shape shape() {
+  private @Nullable EventShape shape() {
     BitSet named = new BitSet();
     int signs = 0;
     while (at == 0 || !Tokens.closes(event, at, event.length)) {
@@ -87,7 +87,7 @@ final class ShapeDraft {
     Vector[] vectors = target.vectors;
     return Wrappers.inDoubt(signs)
         ? null
-        : new Shape(
+        : new EventShape(
             fields,
             IntStream.range(0, vectors.length)
                 .filter(column -> !filled.get(column))

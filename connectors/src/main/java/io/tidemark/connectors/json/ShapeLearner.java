@@ -6,7 +6,8 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the {@link Shape}s that a source's events have lately had. Producers may differ in theirs.
+ * Keeps the {@link EventShape}s that a source's events have lately had. Producers may differ in
+ * theirs.
  */
 final class ShapeLearner {
   private static final int MAX_SHAPES = 4;
@@ -19,7 +20,7 @@ final class ShapeLearner {
   private final ShapeDraft.Target target;
 
   /** The newest first. */
-  private final Deque<Shape> shapes = new ArrayDeque<>();
+  private final Deque<EventShape> shapes = new ArrayDeque<>();
 
   private int tried;
   private int declined;
@@ -34,7 +35,7 @@ final class ShapeLearner {
   }
 
   /** Returns the shape to try on some events, or null if none is worth trying. */
-  @Nullable Shape next(Events events) {
+  @Nullable EventShape next(Events events) {
     if (tried >= ROUND_EVENTS) {
       endRound();
     }
@@ -43,7 +44,7 @@ final class ShapeLearner {
       return null;
     }
     tried += events.size;
-    for (Shape shape : shapes) {
+    for (EventShape shape : shapes) {
       if (shapes.size() == 1 || shape.fits(events, 0)) {
         return shape;
       }
@@ -62,7 +63,7 @@ final class ShapeLearner {
   /** A shape that keeps failing, as when the order changes with every event, is tried ever less. */
   private void endRound() {
     boolean failed = 2 * declined > tried;
-    Shape learned = 8 * declined > tried ? ShapeDraft.of(target, model) : null;
+    EventShape learned = 8 * declined > tried ? ShapeDraft.of(target, model) : null;
     if (learned != null) {
       if (shapes.size() == MAX_SHAPES) {
         shapes.removeLast();

@@ -28,7 +28,7 @@ final class TextReader extends FieldReader {
       int length = quote - from;
       if (length <= Long.BYTES) {
         column.reserveBytes(Long.BYTES);
-        Words.put(column.data, column.used, Words.at(bytes, from));
+        ByteTests.put(column.data, column.used, ByteTests.at(bytes, from));
         column.take(firstRow + event, length);
       } else {
         column.set(firstRow + event, bytes, from, length);

@@ -46,7 +46,7 @@ final class TimestampReader extends FieldReader {
     for (int event = 0; event < events.size; event++) {
       int at = cursors[event];
       int from = at + lead.length + 1;
-      if (lead.standsAt(bytes, at) && (byte) Words.at(bytes, from - 1) == '"') {
+      if (lead.standsAt(bytes, at) && (byte) ByteTests.at(bytes, from - 1) == '"') {
         long micros = microsInMinute(bytes, from);
         if (micros != UNUSUAL
             && (isInLastMinute(bytes, from) || learnMinute(bytes, from, micros))) {
@@ -60,10 +60,10 @@ final class TimestampReader extends FieldReader {
   }
 
   private long microsInMinute(byte[] bytes, int from) {
-    long word = Words.at(bytes, from + SECONDS_AT);
-    long seconds = Words.number(word >>> Byte.SIZE, 2);
+    long word = ByteTests.at(bytes, from + SECONDS_AT);
+    long seconds = ByteTests.number(word >>> Byte.SIZE, 2);
     if ((byte) word != ':'
-        || Words.first(Words.notDigit(word >>> Byte.SIZE)) != 2
+        || ByteTests.first(ByteTests.notDigit(word >>> Byte.SIZE)) != 2
         || seconds > 59) {
       return UNUSUAL;
     }
@@ -72,18 +72,18 @@ final class TimestampReader extends FieldReader {
     if ((byte) (word >>> (3 * Byte.SIZE)) != '.') {
       return micros;
     }
-    long fraction = Words.at(bytes, from + FRACTION_AT);
-    int digits = Words.first(Words.notDigit(fraction));
+    long fraction = ByteTests.at(bytes, from + FRACTION_AT);
+    int digits = ByteTests.first(ByteTests.notDigit(fraction));
     zoneAt = from + FRACTION_AT + digits;
     return digits == 0 || digits > MICRO_DIGITS
         ? UNUSUAL
-        : micros + Words.number(fraction, digits) * Decimals.powerOfTen(MICRO_DIGITS - digits);
+        : micros + ByteTests.number(fraction, digits) * Decimals.powerOfTen(MICRO_DIGITS - digits);
   }
 
   private boolean isInLastMinute(byte[] bytes, int from) {
-    return ((Words.at(bytes, from) ^ dateWord)
-            | (Words.at(bytes, from + Long.BYTES) ^ clockWord)
-            | ((Words.at(bytes, zoneAt) & zoneMask) ^ zoneWord))
+    return ((ByteTests.at(bytes, from) ^ dateWord)
+            | (ByteTests.at(bytes, from + Long.BYTES) ^ clockWord)
+            | ((ByteTests.at(bytes, zoneAt) & zoneMask) ^ zoneWord))
         == 0;
   }
 
@@ -96,12 +96,12 @@ final class TimestampReader extends FieldReader {
     if (time == IsoTimestamps.OTHER_FORM) {
       return false;
     }
-    dateWord = Words.at(bytes, from);
-    clockWord = Words.at(bytes, from + Long.BYTES);
+    dateWord = ByteTests.at(bytes, from);
+    clockWord = ByteTests.at(bytes, from + Long.BYTES);
     minuteMicros = time - micros;
     zoneBytes = quote + 1 - zoneAt;
     zoneMask = (1L << (Byte.SIZE * zoneBytes)) - 1;
-    zoneWord = Words.at(bytes, zoneAt) & zoneMask;
+    zoneWord = ByteTests.at(bytes, zoneAt) & zoneMask;
     return true;
   }
 }

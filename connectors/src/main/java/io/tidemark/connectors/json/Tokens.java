@@ -29,7 +29,7 @@ final class Tokens {
   }
 
   boolean stringsWereAscii() {
-    return (stringBits & Words.TOP_BITS) == 0;
+    return (stringBits & ByteTests.TOP_BITS) == 0;
   }
 
   /** Returns the position after any value, which white space may precede. */
@@ -74,15 +74,15 @@ final class Tokens {
 
   /** Returns the closing quote of a string that starts here and is ASCII without escapes. */
   static int asciiStringEnd(byte[] bytes, int from) {
-    if ((byte) Words.at(bytes, from) != '"') {
+    if ((byte) ByteTests.at(bytes, from) != '"') {
       return DECLINED;
     }
     // The zeros past the array's end stop this.
     for (int at = from + 1; ; at += Long.BYTES) {
-      long word = Words.at(bytes, at);
-      long stops = Words.endsPlainString(word) | (word & Words.TOP_BITS);
+      long word = ByteTests.at(bytes, at);
+      long stops = ByteTests.endsPlainString(word) | (word & ByteTests.TOP_BITS);
       if (stops != 0) {
-        int length = Words.first(stops);
+        int length = ByteTests.first(stops);
         return (byte) (word >>> (Byte.SIZE * length)) == '"' ? at + length : DECLINED;
       }
     }
@@ -115,11 +115,11 @@ final class Tokens {
 
   private int plainEnd(byte[] bytes, int from, int end) {
     for (int at = from; at < end; at += Long.BYTES) {
-      long word = Words.at(bytes, at);
-      long stops = Words.endsPlainString(word);
+      long word = ByteTests.at(bytes, at);
+      long stops = ByteTests.endsPlainString(word);
       stringBits |= word & ((stops - 1) & ~stops);
       if (stops != 0) {
-        int stop = at + Words.first(stops);
+        int stop = at + ByteTests.first(stops);
         return stop < end ? stop : DECLINED;
       }
     }
@@ -146,10 +146,10 @@ final class Tokens {
   private static int digitsEnd(byte[] bytes, int from, int end) {
     int at = from;
     long others;
-    while ((others = Words.notDigit(Words.at(bytes, at))) == 0 && at < end) {
+    while ((others = ByteTests.notDigit(ByteTests.at(bytes, at))) == 0 && at < end) {
       at += Long.BYTES;
     }
-    at += Words.first(others);
+    at += ByteTests.first(others);
     return at > from && at < end ? at : DECLINED;
   }
 

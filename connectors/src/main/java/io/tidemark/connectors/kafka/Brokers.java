@@ -54,7 +54,7 @@ final class Brokers implements AutoCloseable {
   private final Metrics metrics = new Metrics();
   private final Selector selector;
   private final NetworkClient client;
-  private final ReceiveBuffers buffers = ReadBudget.OF_PROCESS.receiveBuffers;
+  private final ReceiveBuffers buffers = FetchBudget.OF_PROCESS.receiveBuffers;
   private final Map<Node, Awaited> awaited = new HashMap<>();
   private boolean lacksMemory;
   private int oversizedBytes;

@@ -31,13 +31,13 @@ final class FetchAnswers {
 
   private final TopicLink link;
   private final Partitions partitions;
-  private final ReadBudget budget;
+  private final FetchBudget budget;
   private final Tombstones tombstones;
   private final Map<Integer, Integer> damagedFetches = new HashMap<>();
   private final Map<Integer, Integer> outdatedFetches = new HashMap<>();
   private long served;
 
-  FetchAnswers(TopicLink link, Partitions partitions, ReadBudget budget, Tombstones tombstones) {
+  FetchAnswers(TopicLink link, Partitions partitions, FetchBudget budget, Tombstones tombstones) {
     this.link = link;
     this.partitions = partitions;
     this.budget = budget;

@@ -99,7 +99,7 @@ final class Fetcher {
 
   private final TopicLink link;
   private final Partitions partitions;
-  private final ReadBudget budget;
+  private final FetchBudget budget;
   private final Clock clock;
   private final Tombstones tombstones;
   private final FetchAnswers answers;
@@ -117,7 +117,7 @@ final class Fetcher {
 
   private OptionalLong otherIdSinceNanos = OptionalLong.empty();
 
-  Fetcher(TopicLink link, Partitions partitions, ReadBudget budget, Clock clock) {
+  Fetcher(TopicLink link, Partitions partitions, FetchBudget budget, Clock clock) {
     this.link = link;
     this.partitions = partitions;
     this.budget = budget;

@@ -24,7 +24,7 @@ final class KafkaReader implements SourceReader {
   private final Fetcher fetcher;
   private final LinkThread thread;
   private final AtomicBoolean closed = new AtomicBoolean();
-  private final ReadBudget budget;
+  private final FetchBudget budget;
   private final Supplier<RecordDecoder> decoders;
 
   /** By lane, so that a slicer's arrays stay in one core's cache. */
@@ -33,7 +33,7 @@ final class KafkaReader implements SourceReader {
   KafkaReader(
       TopicLink link,
       Supplier<RecordDecoder> decoders,
-      ReadBudget budget,
+      FetchBudget budget,
       SourceType.Surroundings surroundings) {
     this.decoders = decoders;
     this.budget = budget;

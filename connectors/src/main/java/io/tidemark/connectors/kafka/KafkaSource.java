@@ -23,7 +23,7 @@ import org.apache.kafka.common.utils.Utils;
  * @param startAt where its history begins, as the timestamp of a request for offsets
  */
 public record KafkaSource(
-    List<Node> seeds, String topic, BrokerLogin login, RecordFormat format, long startAt)
+    List<Node> seeds, String topic, BrokerLogin login, SourceFormat format, long startAt)
     implements SourceType {
   private static final int MAX_PORT = 65_535;
 
@@ -48,7 +48,7 @@ public record KafkaSource(
         seeds,
         topic,
         new BrokerLogin(options),
-        new RecordFormat(source, options),
+        new SourceFormat(source, options),
         startAt(options));
   }
 
@@ -64,7 +64,7 @@ public record KafkaSource(
     return new KafkaReader(
         new TopicLink(this, surroundings),
         () -> format.decoder(wanted, surroundings.clock()),
-        ReadBudget.OF_PROCESS,
+        FetchBudget.OF_PROCESS,
         surroundings);
   }
 

@@ -21,7 +21,7 @@ final class OpenBatch implements AutoCloseable {
   int refusals;
 
   private final BufferSupplier buffers;
-  private final ReadBudget.Account account;
+  private final FetchBudget.Account account;
   private long grantedBytes;
   private final InputStream in;
 
@@ -32,7 +32,7 @@ final class OpenBatch implements AutoCloseable {
   OpenBatch(
       DefaultRecordBatch batch,
       BufferSupplier buffers,
-      ReadBudget.Account account,
+      FetchBudget.Account account,
       long grantedBytes) {
     this.account = account;
     this.grantedBytes = grantedBytes;

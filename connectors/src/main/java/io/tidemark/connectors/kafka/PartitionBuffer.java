@@ -56,7 +56,7 @@ final class PartitionBuffer {
   boolean unanswered;
 
   private final Object lock;
-  private final ReadBudget budget;
+  private final FetchBudget budget;
   private final Deque<Held> batches = new ArrayDeque<>();
   private long heldBytes;
   private @Nullable OpenBatch resting;
@@ -82,7 +82,7 @@ final class PartitionBuffer {
   private int deliveredEpoch = SourceReader.NO_MARK;
   private int leastNextEpoch = SourceReader.NO_MARK;
 
-  PartitionBuffer(Object lock, ReadBudget budget, String identity, int index, long offset) {
+  PartitionBuffer(Object lock, FetchBudget budget, String identity, int index, long offset) {
     this.lock = lock;
     this.budget = budget;
     this.identity = identity;

@@ -22,7 +22,7 @@ final class Partitions {
   /** A trouble that lasts this long is an obstacle, and its partition holds no other back. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final ReadBudget budget;
+  private final FetchBudget budget;
   private final Clock clock;
   private final Runnable wakeFetcher;
   private final Map<Integer, PartitionBuffer> byIndex = new TreeMap<>();
@@ -46,7 +46,7 @@ final class Partitions {
   /** Why records wait for the decoder, if it has said so. */
   private @Nullable String decoderObstacle;
 
-  Partitions(ReadBudget budget, Clock clock, Runnable wakeFetcher) {
+  Partitions(FetchBudget budget, Clock clock, Runnable wakeFetcher) {
     this.wakeFetcher = wakeFetcher;
     this.budget = budget;
     this.clock = clock;

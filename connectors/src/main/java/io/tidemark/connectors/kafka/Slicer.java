@@ -65,7 +65,7 @@ final class Slicer {
 
   final RowPositions positions = new RowPositions();
 
-  private final ReadBudget budget;
+  private final FetchBudget budget;
   private final RecordDecoder decoder;
   private final byte[] window = new byte[WINDOW_BYTES];
   private final RecordCursor record = new RecordCursor();
@@ -75,7 +75,7 @@ final class Slicer {
   private int oversizedBytes;
   private long grantedBytes;
 
-  Slicer(ReadBudget budget, RecordDecoder decoder) {
+  Slicer(FetchBudget budget, RecordDecoder decoder) {
     this.budget = budget;
     this.decoder = decoder;
   }

@@ -1,18 +1,18 @@
 package io.tidemark.connectors.marketplace;
 
-import static io.tidemark.connectors.marketplace.Field.ACTION;
-import static io.tidemark.connectors.marketplace.Field.BUYER_ID;
-import static io.tidemark.connectors.marketplace.Field.COUNTRY;
-import static io.tidemark.connectors.marketplace.Field.DELTA;
-import static io.tidemark.connectors.marketplace.Field.ITEM_ID;
-import static io.tidemark.connectors.marketplace.Field.KIND;
-import static io.tidemark.connectors.marketplace.Field.ORDER_ID;
-import static io.tidemark.connectors.marketplace.Field.QUANTITY;
-import static io.tidemark.connectors.marketplace.Field.SELLER_ID;
-import static io.tidemark.connectors.marketplace.Field.SESSION_ID;
-import static io.tidemark.connectors.marketplace.Field.TS;
-import static io.tidemark.connectors.marketplace.Field.UNIT_PRICE;
-import static io.tidemark.connectors.marketplace.Field.WAREHOUSE_ID;
+import static io.tidemark.connectors.marketplace.EventField.ACTION;
+import static io.tidemark.connectors.marketplace.EventField.BUYER_ID;
+import static io.tidemark.connectors.marketplace.EventField.COUNTRY;
+import static io.tidemark.connectors.marketplace.EventField.DELTA;
+import static io.tidemark.connectors.marketplace.EventField.ITEM_ID;
+import static io.tidemark.connectors.marketplace.EventField.KIND;
+import static io.tidemark.connectors.marketplace.EventField.ORDER_ID;
+import static io.tidemark.connectors.marketplace.EventField.QUANTITY;
+import static io.tidemark.connectors.marketplace.EventField.SELLER_ID;
+import static io.tidemark.connectors.marketplace.EventField.SESSION_ID;
+import static io.tidemark.connectors.marketplace.EventField.TS;
+import static io.tidemark.connectors.marketplace.EventField.UNIT_PRICE;
+import static io.tidemark.connectors.marketplace.EventField.WAREHOUSE_ID;
 
 import java.util.Arrays;
 import java.util.List;
@@ -40,7 +40,7 @@ public enum EventStream {
     return Arrays.stream(values()).filter(stream -> stream.sqlName().equals(sqlName)).findFirst();
   }
 
-  public List<Field> fields() {
+  public List<EventField> fields() {
     return switch (this) {
       case ORDERS ->
           List.of(ORDER_ID, TS, BUYER_ID, SELLER_ID, ITEM_ID, KIND, QUANTITY, UNIT_PRICE, COUNTRY);

@@ -5,7 +5,7 @@ public final class Marketplace {
   /** How far an event's {@code ts} may lie before the time at which it is due. */
   public static final int MAX_LATENESS_MILLIS = 2 * 60 * 60 * 1000;
 
-  private static final int COUNTRIES = Field.COUNTRY.words().length;
+  private static final int COUNTRIES = EventField.COUNTRY.words().length;
   private static final int WAREHOUSES = 50;
   private static final int MIN_PRICE_CENTS = 100;
   private static final int MAX_PRICE_CENTS = 250_000;
@@ -71,7 +71,7 @@ public final class Marketplace {
     long key = mix(eventSalt, sequence * 10 + stream.tenths);
     long timing = mix(key, 1);
     boolean late = low(timing, 100) == 0;
-    event.set(Field.TS, late ? dueMillis - high(timing, MAX_LATENESS_MILLIS) : dueMillis);
+    event.set(EventField.TS, late ? dueMillis - high(timing, MAX_LATENESS_MILLIS) : dueMillis);
     switch (stream) {
       case ORDERS -> order(key, sequence, dueMillis, event);
       case CARTS -> cart(key, dueMillis, event);
@@ -118,33 +118,33 @@ public final class Marketplace {
     if (low(travel, 100) < 3) {
       country = (country + 1 + high(travel, COUNTRIES - 1)) % COUNTRIES;
     }
-    event.set(Field.ORDER_ID, sequence + 1);
-    event.set(Field.BUYER_ID, buyer);
-    event.set(Field.SELLER_ID, sellerOf(item));
-    event.set(Field.ITEM_ID, item);
-    event.set(Field.KIND, low(details, 100) < 4 ? 1 : 0);
-    event.set(Field.QUANTITY, 1 + high(details, 3));
-    event.set(Field.UNIT_PRICE, priceCentsOf(item));
-    event.set(Field.COUNTRY, country);
+    event.set(EventField.ORDER_ID, sequence + 1);
+    event.set(EventField.BUYER_ID, buyer);
+    event.set(EventField.SELLER_ID, sellerOf(item));
+    event.set(EventField.ITEM_ID, item);
+    event.set(EventField.KIND, low(details, 100) < 4 ? 1 : 0);
+    event.set(EventField.QUANTITY, 1 + high(details, 3));
+    event.set(EventField.UNIT_PRICE, priceCentsOf(item));
+    event.set(EventField.COUNTRY, country);
   }
 
   private void cart(long key, long dueMillis, Event event) {
     long details = mix(key, 4);
-    event.set(Field.SESSION_ID, mix(key, 5));
-    event.set(Field.BUYER_ID, buyer(mix(key, 3)));
-    event.set(Field.ITEM_ID, wantedItem(mix(key, 2), dueMillis));
-    event.set(Field.ACTION, low(details, 100) < 20 ? 1 : 0);
-    event.set(Field.QUANTITY, 1 + high(details, 3));
+    event.set(EventField.SESSION_ID, mix(key, 5));
+    event.set(EventField.BUYER_ID, buyer(mix(key, 3)));
+    event.set(EventField.ITEM_ID, wantedItem(mix(key, 2), dueMillis));
+    event.set(EventField.ACTION, low(details, 100) < 20 ? 1 : 0);
+    event.set(EventField.QUANTITY, 1 + high(details, 3));
   }
 
   private void stockMove(long key, long dueMillis, Event event) {
     int item = item(mix(key, 2), dueMillis);
     long details = mix(key, 4);
     boolean writtenOff = low(details, 100) < 5;
-    event.set(Field.ITEM_ID, item);
-    event.set(Field.SELLER_ID, sellerOf(item));
-    event.set(Field.WAREHOUSE_ID, 1 + low(mix(key, 5), WAREHOUSES));
-    event.set(Field.DELTA, writtenOff ? -1 - high(details, 5) : 1 + high(details, 50));
+    event.set(EventField.ITEM_ID, item);
+    event.set(EventField.SELLER_ID, sellerOf(item));
+    event.set(EventField.WAREHOUSE_ID, 1 + low(mix(key, 5), WAREHOUSES));
+    event.set(EventField.DELTA, writtenOff ? -1 - high(details, 5) : 1 + high(details, 50));
   }
 
   /** Returns the value at an index of the SplitMix64 sequence that starts from a state. */

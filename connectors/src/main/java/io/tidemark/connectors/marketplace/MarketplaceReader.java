@@ -46,7 +46,7 @@ final class MarketplaceReader implements SourceReader {
     this.source = source;
     this.clock = clock;
     wanted = columns.stream().toArray();
-    words = source.fields().stream().map(Field::words).toArray(byte[][][]::new);
+    words = source.fields().stream().map(EventField::words).toArray(byte[][][]::new);
   }
 
   @Override
@@ -166,7 +166,7 @@ final class MarketplaceReader implements SourceReader {
   }
 
   private void fill(Rows rows, int column, int count) {
-    Field field = source.fields().get(column);
+    EventField field = source.fields().get(column);
     Vector vector = rows.vectors[column];
     for (int row = 0; row < count; row++) {
       long value = rows.events.get(row).get(field);
@@ -180,9 +180,9 @@ final class MarketplaceReader implements SourceReader {
         }
         case HEX -> {
           BytesVector text = (BytesVector) vector;
-          text.reserveBytes(Field.HEX_DIGITS);
-          Field.writeHex(value, text.data, text.used);
-          text.take(row, Field.HEX_DIGITS);
+          text.reserveBytes(EventField.HEX_DIGITS);
+          EventField.writeHex(value, text.data, text.used);
+          text.take(row, EventField.HEX_DIGITS);
         }
       }
     }

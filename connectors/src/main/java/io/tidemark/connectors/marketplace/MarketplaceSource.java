@@ -23,7 +23,7 @@ import java.util.List;
 public record MarketplaceSource(
     Marketplace marketplace,
     EventStream stream,
-    List<Field> fields,
+    List<EventField> fields,
     List<SqlType> types,
     long maxEvents,
     String identity)
@@ -88,8 +88,8 @@ public record MarketplaceSource(
     return (int) options.number(name, fallback, 1, Population.MAX_KEYS);
   }
 
-  private static Field fieldOf(EventStream stream, Column column) {
-    Field field =
+  private static EventField fieldOf(EventStream stream, Column column) {
+    EventField field =
         stream.fields().stream()
             .filter(candidate -> candidate.sqlName().equals(column.name()))
             .findFirst()
@@ -103,14 +103,14 @@ public record MarketplaceSource(
   }
 
   private static SqlException noSuchField(EventStream stream, Column column) {
-    List<String> names = stream.fields().stream().map(Field::sqlName).toList();
+    List<String> names = stream.fields().stream().map(EventField::sqlName).toList();
     return new SqlException(
         SqlState.UNDEFINED_COLUMN,
         "stream %s has no field \"%s\"; it has %s"
             .formatted(stream.sqlName(), column.name(), String.join(", ", names)));
   }
 
-  private static boolean holds(SqlType type, Field.Form form) {
+  private static boolean holds(SqlType type, EventField.Form form) {
     return switch (form) {
       case NUMBER -> type.equals(SqlType.INTEGER) || type.equals(SqlType.BIGINT);
       case LARGE_NUMBER -> type.equals(SqlType.BIGINT);
@@ -124,7 +124,7 @@ public record MarketplaceSource(
     };
   }
 
-  private static String usualType(Field.Form form) {
+  private static String usualType(EventField.Form form) {
     return switch (form) {
       case NUMBER -> "integer or bigint";
       case LARGE_NUMBER -> "bigint";

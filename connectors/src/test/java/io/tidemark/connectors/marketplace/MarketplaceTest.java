@@ -86,9 +86,9 @@ class MarketplaceTest {
     Event event = new Event();
     for (long offset = saleStart; offset < saleStart + count; offset++) {
       marketplace.generate(EventStream.ORDERS, 0, offset, event);
-      refunds += event.get(Field.KIND) == 1 ? 1 : 0;
-      late += event.get(Field.TS) < schedule.dueMillis(EventStream.ORDERS, 0, offset) ? 1 : 0;
-      byItem.merge(event.get(Field.ITEM_ID), 1.0, Double::sum);
+      refunds += event.get(EventField.KIND) == 1 ? 1 : 0;
+      late += event.get(EventField.TS) < schedule.dueMillis(EventStream.ORDERS, 0, offset) ? 1 : 0;
+      byItem.merge(event.get(EventField.ITEM_ID), 1.0, Double::sum);
     }
     assertThat(refunds / count).isCloseTo(0.04, withinPercentage(10));
     assertThat(late / count).isCloseTo(0.01, withinPercentage(15));

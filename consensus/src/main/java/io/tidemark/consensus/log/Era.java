@@ -12,18 +12,20 @@ import java.util.SortedMap;
  * @param voters sorted
  * @param seats of the voters, except in the first era, whose addresses the operator gives
  */
-public record Era(int number, List<NodeId> voters, SortedMap<NodeId, Seat> seats, Snapshot start) {
+public record Era(
+    int number, List<NodeId> voters, SortedMap<NodeId, Seat> seats, LogSnapshot start) {
   /** What a node knows that has never been a voter. */
-  public static final Era NONE = new Era(0, List.of(), Collections.emptySortedMap(), Snapshot.NONE);
+  public static final Era NONE =
+      new Era(0, List.of(), Collections.emptySortedMap(), LogSnapshot.NONE);
 
   /** Where a voter listens, and which run of it was alive before the era began. */
   public record Seat(String address, long run) {}
 
   public static Era first(List<NodeId> voters) {
-    return new Era(1, voters, Collections.emptySortedMap(), Snapshot.NONE);
+    return new Era(1, voters, Collections.emptySortedMap(), LogSnapshot.NONE);
   }
 
-  public Era next(SortedMap<NodeId, Seat> nextSeats, Snapshot state) {
+  public Era next(SortedMap<NodeId, Seat> nextSeats, LogSnapshot state) {
     return new Era(number + 1, List.copyOf(nextSeats.keySet()), nextSeats, state);
   }
 

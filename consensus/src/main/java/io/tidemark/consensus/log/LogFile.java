@@ -1,8 +1,8 @@
 package io.tidemark.consensus.log;
 
-import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Disk;
-import io.tidemark.runtime.Stored;
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.runtime.codec.Stored;
 import io.tidemark.types.NodeId;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -17,10 +17,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class LogFile {
   /** What could be read. A damaged file still gives the log up to the damage. */
-  public record Contents(Condition condition, Era era, int term, History history) {}
+  public record Contents(DiskCondition condition, Era era, int term, LogContents history) {}
 
   @Stored("consensus-log-image")
-  record Image(Era era, int term, History history) {}
+  record Image(Era era, int term, LogContents history) {}
 
   /** Sets the term, and replaces the entries from an index on. */
   @Stored("consensus-log-update")
@@ -50,11 +50,11 @@ public final class LogFile {
    */
   public Contents read() {
     if (!exists()) {
-      return new Contents(Condition.EMPTY, first, 0, History.EMPTY);
+      return new Contents(DiskCondition.EMPTY, first, 0, LogContents.EMPTY);
     }
     Blocks.Scan scan = Blocks.scan(readableBytes());
     if (scan.bodies().isEmpty()) {
-      return new Contents(Condition.DAMAGED, first, 0, History.EMPTY);
+      return new Contents(DiskCondition.DAMAGED, first, 0, LogContents.EMPTY);
     }
     Image image = Codec.decodeStored(scan.bodies().getFirst(), Image.class, WHAT);
     if (image.era().number() == 1 && !image.era().voters().equals(first.voters())) {
@@ -65,18 +65,21 @@ public final class LogFile {
               + first.voters());
     }
     int term = image.term();
-    var log = new Log(image.history());
+    var log = new MemoryLog(image.history());
     for (byte[] body : scan.bodies().subList(1, scan.bodies().size())) {
       Update update = Codec.decodeStored(body, Update.class, WHAT);
       term = update.term();
       log.replaceFrom(update.fromIndex(), update.entries());
     }
     return new Contents(
-        scan.damaged() ? Condition.DAMAGED : Condition.INTACT, image.era(), term, log.history());
+        scan.damaged() ? DiskCondition.DAMAGED : DiskCondition.INTACT,
+        image.era(),
+        term,
+        log.history());
   }
 
   /** Replaces the file, atomically and durably. */
-  public void rewrite(Era era, int term, History history) {
+  public void rewrite(Era era, int term, LogContents history) {
     Disk.File old = appender;
     appender = null;
     if (old != null) {

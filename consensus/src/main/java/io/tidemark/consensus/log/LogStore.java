@@ -26,7 +26,7 @@ public final class LogStore {
   private final LogFile file;
   private final Loop loop;
   private final Loop diskLoop;
-  private final Log log;
+  private final MemoryLog log;
   private final Era era;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private Consumer<Position> onSync = _ -> {};
@@ -41,13 +41,13 @@ public final class LogStore {
   private @Nullable String failure;
 
   /** Starts to replace the file with this term and history. */
-  public LogStore(LogFile file, Loop loop, Loop diskLoop, Era era, int term, History history) {
+  public LogStore(LogFile file, Loop loop, Loop diskLoop, Era era, int term, LogContents history) {
     this.file = file;
     this.loop = loop;
     this.diskLoop = diskLoop;
     this.era = era;
     this.term = term;
-    log = new Log(history);
+    log = new MemoryLog(history);
     changed();
   }
 
@@ -55,7 +55,7 @@ public final class LogStore {
     return term;
   }
 
-  public Log log() {
+  public MemoryLog log() {
     return log;
   }
 
@@ -76,7 +76,7 @@ public final class LogStore {
     changed();
   }
 
-  public void setSnapshot(Snapshot snapshot) {
+  public void setSnapshot(LogSnapshot snapshot) {
     log.setSnapshot(snapshot);
     needsRewrite = true;
     changed();
@@ -146,7 +146,7 @@ public final class LogStore {
   private Runnable nextWrite() {
     int currentTerm = term;
     if (needsRewrite) {
-      History history = log.history();
+      LogContents history = log.history();
       return () -> file.rewrite(era, currentTerm, history);
     }
     var update =

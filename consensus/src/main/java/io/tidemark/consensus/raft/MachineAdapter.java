@@ -1,9 +1,9 @@
 package io.tidemark.consensus.raft;
 
 import io.microraft.statemachine.StateMachine;
-import io.tidemark.consensus.log.Log;
+import io.tidemark.consensus.log.LogSnapshot;
+import io.tidemark.consensus.log.MemoryLog;
 import io.tidemark.consensus.log.Operation;
-import io.tidemark.consensus.log.Snapshot;
 import io.tidemark.runtime.Platform;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,10 +13,10 @@ import java.util.function.Consumer;
  */
 final class MachineAdapter implements StateMachine {
   private final Platform platform;
-  private final Log log;
+  private final MemoryLog log;
   private final RaftEngine.Listener listener;
 
-  MachineAdapter(Platform platform, Log log, RaftEngine.Listener listener) {
+  MachineAdapter(Platform platform, MemoryLog log, RaftEngine.Listener listener) {
     this.platform = platform;
     this.log = log;
     this.listener = listener;
@@ -45,7 +45,7 @@ final class MachineAdapter implements StateMachine {
   public void installSnapshot(long index, List<Object> chunks) {
     haltOnFailure(
         platform,
-        () -> listener.restore(new Snapshot(log.positionAt(index), (byte[]) chunks.getFirst())));
+        () -> listener.restore(new LogSnapshot(log.positionAt(index), (byte[]) chunks.getFirst())));
   }
 
   @Override

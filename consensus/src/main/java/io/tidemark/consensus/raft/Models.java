@@ -10,10 +10,10 @@ import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.log.SnapshotEntry;
 import io.microraft.persistence.RestoredRaftState;
 import io.tidemark.consensus.log.Entry;
-import io.tidemark.consensus.log.History;
+import io.tidemark.consensus.log.LogContents;
+import io.tidemark.consensus.log.LogSnapshot;
 import io.tidemark.consensus.log.Operation;
 import io.tidemark.consensus.log.Position;
-import io.tidemark.consensus.log.Snapshot;
 import io.tidemark.consensus.wire.Voters;
 import java.util.List;
 
@@ -65,7 +65,7 @@ final class Models {
     return members;
   }
 
-  SnapshotChunk chunkOf(Snapshot snapshot) {
+  SnapshotChunk chunkOf(LogSnapshot snapshot) {
     return FACTORY
         .createSnapshotChunkBuilder()
         .setTerm(snapshot.position().term())
@@ -78,7 +78,7 @@ final class Models {
   }
 
   /** The voter may have voted in this term before it restarted, so its vote counts as spent. */
-  RestoredRaftState restoredState(int term, History history) {
+  RestoredRaftState restoredState(int term, LogContents history) {
     return new RestoredRaftState(
         FACTORY
             .createRaftEndpointPersistentStateBuilder()
@@ -92,7 +92,7 @@ final class Models {
   }
 
   /** MicroRaft takes a snapshot at index 0 for none. */
-  private SnapshotEntry entryOf(Snapshot snapshot) {
+  private SnapshotEntry entryOf(LogSnapshot snapshot) {
     return FACTORY
         .createSnapshotEntryBuilder()
         .setTerm(snapshot.position().term())

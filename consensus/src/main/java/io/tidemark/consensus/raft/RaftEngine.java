@@ -8,11 +8,11 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.report.RaftNodeReport;
+import io.tidemark.consensus.log.LogSnapshot;
 import io.tidemark.consensus.log.LogStore;
 import io.tidemark.consensus.log.Operation;
 import io.tidemark.consensus.log.Position;
-import io.tidemark.consensus.log.Snapshot;
-import io.tidemark.consensus.wire.Message;
+import io.tidemark.consensus.wire.VoterMessage;
 import io.tidemark.consensus.wire.Voters;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Loop;
@@ -34,7 +34,7 @@ public final class RaftEngine {
 
     byte[] snapshot();
 
-    void restore(Snapshot snapshot);
+    void restore(LogSnapshot snapshot);
 
     /** Says that this voter does not lead, whether or not it did. */
     void notLeading();
@@ -56,7 +56,7 @@ public final class RaftEngine {
   private final Listener listener;
   private final RandomGenerator random;
   private final Backoff backoff;
-  private final Gate gate;
+  private final DurabilityGate gate;
   private final RaftNodeImpl node;
   private @Nullable NodeId lastLeader;
   private int lostElections;
@@ -77,7 +77,9 @@ public final class RaftEngine {
     random = platform.newRandom();
     var models = new Models(voters);
     backoff = new Backoff(platform.clock());
-    gate = new Gate(voters, store, new Translator(models, voters.run()), platform.clock(), backoff);
+    gate =
+        new DurabilityGate(
+            voters, store, new Translator(models, voters.run()), platform.clock(), backoff);
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
@@ -102,16 +104,16 @@ public final class RaftEngine {
     node.start();
   }
 
-  public void receive(NodeId from, Message.Raft message) {
+  public void receive(NodeId from, VoterMessage.Raft message) {
     // MicroRaft ignores the term of a refusal. A voter with the best log but an old term would
     // then never be heard, and never let another win.
-    if (message instanceof Message.PreVote(int term, boolean granted)
+    if (message instanceof VoterMessage.PreVote(int term, boolean granted)
         && !granted
         && term > store.term() + 1) {
       node.toFollower(term);
     }
     // With the old leader dead, this many refusals leave no majority: the vote is likely split.
-    if (message instanceof Message.Vote vote
+    if (message instanceof VoterMessage.Vote vote
         && !vote.granted()
         && hasRole(RaftRole.CANDIDATE, vote.term())
         && ++refusals == node.state().votingMemberCount() / 2) {
@@ -119,10 +121,11 @@ public final class RaftEngine {
     }
     // MicroRaft leaves the offer of a snapshot that it has passed unanswered, so the leader would
     // repeat it until its next snapshot. A heartbeat from that position gets the commit index back.
-    Message.Raft answerable =
-        message instanceof Message.Install offer
+    VoterMessage.Raft answerable =
+        message instanceof VoterMessage.Install offer
                 && offer.position().index() < node.state().commitIndex()
-            ? new Message.Append(offer.term(), offer.sequence(), offer.position(), List.of(), 0)
+            ? new VoterMessage.Append(
+                offer.term(), offer.sequence(), offer.position(), List.of(), 0)
             : message;
     gate.receive(from, answerable, node::handle);
   }

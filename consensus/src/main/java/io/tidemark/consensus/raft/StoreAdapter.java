@@ -6,13 +6,13 @@ import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
+import io.tidemark.consensus.log.LogSnapshot;
 import io.tidemark.consensus.log.LogStore;
-import io.tidemark.consensus.log.Snapshot;
 import java.util.List;
 
 /**
  * Passes MicroRaft's changes to the store without waiting for the disk. MicroRaft takes them for
- * durable, so {@link Gate} holds back whatever depends on that.
+ * durable, so {@link DurabilityGate} holds back whatever depends on that.
  */
 final class StoreAdapter implements RaftStore {
   private final LogStore store;
@@ -38,7 +38,7 @@ final class StoreAdapter implements RaftStore {
 
   @Override
   public void persistSnapshotChunk(SnapshotChunk chunk) {
-    store.setSnapshot(new Snapshot(Models.positionOf(chunk), (byte[]) chunk.getOperation()));
+    store.setSnapshot(new LogSnapshot(Models.positionOf(chunk), (byte[]) chunk.getOperation()));
   }
 
   /** The snapshot has already replaced them. */

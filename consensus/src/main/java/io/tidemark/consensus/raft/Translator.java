@@ -14,9 +14,9 @@ import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
+import io.tidemark.consensus.log.LogSnapshot;
 import io.tidemark.consensus.log.Position;
-import io.tidemark.consensus.log.Snapshot;
-import io.tidemark.consensus.wire.Message;
+import io.tidemark.consensus.wire.VoterMessage;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import java.util.HashMap;
@@ -41,46 +41,46 @@ final class Translator {
     this.run = run;
   }
 
-  Message.Raft toWire(NodeId to, RaftMessage message) {
+  VoterMessage.Raft toWire(NodeId to, RaftMessage message) {
     int term = message.getTerm();
     return switch (message) {
       case PreVoteRequest request ->
-          new Message.AskPreVote(
+          new VoterMessage.AskPreVote(
               term, new Position(request.getLastLogTerm(), request.getLastLogIndex()));
-      case PreVoteResponse response -> new Message.PreVote(term, response.isGranted());
+      case PreVoteResponse response -> new VoterMessage.PreVote(term, response.isGranted());
       case VoteRequest request ->
-          new Message.AskVote(
+          new VoterMessage.AskVote(
               term,
               new Position(request.getLastLogTerm(), request.getLastLogIndex()),
               run,
               !request.isSticky());
       case VoteResponse response ->
-          new Message.Vote(term, response.isGranted(), requireNonNull(candidateRuns.get(to)));
+          new VoterMessage.Vote(term, response.isGranted(), requireNonNull(candidateRuns.get(to)));
       case AppendEntriesRequest request ->
-          new Message.Append(
+          new VoterMessage.Append(
               term,
               request.getFlowControlSequenceNumber(),
               new Position(request.getPreviousLogTerm(), request.getPreviousLogIndex()),
               Models.fromLibrary(request.getLogEntries()),
               request.getCommitIndex());
       case AppendEntriesSuccessResponse response ->
-          new Message.Appended(
+          new VoterMessage.Appended(
               term, response.getFlowControlSequenceNumber(), response.getLastLogIndex());
       case AppendEntriesFailureResponse response ->
-          new Message.NotAppended(
+          new VoterMessage.NotAppended(
               term, response.getFlowControlSequenceNumber(), response.getExpectedNextIndex());
       case InstallSnapshotRequest request -> toWire(request);
       case InstallSnapshotResponse response ->
-          new Message.AskSnapshot(
+          new VoterMessage.AskSnapshot(
               term, response.getFlowControlSequenceNumber(), response.getSnapshotIndex());
       default -> throw new InvariantViolation("MicroRaft sent " + message);
     };
   }
 
-  RaftMessage fromWire(NodeId from, Message.Raft message) {
+  RaftMessage fromWire(NodeId from, VoterMessage.Raft message) {
     var sender = new Member(from);
     return switch (message) {
-      case Message.AskPreVote(int term, Position end) ->
+      case VoterMessage.AskPreVote(int term, Position end) ->
           FACTORY
               .createPreVoteRequestBuilder()
               .setGroupId(GROUP)
@@ -89,7 +89,7 @@ final class Translator {
               .setLastLogTerm(end.term())
               .setLastLogIndex(end.index())
               .build();
-      case Message.PreVote(int term, boolean granted) ->
+      case VoterMessage.PreVote(int term, boolean granted) ->
           FACTORY
               .createPreVoteResponseBuilder()
               .setGroupId(GROUP)
@@ -97,7 +97,7 @@ final class Translator {
               .setTerm(term)
               .setGranted(granted)
               .build();
-      case Message.AskVote(int term, Position end, long candidateRun, boolean invited) -> {
+      case VoterMessage.AskVote(int term, Position end, long candidateRun, boolean invited) -> {
         candidateRuns.put(from, candidateRun);
         yield FACTORY
             .createVoteRequestBuilder()
@@ -109,7 +109,7 @@ final class Translator {
             .setSticky(!invited)
             .build();
       }
-      case Message.Vote(int term, boolean granted, long candidateRun) ->
+      case VoterMessage.Vote(int term, boolean granted, long candidateRun) ->
           FACTORY
               .createVoteResponseBuilder()
               .setGroupId(GROUP)
@@ -117,7 +117,7 @@ final class Translator {
               .setTerm(term)
               .setGranted(granted && candidateRun == run)
               .build();
-      case Message.TakeOver(int term, Position end) ->
+      case VoterMessage.TakeOver(int term, Position end) ->
           FACTORY
               .createTriggerLeaderElectionRequestBuilder()
               .setGroupId(GROUP)
@@ -126,8 +126,8 @@ final class Translator {
               .setLastLogTerm(end.term())
               .setLastLogIndex(end.index())
               .build();
-      case Message.Append append -> fromWire(sender, append);
-      case Message.Appended(int term, long sequence, long lastIndex) ->
+      case VoterMessage.Append append -> fromWire(sender, append);
+      case VoterMessage.Appended(int term, long sequence, long lastIndex) ->
           FACTORY
               .createAppendEntriesSuccessResponseBuilder()
               .setGroupId(GROUP)
@@ -136,7 +136,7 @@ final class Translator {
               .setFlowControlSequenceNumber(sequence)
               .setLastLogIndex(lastIndex)
               .build();
-      case Message.NotAppended(int term, long sequence, long expectedIndex) ->
+      case VoterMessage.NotAppended(int term, long sequence, long expectedIndex) ->
           FACTORY
               .createAppendEntriesFailureResponseBuilder()
               .setGroupId(GROUP)
@@ -145,8 +145,8 @@ final class Translator {
               .setFlowControlSequenceNumber(sequence)
               .setExpectedNextIndex(expectedIndex)
               .build();
-      case Message.Install install -> fromWire(sender, install);
-      case Message.AskSnapshot(int term, long sequence, long index) ->
+      case VoterMessage.Install install -> fromWire(sender, install);
+      case VoterMessage.AskSnapshot(int term, long sequence, long index) ->
           FACTORY
               .createInstallSnapshotResponseBuilder()
               .setGroupId(GROUP)
@@ -158,16 +158,16 @@ final class Translator {
     };
   }
 
-  private static Message.Install toWire(InstallSnapshotRequest request) {
+  private static VoterMessage.Install toWire(InstallSnapshotRequest request) {
     SnapshotChunk chunk = request.getSnapshotChunk();
-    return new Message.Install(
+    return new VoterMessage.Install(
         request.getTerm(),
         request.getFlowControlSequenceNumber(),
         new Position(request.getSnapshotTerm(), request.getSnapshotIndex()),
         chunk == null ? null : (byte[]) chunk.getOperation());
   }
 
-  private static RaftMessage fromWire(Member sender, Message.Append append) {
+  private static RaftMessage fromWire(Member sender, VoterMessage.Append append) {
     return FACTORY
         .createAppendEntriesRequestBuilder()
         .setGroupId(GROUP)
@@ -181,7 +181,7 @@ final class Translator {
         .build();
   }
 
-  private RaftMessage fromWire(Member sender, Message.Install install) {
+  private RaftMessage fromWire(Member sender, VoterMessage.Install install) {
     byte[] state = install.state();
     return FACTORY
         .createInstallSnapshotRequestBuilder()
@@ -194,7 +194,7 @@ final class Translator {
         .setSnapshotIndex(install.position().index())
         .setTotalSnapshotChunkCount(1)
         .setSnapshotChunk(
-            state == null ? null : models.chunkOf(new Snapshot(install.position(), state)))
+            state == null ? null : models.chunkOf(new LogSnapshot(install.position(), state)))
         .setSnapshottedMembers(List.of(sender))
         .setGroupMembersView(models.members())
         .build();

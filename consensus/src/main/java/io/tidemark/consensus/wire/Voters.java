@@ -1,8 +1,8 @@
 package io.tidemark.consensus.wire;
 
-import io.tidemark.consensus.log.Condition;
+import io.tidemark.consensus.log.DiskCondition;
 import io.tidemark.consensus.log.Era;
-import io.tidemark.consensus.log.History;
+import io.tidemark.consensus.log.LogContents;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
@@ -55,16 +55,20 @@ public final class Voters {
     return left;
   }
 
-  public void send(NodeId to, Message message) {
+  public void send(NodeId to, VoterMessage message) {
     if (!left) {
-      network.send(to, Channel.RAFT, new Letter.Within(era.number(), message));
+      network.send(to, Channel.RAFT, new Envelope.Within(era.number(), message));
     }
   }
 
   /** Tells a restarted voter what this one holds. */
   public void answer(
-      NodeId to, Message.Survey survey, Condition condition, int term, History history) {
-    History newer = history.end().isAfter(survey.end()) ? history : null;
-    send(to, new Message.Report(survey.run(), survey.round(), all(), condition, term, newer));
+      NodeId to,
+      VoterMessage.Survey survey,
+      DiskCondition condition,
+      int term,
+      LogContents history) {
+    LogContents newer = history.end().isAfter(survey.end()) ? history : null;
+    send(to, new VoterMessage.Report(survey.run(), survey.round(), all(), condition, term, newer));
   }
 }

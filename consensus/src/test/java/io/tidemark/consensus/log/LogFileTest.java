@@ -24,7 +24,7 @@ class LogFileTest {
     file.rewrite(
         Era.first(VOTERS),
         1,
-        new History(new Snapshot(new Position(1, 4), new byte[] {7}), List.of(entry(1, 5))));
+        new LogContents(new LogSnapshot(new Position(1, 4), new byte[] {7}), List.of(entry(1, 5))));
     file.append(new LogFile.Update(1, 6, List.of(entry(1, 6), entry(1, 7))));
     lastBlockStart = (int) disk.usedBytes();
     file.append(new LogFile.Update(3, 6, List.of(entry(2, 6))));
@@ -34,7 +34,7 @@ class LogFileTest {
   void readsBackTheSnapshotTermAndEntries() {
     LogFile.Contents contents = file.read();
 
-    assertThat(contents.condition()).isEqualTo(Condition.INTACT);
+    assertThat(contents.condition()).isEqualTo(DiskCondition.INTACT);
     assertThat(contents.term()).isEqualTo(3);
     assertThat(contents.history().snapshot().state()).containsExactly(7);
     assertThat(contents.history().entries()).containsExactly(entry(1, 5), entry(2, 6));
@@ -48,7 +48,7 @@ class LogFileTest {
       disk.flipByte(PATH, position);
 
       assertThat(contents.condition())
-          .isEqualTo(position < lastBlockStart ? Condition.DAMAGED : Condition.INTACT);
+          .isEqualTo(position < lastBlockStart ? DiskCondition.DAMAGED : DiskCondition.INTACT);
       assertThat(contents.history().end())
           .isIn(Position.START, new Position(1, 5), new Position(1, 7));
     }

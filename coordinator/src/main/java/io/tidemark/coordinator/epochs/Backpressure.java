@@ -3,7 +3,7 @@ package io.tidemark.coordinator.epochs;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewError;
-import io.tidemark.protocol.BuildProgress;
+import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.SourceProgress;
@@ -52,7 +52,7 @@ public record Backpressure(Set<RelationId> held) {
   }
 
   private static boolean replays(Relation.View view, RelationId source, CommittedEpoch latest) {
-    BuildProgress build = latest.builds().get(view.id());
+    BackfillProgress build = latest.builds().get(view.id());
     SourceProgress live = latest.sources().get(source);
     long[] offsets = build == null ? null : build.offsets().get(source);
     return offsets != null && live != null && !Arrays.equals(offsets, live.offsets());

@@ -3,13 +3,12 @@ package io.tidemark.coordinator.epochs;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.coordinator.Broadcast;
-import io.tidemark.coordinator.placement.CopyIndex;
-import io.tidemark.coordinator.placement.Limits;
-import io.tidemark.coordinator.placement.Stalls;
-import io.tidemark.coordinator.placement.Workers;
+import io.tidemark.coordinator.placement.PlacementLimits;
+import io.tidemark.coordinator.placement.ReplicaIndex;
+import io.tidemark.coordinator.placement.StallDetector;
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
-import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.Assignment;
@@ -17,7 +16,7 @@ import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.Placement;
-import io.tidemark.protocol.Tempo;
+import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.protocol.ToCoordinator.Work;
 import io.tidemark.protocol.ToWorker;
@@ -49,17 +48,17 @@ public final class EpochDriver {
   private final Clock clock;
   private final NodeId self;
   private final Broadcast broadcast;
-  private final RollCall sealing = new RollCall();
-  private final RollCall storing = new RollCall();
+  private final ReadinessCheck sealing = new ReadinessCheck();
+  private final ReadinessCheck storing = new ReadinessCheck();
   private final ClusterState state;
-  private final Workers workers;
+  private final WorkerHeartbeats workers;
   private final SourceWatch watch;
-  private final Pacing pacing;
+  private final EpochSizer pacing;
   private final Commits commits;
-  private final Builds builds;
+  private final Backfills builds;
   private final EpochPlanner planner;
-  private final Readers readers;
-  private final Cadence cadence;
+  private final PartitionAssigner readers;
+  private final EpochLength cadence;
   private final long generation;
 
   /** The version of the placement that began the generation. */
@@ -81,11 +80,11 @@ public final class EpochDriver {
 
   /** Where the driver's records go, and whose copies they wait for. */
   public interface Commits {
-    CopyIndex copies();
+    ReplicaIndex copies();
 
     void commit(Stamp predecessor, CommittedEpoch epoch, List<RelationId> written);
 
-    void append(LogRecord record);
+    void append(CommitLogRecord record);
   }
 
   private static final class Epoch {
@@ -125,16 +124,16 @@ public final class EpochDriver {
   public EpochDriver(
       Platform platform,
       ClusterState state,
-      Workers workers,
+      WorkerHeartbeats workers,
       Broadcast broadcast,
       SourceWatch watch,
-      Pacing pacing,
-      Readers readers,
+      EpochSizer pacing,
+      PartitionAssigner readers,
       Commits commits) {
     this.clock = platform.clock();
     self = platform.network().self();
     this.broadcast = broadcast;
-    cadence = new Cadence(clock);
+    cadence = new EpochLength(clock);
     assignment = Assignment.of(state.placement());
     firstVersion = assignment.version();
     this.readers = readers;
@@ -143,7 +142,7 @@ public final class EpochDriver {
     this.watch = watch;
     this.pacing = pacing;
     this.commits = commits;
-    builds = new Builds(clock, state, watch, commits::append);
+    builds = new Backfills(clock, state, watch, commits::append);
     planner =
         new EpochPlanner(clock, state, workers, watch, pacing, readers, builds, commits::append);
     generation = state.placement().generation();
@@ -230,12 +229,12 @@ public final class EpochDriver {
   }
 
   /** Describes what the next step waits for. */
-  public Stalls.Holdup holdup() {
+  public StallDetector.Holdup holdup() {
     List<NodeId> inSync = commits.copies().inSyncNodes();
     Epoch due = epochs.peekFirst();
     long overdueNanos = overdueNanos();
     if (overdueNanos == 0) {
-      return new Stalls.Holdup(0, 0, inSync.size(), new TreeMap<>(), List.of());
+      return new StallDetector.Holdup(0, 0, inSync.size(), new TreeMap<>(), List.of());
     }
     boolean sealed = due != null && !due.results.isEmpty();
     Stream<NodeId> late =
@@ -256,7 +255,7 @@ public final class EpochDriver {
                     workers.isUp(node) && workers.status(node).placementVersion() < firstVersion)
                 .toList()
             : sealed ? List.of() : unopened(epochs.stream().skip(1).findFirst().orElseThrow());
-    return new Stalls.Holdup(
+    return new StallDetector.Holdup(
         overdueNanos,
         due != null && sealed ? Math.min(overdueNanos, clock.nanos() - due.sealedNanos) : 0,
         inSync.size(),
@@ -309,9 +308,9 @@ public final class EpochDriver {
     }
     long restNanos = isResting() ? cadence.restNanos(open.openedNanos) : 0;
     if (ageNanos >= Math.max(restNanos, open.opener.length().toNanos())) {
-      return inFlight < Limits.EPOCHS_IN_FLIGHT;
+      return inFlight < PlacementLimits.EPOCHS_IN_FLIGHT;
     }
-    return inFlight == 0 && ageNanos >= Limits.HURRIED_EPOCH_NANOS && isAwaited(open);
+    return inFlight == 0 && ageNanos >= PlacementLimits.HURRIED_EPOCH_NANOS && isAwaited(open);
   }
 
   /** Returns whether anything has come since the open epoch began that needs epochs. */
@@ -405,7 +404,7 @@ public final class EpochDriver {
         .toList();
   }
 
-  private Tempo tempo() {
+  private Timings tempo() {
     return assignment.grid().tempo();
   }
 
@@ -434,7 +433,7 @@ public final class EpochDriver {
     if (epochs.stream().skip(1).findFirst().orElseThrow().opener.resting()) {
       next = next.beforeRest();
     }
-    handOn(CutOffs.in(epoch.assignment.members(), epoch.results, proposed, watch));
+    handOn(CutOffWorkers.in(epoch.assignment.members(), epoch.results, proposed, watch));
     commits.commit(
         proposed.stamp(),
         next,
@@ -455,7 +454,7 @@ public final class EpochDriver {
     return true;
   }
 
-  private void handOn(CutOffs cutOffs) {
+  private void handOn(CutOffWorkers cutOffs) {
     cutOffs
         .members()
         .forEach((source, nodes) -> nodes.forEach(node -> readers.avoid(source, node)));
@@ -486,7 +485,7 @@ public final class EpochDriver {
                   catalog.get(reading.view()).name(),
                   failure));
     } else if (state.whyStopped(reading.source()) == null) {
-      commits.append(new LogRecord.StopSource(reading.source(), failure));
+      commits.append(new CommitLogRecord.StopSource(reading.source(), failure));
     }
   }
 }

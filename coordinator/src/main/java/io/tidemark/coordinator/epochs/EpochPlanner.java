@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
-import io.tidemark.coordinator.placement.Limits;
-import io.tidemark.coordinator.placement.Workers;
+import io.tidemark.coordinator.placement.PlacementLimits;
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
-import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.NeededDeletes;
 import io.tidemark.plan.Relation;
@@ -39,13 +39,13 @@ final class EpochPlanner {
 
   private final Clock clock;
   private final ClusterState state;
-  private final Workers workers;
+  private final WorkerHeartbeats workers;
   private final SourceWatch watch;
-  private final Pacing pacing;
-  private final Readers readers;
-  private final Builds builds;
-  private final Consumer<LogRecord> log;
-  private final TimeCut timeCut = new TimeCut();
+  private final EpochSizer pacing;
+  private final PartitionAssigner readers;
+  private final Backfills builds;
+  private final Consumer<CommitLogRecord> log;
+  private final SourceAlignment timeCut = new SourceAlignment();
 
   /** As committed, plus the partitions that were found since. */
   private final SortedMap<RelationId, SourceProgress> sources = new TreeMap<>();
@@ -66,12 +66,12 @@ final class EpochPlanner {
   EpochPlanner(
       Clock clock,
       ClusterState state,
-      Workers workers,
+      WorkerHeartbeats workers,
       SourceWatch watch,
-      Pacing pacing,
-      Readers readers,
-      Builds builds,
-      Consumer<LogRecord> log) {
+      EpochSizer pacing,
+      PartitionAssigner readers,
+      Backfills builds,
+      Consumer<CommitLogRecord> log) {
     this.clock = clock;
     this.state = state;
     this.workers = workers;
@@ -101,13 +101,13 @@ final class EpochPlanner {
     SortedMap<RelationId, Long> oldest = new TreeMap<>();
     sources.forEach((id, progress) -> {
       if (isReadable(catalog, id)
-          && Builds.hasPublishedReader(catalog, id)
+          && Backfills.hasPublishedReader(catalog, id)
           && !watch.isUnreachable(id)) {
         oldest.put(id, oldestUnreadMillis(stamp.generation(), id, progress));
       }
     });
     readers.follow(assignment.members(), sources.keySet());
-    if (clock.nanos() - reviewedNanos >= Limits.REVIEW.toNanos()) {
+    if (clock.nanos() - reviewedNanos >= PlacementLimits.REVIEW.toNanos()) {
       reviewReaders();
     }
     List<EpochPlan.Load> loads =
@@ -152,7 +152,7 @@ final class EpochPlanner {
     List<EpochPlan.Replay> replays =
         backpressure.slowed(
             builds.replays(catalog, source, progress, pacing.replayBudget(workers.worstStrain())));
-    boolean live = Builds.hasPublishedReader(catalog, source);
+    boolean live = Backfills.hasPublishedReader(catalog, source);
     long[] starts = ((Relation.Source) catalog.get(source)).gaps().past(progress.offsets());
     List<long[]> builders = builds.startsOf(catalog, source);
     if (!live && !builders.isEmpty()) {
@@ -201,7 +201,7 @@ final class EpochPlanner {
     SourceMonitor.Found found = watch.found(source);
     if (known == null) {
       if (found != null) {
-        long[] origins = BuildStarts.originsOf(relation, found);
+        long[] origins = BackfillStarts.originsOf(relation, found);
         sources.put(
             source,
             new SourceProgress(
@@ -219,7 +219,7 @@ final class EpochPlanner {
       // A partition that was added later is read from offset 0: what is gone from it was skipped.
       origins = Arrays.copyOf(origins, Math.max(origins.length, found.starts().length));
     } else if (found != null && state.whyStopped(source) == null) {
-      log.accept(new LogRecord.StopSource(source, "its topic was deleted and created again"));
+      log.accept(new CommitLogRecord.StopSource(source, "its topic was deleted and created again"));
     }
     SourceProgress latest = committed == null ? known : committed;
     sources.put(

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewErrors;
-import io.tidemark.protocol.BuildProgress;
+import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -43,11 +43,11 @@ final class EpochSummary {
 
   CommittedEpoch toCommit(SourceWatch watch, long wallMillis) {
     SortedMap<RelationId, SourceProgress> sources = new TreeMap<>();
-    SortedMap<RelationId, BuildProgress> builds = new TreeMap<>();
+    SortedMap<RelationId, BackfillProgress> builds = new TreeMap<>();
     planned
         .plan()
         .loads()
-        .forEach(load -> builds.put(load.view(), new BuildProgress(load.to(), new TreeMap<>())));
+        .forEach(load -> builds.put(load.view(), new BackfillProgress(load.to(), new TreeMap<>())));
     for (EpochPlan.Feed feed : planned.plan().feeds()) {
       SourceProgress before = previous.sources().get(feed.source());
       long[] earlier = before == null ? new long[0] : before.offsets();
@@ -105,7 +105,7 @@ final class EpochSummary {
       if (before != null
           && !Arrays.equals(before.offsets(), now.offsets())
           && !watch.isUnreachable(source.getKey())
-          && Builds.hasPublishedReader(planned.catalog(), source.getKey())) {
+          && Backfills.hasPublishedReader(planned.catalog(), source.getKey())) {
         lag = Math.max(lag, wallMillis - Math.max(now.beganMillis(), now.completeMillis()));
       }
     }

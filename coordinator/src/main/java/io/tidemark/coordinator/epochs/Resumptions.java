@@ -2,7 +2,7 @@ package io.tidemark.coordinator.epochs;
 
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.state.ClusterState;
-import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.NeededDeletes;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceGaps;
@@ -26,12 +26,13 @@ public final class Resumptions {
   private final Clock clock;
   private final ClusterState state;
   private final SourceWatch watch;
-  private final Consumer<LogRecord> log;
+  private final Consumer<CommitLogRecord> log;
 
   /** When each request first came, by the wall clock. */
-  private final Map<LogRecord.Submitted, Long> held = new LinkedHashMap<>();
+  private final Map<CommitLogRecord.Submitted, Long> held = new LinkedHashMap<>();
 
-  public Resumptions(Clock clock, ClusterState state, SourceWatch watch, Consumer<LogRecord> log) {
+  public Resumptions(
+      Clock clock, ClusterState state, SourceWatch watch, Consumer<CommitLogRecord> log) {
     this.clock = clock;
     this.state = state;
     this.watch = watch;
@@ -39,7 +40,7 @@ public final class Resumptions {
   }
 
   /** Takes a request if it is a RESUME, and returns whether it is. */
-  public boolean take(LogRecord.Submitted request) {
+  public boolean take(CommitLogRecord.Submitted request) {
     if (resumesIn(request).isEmpty()) {
       return false;
     }
@@ -50,8 +51,9 @@ public final class Resumptions {
 
   /** Logs the requests that can be decided. */
   public void step() {
-    for (LogRecord.Submitted request : List.copyOf(held.keySet())) {
-      LogRecord decision = decideAll(request, held.merge(request, clock.wallMillis(), Math::min));
+    for (CommitLogRecord.Submitted request : List.copyOf(held.keySet())) {
+      CommitLogRecord decision =
+          decideAll(request, held.merge(request, clock.wallMillis(), Math::min));
       if (decision != null) {
         held.remove(request);
         log.accept(decision);
@@ -63,16 +65,16 @@ public final class Resumptions {
   }
 
   /** Decides each RESUME of a transaction as if it had come alone. */
-  private @Nullable LogRecord decideAll(LogRecord.Submitted request, long sinceMillis) {
+  private @Nullable CommitLogRecord decideAll(CommitLogRecord.Submitted request, long sinceMillis) {
     if (!(request.command() instanceof Command.Define(Statement.Steps transaction))) {
       return decide(request, sinceMillis);
     }
     List<Statement.Step> steps = new ArrayList<>();
     for (Statement.Step step : transaction.steps()) {
-      LogRecord decision = decide(asking(request, step.ddl()), sinceMillis);
+      CommitLogRecord decision = decide(asking(request, step.ddl()), sinceMillis);
       switch (decision) {
-        case LogRecord.Submitted _ -> steps.add(step);
-        case LogRecord.SkipGaps skip ->
+        case CommitLogRecord.Submitted _ -> steps.add(step);
+        case CommitLogRecord.SkipGaps skip ->
             steps.add(new Statement.Step(step.ddl(), step.firstId(), step.idCount(), skip.gaps()));
         case null, default -> {
           return decision;
@@ -82,12 +84,13 @@ public final class Resumptions {
     return asking(request, new Statement.Steps(transaction.token(), steps, transaction.writes()));
   }
 
-  private static LogRecord.Submitted asking(LogRecord.Submitted request, Statement.Ddl ddl) {
-    return new LogRecord.Submitted(request.gateway(), request.id(), new Command.Define(ddl));
+  private static CommitLogRecord.Submitted asking(
+      CommitLogRecord.Submitted request, Statement.Ddl ddl) {
+    return new CommitLogRecord.Submitted(request.gateway(), request.id(), new Command.Define(ddl));
   }
 
   /** Returns the names of the sources that a request resumes. */
-  private static List<String> resumesIn(LogRecord.Submitted request) {
+  private static List<String> resumesIn(CommitLogRecord.Submitted request) {
     return request.command() instanceof Command.Define(Statement.Ddl ddl)
         ? ddl.parts().stream()
             .flatMap(part -> Stream.ofNullable(resumeIn(asking(request, part))))
@@ -96,7 +99,7 @@ public final class Resumptions {
         : List.of();
   }
 
-  private @Nullable LogRecord decide(LogRecord.Submitted request, long sinceMillis) {
+  private @Nullable CommitLogRecord decide(CommitLogRecord.Submitted request, long sinceMillis) {
     Statement.PauseSource resume = resumeIn(request);
     if (resume == null
         || !(state.history().newestCatalog().find(resume.name()).orElse(null)
@@ -112,7 +115,7 @@ public final class Resumptions {
     }
     if (progress == null
         || !(resume.skipsGaps()
-            || Builds.hasPublishedReader(state.history().newestCatalog(), source.id()))) {
+            || Backfills.hasPublishedReader(state.history().newestCatalog(), source.id()))) {
       // Its first view decides where it goes on.
       return request;
     }
@@ -154,8 +157,8 @@ public final class Resumptions {
   /**
    * Kafka does not say which records compaction has removed, so that gap covers all unread ones.
    */
-  private @Nullable LogRecord skipGaps(
-      LogRecord.Submitted request,
+  private @Nullable CommitLogRecord skipGaps(
+      CommitLogRecord.Submitted request,
       Relation.Source source,
       SourceProgress progress,
       SourceMonitor.Found found) {
@@ -175,15 +178,15 @@ public final class Resumptions {
             compacted
                 ? Offsets.gaps(Offsets.later(offsets, found.starts()), found.ends())
                 : List.of());
-    return new LogRecord.SkipGaps(request, source.id(), gaps);
+    return new CommitLogRecord.SkipGaps(request, source.id(), gaps);
   }
 
   private static boolean missesDeletes(@Nullable String failure) {
     return failure != null && failure.contains(NeededDeletes.MAY_BE_GONE);
   }
 
-  private @Nullable LogRecord tryReading(
-      LogRecord.Submitted request, Relation.Source source, SourceProgress progress) {
+  private @Nullable CommitLogRecord tryReading(
+      CommitLogRecord.Submitted request, Relation.Source source, SourceProgress progress) {
     TrialRead trial = watch.trial(source, progress);
     if (!trial.isOver()) {
       return null;
@@ -195,15 +198,15 @@ public final class Resumptions {
         .orElse(request);
   }
 
-  private static LogRecord refusal(LogRecord.Submitted request, String reason) {
-    return new LogRecord.Administered(
+  private static CommitLogRecord refusal(CommitLogRecord.Submitted request, String reason) {
+    return new CommitLogRecord.Administered(
         request.gateway(),
         request.id(),
         null,
         new Outcome.Failed(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, reason));
   }
 
-  private static Statement.@Nullable PauseSource resumeIn(LogRecord.Submitted request) {
+  private static Statement.@Nullable PauseSource resumeIn(CommitLogRecord.Submitted request) {
     return request.command() instanceof Command.Define(Statement.PauseSource resume)
             && !resume.paused()
         ? resume

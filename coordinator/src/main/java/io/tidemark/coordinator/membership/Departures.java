@@ -1,6 +1,6 @@
 package io.tidemark.coordinator.membership;
 
-import io.tidemark.coordinator.placement.Leavers;
+import io.tidemark.coordinator.placement.LeavingNodes;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.ToCoordinator.Presence;
@@ -14,13 +14,14 @@ import java.util.Set;
 import java.util.function.LongFunction;
 
 /** Tells the nodes that are stopping, or were removed, when the cluster can do without them. */
-public final class Departures implements Leavers {
+public final class Departures implements LeavingNodes {
   private final Network network;
   private final ClusterState state;
-  private final Register register;
-  private final Succession succession;
+  private final NodeRegistry register;
+  private final VoterChange succession;
 
-  public Departures(Network network, ClusterState state, Register register, Succession succession) {
+  public Departures(
+      Network network, ClusterState state, NodeRegistry register, VoterChange succession) {
     this.network = network;
     this.state = state;
     this.register = register;

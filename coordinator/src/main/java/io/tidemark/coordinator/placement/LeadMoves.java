@@ -15,15 +15,16 @@ import java.util.stream.IntStream;
 
 /** Decides which shards change their leaders: at once where they must, or else a few at a time. */
 final class LeadMoves {
-  private final Workers workers;
-  private final Leavers leavers;
-  private final Trust trust;
+  private final WorkerHeartbeats workers;
+  private final LeavingNodes leavers;
+  private final ReliableWorkers trust;
   private final Weights weights;
 
   /** The inputs for which the last search found nothing to move. */
   private List<Object> levelFor = List.of();
 
-  LeadMoves(Workers workers, Leavers leavers, Trust trust, Weights weights) {
+  LeadMoves(
+      WorkerHeartbeats workers, LeavingNodes leavers, ReliableWorkers trust, Weights weights) {
     this.workers = workers;
     this.leavers = leavers;
     this.trust = trust;
@@ -67,7 +68,8 @@ final class LeadMoves {
       List<NodeId> fit = fit(shard, ready, canLead);
       candidates.add(fit.contains(shard.leader()) ? List.of(shard.leader()) : atHome(shard, fit));
     }
-    return led(shards, Leaders.choose(leaders(shards), candidates, weights::of), shards.size());
+    return led(
+        shards, LeaderPlacer.choose(leaders(shards), candidates, weights::of), shards.size());
   }
 
   /** Takes one step towards leads that match the weights and lie at their shards' homes. */
@@ -84,8 +86,8 @@ final class LeadMoves {
     List<ShardPlacement> next =
         led(
             shards,
-            Leaders.choose(leaders(shards), candidates, weights::of),
-            Math.ceilDiv(shards.size(), Limits.MOVED_ONE_IN));
+            LeaderPlacer.choose(leaders(shards), candidates, weights::of),
+            Math.ceilDiv(shards.size(), PlacementLimits.MOVED_ONE_IN));
     levelFor = next.equals(shards) ? inputs : List.of();
     return next;
   }

@@ -32,7 +32,7 @@ public final class Probation<K> {
       long length =
           last == null
               ? firstNanos
-              : Math.min(2 * last.lengthNanos, Limits.LONGEST_PROBATION.toNanos());
+              : Math.min(2 * last.lengthNanos, PlacementLimits.LONGEST_PROBATION.toNanos());
       terms.put(offender, new Term(now + length, length));
     }
   }

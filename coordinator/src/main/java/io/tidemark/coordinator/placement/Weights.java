@@ -22,7 +22,7 @@ final class Weights {
   }
 
   int of(NodeId node) {
-    return weights.getOrDefault(node, Limits.WEIGHT_STEP);
+    return weights.getOrDefault(node, PlacementLimits.WEIGHT_STEP);
   }
 
   /** Has all other workers start again from the first step. */
@@ -53,13 +53,13 @@ final class Weights {
   }
 
   private static int next(int weight, double busy, double median, boolean behind) {
-    boolean standsOut = busy > Math.max(Limits.ROOMY, Limits.UNEQUAL * median);
+    boolean standsOut = busy > Math.max(PlacementLimits.ROOMY, PlacementLimits.UNEQUAL * median);
     if (standsOut && behind) {
-      double kept = Math.max(1 - Limits.DEEPEST_CUT, Math.sqrt(median / busy));
-      return Math.max(Limits.WEIGHT_STEP, (int) (weight * kept));
+      double kept = Math.max(1 - PlacementLimits.DEEPEST_CUT, Math.sqrt(median / busy));
+      return Math.max(PlacementLimits.WEIGHT_STEP, (int) (weight * kept));
     }
     boolean hasRoom = behind ? busy <= median : !standsOut;
-    return hasRoom ? Math.min(Member.FULL_WEIGHT, weight + Limits.WEIGHT_STEP) : weight;
+    return hasRoom ? Math.min(Member.FULL_WEIGHT, weight + PlacementLimits.WEIGHT_STEP) : weight;
   }
 
   /** Of two in the middle it takes the lower, so that one of two workers can stand out. */

@@ -12,15 +12,15 @@ import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
-import io.tidemark.protocol.Origin;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.Receipts;
 import io.tidemark.protocol.RequestId;
+import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.ToGateway;
-import io.tidemark.runtime.Codec;
-import io.tidemark.runtime.Stored;
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.runtime.codec.Stored;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -41,9 +41,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterState {
   private static final int FORMAT_VERSION = 1;
 
-  private final History history;
+  private final ReadableEpochs history;
   private final SortedMap<RelationId, String> stoppedSources;
-  private final SortedMap<RelationId, LogRecord.Submitted> builds;
+  private final SortedMap<RelationId, CommitLogRecord.Submitted> builds;
   private final SortedMap<NodeId, SortedMap<Long, Receipts>> receipts;
   private Placements placements;
   private long placementAuthor;
@@ -53,18 +53,18 @@ public final class ClusterState {
   @Stored("coordinator-snapshot")
   record Image(
       int formatVersion,
-      History.Image history,
-      LogRecord.Place placed,
+      ReadableEpochs.Image history,
+      CommitLogRecord.Place placed,
       Membership membership,
       SortedMap<RelationId, String> stoppedSources,
-      SortedMap<RelationId, LogRecord.Submitted> builds,
+      SortedMap<RelationId, CommitLogRecord.Submitted> builds,
       SortedMap<NodeId, SortedMap<Long, Receipts>> receipts) {}
 
   /** An outcome to send. */
   public record Reply(NodeId gateway, ToGateway.Settled message) {}
 
   private ClusterState(Image image) {
-    history = new History(image.history());
+    history = new ReadableEpochs(image.history());
     placements = new Placements(image.placed().change());
     placementAuthor = image.placed().author();
     membership = image.membership();
@@ -77,8 +77,8 @@ public final class ClusterState {
     return new ClusterState(
         new Image(
             FORMAT_VERSION,
-            History.Image.EMPTY,
-            new LogRecord.Place(PlacementChange.between(Placement.NONE, Placement.NONE), 0),
+            ReadableEpochs.Image.EMPTY,
+            new CommitLogRecord.Place(PlacementChange.between(Placement.NONE, Placement.NONE), 0),
             Membership.UNCHANGED,
             new TreeMap<>(),
             new TreeMap<>(),
@@ -95,14 +95,14 @@ public final class ClusterState {
         new Image(
             FORMAT_VERSION,
             history.image(),
-            new LogRecord.Place(placements.whole(), placementAuthor),
+            new CommitLogRecord.Place(placements.whole(), placementAuthor),
             membership,
             stoppedSources,
             builds,
             receipts));
   }
 
-  public History history() {
+  public ReadableEpochs history() {
     return history;
   }
 
@@ -134,44 +134,50 @@ public final class ClusterState {
   }
 
   /** Applies a committed record, and returns the outcomes that it decided. */
-  public List<Reply> apply(LogRecord record) {
+  public List<Reply> apply(CommitLogRecord record) {
     List<Reply> replies = new ArrayList<>();
     switch (record) {
-      case LogRecord.Commit commit -> {
+      case CommitLogRecord.Commit commit -> {
         if (commit.epoch().stamp().generation() == placement().generation()
             && commit.predecessor().equals(history.latest().stamp())) {
           commit(commit, replies);
         }
       }
-      case LogRecord.Place place -> place(place);
-      case LogRecord.Restore(Origin origin) -> {
+      case CommitLogRecord.Place place -> place(place);
+      case CommitLogRecord.Restore(RestorePoint origin) -> {
         if (placement().version() == 0) {
           history.startFrom(origin);
         }
       }
-      case LogRecord.Submitted request -> {
+      case CommitLogRecord.Submitted request -> {
         if (receiptsOf(request.gateway(), request.id()).isNew(request.id())) {
           replies.add(settle(request, run(request, replies)));
           failDroppedBuilds(replies);
         }
       }
-      case LogRecord.Administered(NodeId gateway, RequestId id, var change, Outcome outcome) -> {
+      case CommitLogRecord.Administered(
+              NodeId gateway,
+              RequestId id,
+              var change,
+              Outcome outcome) -> {
         if (receiptsOf(gateway, id).isNew(id)) {
           membership = change == null ? membership : membership.with(change);
           replies.add(settle(gateway, id, outcome));
         }
       }
-      case LogRecord.SkipGaps skip -> replies.addAll(skipGaps(skip));
-      case LogRecord.StartBuild start -> startBuild(start);
-      case LogRecord.FinishBuild finish -> finishBuild(finish, replies);
-      case LogRecord.StopSource stop -> stoppedSources.putIfAbsent(stop.source(), stop.reason());
-      case LogRecord.SuspendView(RelationId view, String reason) -> suspend(view, reason, replies);
-      case LogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
+      case CommitLogRecord.SkipGaps skip -> replies.addAll(skipGaps(skip));
+      case CommitLogRecord.StartBuild start -> startBuild(start);
+      case CommitLogRecord.FinishBuild finish -> finishBuild(finish, replies);
+      case CommitLogRecord.StopSource stop ->
+          stoppedSources.putIfAbsent(stop.source(), stop.reason());
+      case CommitLogRecord.SuspendView(RelationId view, String reason) ->
+          suspend(view, reason, replies);
+      case CommitLogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
     }
     return replies;
   }
 
-  private void commit(LogRecord.Commit commit, List<Reply> replies) {
+  private void commit(CommitLogRecord.Commit commit, List<Reply> replies) {
     for (RelationId id : commit.written()) {
       Catalog catalog = history.newestCatalog();
       Build build = catalog.buildOf(id).orElseThrow();
@@ -194,7 +200,7 @@ public final class ClusterState {
     return requireNonNull(builds.get(build.id())).gateway();
   }
 
-  private void place(LogRecord.Place place) {
+  private void place(CommitLogRecord.Place place) {
     if (place.change().fromVersion() != placement().version()) {
       return;
     }
@@ -209,7 +215,7 @@ public final class ClusterState {
     }
   }
 
-  private Outcome run(LogRecord.Submitted request, List<Reply> replies) {
+  private Outcome run(CommitLogRecord.Submitted request, List<Reply> replies) {
     try {
       return switch (request.command()) {
         case Command.Define(var ddl) -> define(request, ddl);
@@ -235,7 +241,7 @@ public final class ClusterState {
     }
   }
 
-  private Outcome define(LogRecord.Submitted request, Statement.Ddl ddl) {
+  private Outcome define(CommitLogRecord.Submitted request, Statement.Ddl ddl) {
     Catalog before = history.newestCatalog();
     Catalog after = CatalogChanges.apply(before, ddl, history.latest().errors());
     Transactions.requireRoom(before, after);
@@ -299,7 +305,7 @@ public final class ClusterState {
     builds.remove(build.id());
   }
 
-  private void cancel(LogRecord.Submitted request, long sequence, List<Reply> replies) {
+  private void cancel(CommitLogRecord.Submitted request, long sequence, List<Reply> replies) {
     RequestId target = new RequestId(request.id().client(), sequence, request.id().settledBelow());
     Outcome.Failed cancelled =
         new Outcome.Failed(
@@ -312,13 +318,13 @@ public final class ClusterState {
     for (RelationId view : List.copyOf(builds.keySet())) {
       RequestId id = requireNonNull(builds.get(view)).id();
       if (id.client() == target.client() && id.sequence() == sequence) {
-        finishBuild(new LogRecord.FinishBuild(view, cancelled), replies);
+        finishBuild(new CommitLogRecord.FinishBuild(view, cancelled), replies);
       }
     }
   }
 
-  private List<Reply> skipGaps(LogRecord.SkipGaps skip) {
-    LogRecord.Submitted request = skip.request();
+  private List<Reply> skipGaps(CommitLogRecord.SkipGaps skip) {
+    CommitLogRecord.Submitted request = skip.request();
     if (receiptsOf(request.gateway(), request.id()).isNew(request.id())) {
       addGaps(skip.source(), skip.gaps());
     }
@@ -332,7 +338,7 @@ public final class ClusterState {
     }
   }
 
-  private void startBuild(LogRecord.StartBuild start) {
+  private void startBuild(CommitLogRecord.StartBuild start) {
     Catalog catalog = history.newestCatalog();
     if (catalog.find(start.view()).orElse(null) instanceof Relation.View view && view.building()) {
       Map<RelationId, List<Long>> starts = new TreeMap<>(view.starts());
@@ -343,13 +349,13 @@ public final class ClusterState {
     }
   }
 
-  private void finishBuild(LogRecord.FinishBuild finish, List<Reply> replies) {
+  private void finishBuild(CommitLogRecord.FinishBuild finish, List<Reply> replies) {
     Catalog catalog = history.newestCatalog();
     Build build = catalog.buildOf(finish.view()).orElse(null);
     if (build == null) {
       return;
     }
-    LogRecord.Submitted request = requireNonNull(builds.get(build.id()));
+    CommitLogRecord.Submitted request = requireNonNull(builds.get(build.id()));
     Outcome failure = finish.failure();
     if (build.mayBeWritten()) {
       if (failure != null && build.awaitsWrites()) {
@@ -382,7 +388,7 @@ public final class ClusterState {
             new Outcome.Failed(
                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "\"%s\" cannot be kept up to date: %s".formatted(name, reason));
-        finishBuild(new LogRecord.FinishBuild(relation.id(), failure), replies);
+        finishBuild(new CommitLogRecord.FinishBuild(relation.id(), failure), replies);
       }
     }
     Catalog catalog = history.newestCatalog();
@@ -409,7 +415,7 @@ public final class ClusterState {
     }
   }
 
-  private Reply settle(LogRecord.Submitted request, Outcome outcome) {
+  private Reply settle(CommitLogRecord.Submitted request, Outcome outcome) {
     return settle(request.gateway(), request.id(), outcome);
   }
 

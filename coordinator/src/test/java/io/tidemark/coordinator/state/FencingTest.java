@@ -76,7 +76,7 @@ class FencingTest {
             old.minCopies(),
             old.shards(),
             old.grid());
-    state.apply(new LogRecord.Place(PlacementChange.between(old, next), author));
+    state.apply(new CommitLogRecord.Place(PlacementChange.between(old, next), author));
   }
 
   private void commit(Stamp predecessor, Stamp stamp) {
@@ -91,6 +91,6 @@ class FencingTest {
             Collections.emptySortedMap(),
             List.of());
     state.apply(
-        new LogRecord.Commit(predecessor, epoch, 0, Collections.emptySortedMap(), List.of()));
+        new CommitLogRecord.Commit(predecessor, epoch, 0, Collections.emptySortedMap(), List.of()));
   }
 }

@@ -62,6 +62,6 @@ class RepeatedRequestTest {
   }
 
   private void submit(RequestId id, Command command) {
-    state.apply(new LogRecord.Submitted(GATEWAY, id, command));
+    state.apply(new CommitLogRecord.Submitted(GATEWAY, id, command));
   }
 }

@@ -2,7 +2,7 @@ package io.tidemark.dataflow.aggregate;
 
 import io.tidemark.dataflow.exchange.Inbox;
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.plan.Rel;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Aggregation {
   private final AggregateSpec spec;
-  private final Feed feed;
+  private final AggregateInput feed;
   private final GroupTable table;
   private final Inbox inbox = new Inbox(1);
   private @Nullable GroupDecoder decoder;
 
   public Aggregation(Rel.Aggregate aggregate) {
     spec = AggregateSpec.of(aggregate, false);
-    feed = Feed.of(spec, Exprs.columnsOf(spec.inputTypes()));
+    feed = AggregateInput.of(spec, ExprTrees.columnsOf(spec.inputTypes()));
     table = new GroupTable(spec);
   }
 
@@ -69,7 +69,7 @@ public final class Aggregation {
       table.addEmptyKey();
     }
     if (decoder == null) {
-      decoder = new GroupDecoder(spec, Exprs.allColumns(spec.outputs().size()), false);
+      decoder = new GroupDecoder(spec, ExprTrees.allColumns(spec.outputs().size()), false);
     }
     Batch rows = decoder.decode(table.keys(), table.states());
     table.clear();

@@ -54,12 +54,12 @@ public final class GroupTable {
   }
 
   /** Adds rows that have the feed's columns. */
-  public void add(Batch rows, Feed feed) {
+  public void add(Batch rows, AggregateInput feed) {
     groups.add(rows, groupsOf(rows), feed);
   }
 
   /** Adds rows whose keys are encoded already. */
-  public void add(BytesVector keys, Batch rows, Feed feed) {
+  public void add(BytesVector keys, Batch rows, AggregateInput feed) {
     groups.add(rows, groupsOf(keys), feed);
   }
 

@@ -72,9 +72,9 @@ final class Groups {
     size = 0;
   }
 
-  void add(Batch rows, int[] rowGroups, Feed feed) {
+  void add(Batch rows, int[] rowGroups, AggregateInput feed) {
     selection.reset(rows.size(), rowGroups, rows.weights());
-    for (Feed.Binding binding : feed.bindings()) {
+    for (AggregateInput.Binding binding : feed.bindings()) {
       selection.selectAll();
       if (binding.filter() != AggregateCall.NONE) {
         selection.keepTrue((LongVector) rows.column(binding.filter()));

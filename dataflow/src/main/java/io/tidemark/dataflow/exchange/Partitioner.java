@@ -2,7 +2,6 @@ package io.tidemark.dataflow.exchange;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.dataflow.graph.Placement;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.codec.Field;
@@ -36,7 +35,7 @@ public abstract sealed class Partitioner {
   }
 
   /** Places keys that start with these columns in their bands. */
-  public static Partitioner inBands(Placement.Banded band, List<Field> key, int shardCount) {
+  public static Partitioner inBands(Distribution.Banded band, List<Field> key, int shardCount) {
     int width = band.width(shardCount);
     // Groups are placed by their whole key, and an index by its first column or its whole row.
     Partitioner places =
@@ -47,7 +46,7 @@ public abstract sealed class Partitioner {
   }
 
   /** Gives keys, or their prefixes, the first shard of their band. A band may wrap around. */
-  public static Partitioner toBandStart(Placement.Banded band, List<Field> key, int shardCount) {
+  public static Partitioner toBandStart(Distribution.Banded band, List<Field> key, int shardCount) {
     if (band.bandKeyLength() == 0) {
       // Indexes with neighbouring ids get neighbouring bands.
       return new Fixed((int) ((long) band.seed() * band.width(shardCount) % shardCount));

@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.graph;
 
 import io.tidemark.dataflow.aggregate.AggregateSpec;
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -34,7 +34,9 @@ final class AggregateJoinRewrite {
         return Optional.empty();
       }
       List<Expr> outputs =
-          rel instanceof Rel.Project project ? project.expressions() : Exprs.columnsOf(rel.types());
+          rel instanceof Rel.Project project
+              ? project.expressions()
+              : ExprTrees.columnsOf(rel.types());
       List<Integer> keyOrder =
           joinKeys.stream()
               .map(key -> outputs.get(key) instanceof Expr.ColumnRef column ? column.index() : -1)
@@ -46,7 +48,7 @@ final class AggregateJoinRewrite {
     }
 
     List<Expr> inputColumns() {
-      return Exprs.columnsOf(aggregate.input().types());
+      return ExprTrees.columnsOf(aggregate.input().types());
     }
 
     List<Expr> keys() {
@@ -64,7 +66,10 @@ final class AggregateJoinRewrite {
       return outputs.stream()
           .map(output ->
               new Expr.Case(
-                  List.of(isPresent), List.of(output), Exprs.nullOf(output.type()), output.type()));
+                  List.of(isPresent),
+                  List.of(output),
+                  ExprTrees.nullOf(output.type()),
+                  output.type()));
     }
   }
 
@@ -97,7 +102,7 @@ final class AggregateJoinRewrite {
     Rel rightRows = branch(rightSide, right.tag());
     for (int key = 0; key < keyCount && !join.nullsMatch(); key++) {
       Expr column = new Expr.ColumnRef(key, unionTypes.get(key));
-      rightRows = new Rel.Filter(rightRows, Exprs.predicate("is not null", column));
+      rightRows = new Rel.Filter(rightRows, ExprTrees.predicate("is not null", column));
     }
     Rel groups =
         new Rel.Aggregate(
@@ -113,7 +118,8 @@ final class AggregateJoinRewrite {
       case SEMI -> new Rel.Project(withBoth, left.outputs());
       case ANTI ->
           new Rel.Project(
-              new Rel.Filter(withLeft, Exprs.predicate("not", right.isPresent())), left.outputs());
+              new Rel.Filter(withLeft, ExprTrees.predicate("not", right.isPresent())),
+              left.outputs());
     };
   }
 
@@ -135,8 +141,8 @@ final class AggregateJoinRewrite {
     Expr rowCount = addCall(AggregateSpec.ROW_COUNT, tag);
     return new Merged(
         tag,
-        Exprs.predicate(">", rowCount, new Expr.Literal("0", SqlType.BIGINT)),
-        Exprs.substitute(side.outputs(), columns));
+        ExprTrees.predicate(">", rowCount, new Expr.Literal("0", SqlType.BIGINT)),
+        ExprTrees.substitute(side.outputs(), columns));
   }
 
   private Expr addCall(AggregateCall call, int tag) {
@@ -149,10 +155,10 @@ final class AggregateJoinRewrite {
 
   private Rel branch(Side side, int tag) {
     List<Expr> columns = new ArrayList<>(side.keys());
-    unionTypes.subList(keyCount, tag).forEach(type -> columns.add(Exprs.nullOf(type)));
-    columns.add(Exprs.TRUE);
+    unionTypes.subList(keyCount, tag).forEach(type -> columns.add(ExprTrees.nullOf(type)));
+    columns.add(ExprTrees.TRUE);
     columns.addAll(side.inputColumns());
-    unionTypes.stream().skip(columns.size()).forEach(type -> columns.add(Exprs.nullOf(type)));
+    unionTypes.stream().skip(columns.size()).forEach(type -> columns.add(ExprTrees.nullOf(type)));
     return new Rel.Project(side.aggregate().input(), List.copyOf(columns));
   }
 }

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.graph;
 
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -36,7 +36,7 @@ record ConstantJoin(Rel.Join join, boolean constantsAreLeft, List<UnaryOperator<
     if (constants.isEmpty() || constants.size() * edgeCount(input) > MAX_COPIES) {
       return Optional.empty();
     }
-    List<Expr> columns = Exprs.columnsOf(input.types());
+    List<Expr> columns = ExprTrees.columnsOf(input.types());
     Optional<Expr> condition = conditionOf(join);
     List<UnaryOperator<Pipeline>> copies = new ArrayList<>();
     for (List<Expr> row : constants) {
@@ -53,7 +53,7 @@ record ConstantJoin(Rel.Join join, boolean constantsAreLeft, List<UnaryOperator<
     return switch (rel) {
       case Rel.Values values -> values.rows();
       case Rel.Project(Rel.Values values, List<Expr> outputs) ->
-          values.rows().stream().map(row -> Exprs.substitute(outputs, row)).toList();
+          values.rows().stream().map(row -> ExprTrees.substitute(outputs, row)).toList();
       default -> List.of();
     };
   }
@@ -71,13 +71,13 @@ record ConstantJoin(Rel.Join join, boolean constantsAreLeft, List<UnaryOperator<
   }
 
   private static Optional<Expr> conditionOf(Rel.Join join) {
-    List<Expr> columns = Exprs.columnsOf(join.types());
+    List<Expr> columns = ExprTrees.columnsOf(join.types());
     List<Expr> terms = new ArrayList<>();
     for (int key = 0; key < join.leftKeys().size(); key++) {
       Expr right = columns.get(join.left().types().size() + join.rightKeys().get(key));
-      terms.add(Exprs.predicate("=", columns.get(join.leftKeys().get(key)), right));
+      terms.add(ExprTrees.predicate("=", columns.get(join.leftKeys().get(key)), right));
     }
     Stream.ofNullable(join.condition()).forEach(terms::add);
-    return Exprs.and(terms);
+    return ExprTrees.and(terms);
   }
 }

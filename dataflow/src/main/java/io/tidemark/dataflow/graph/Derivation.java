@@ -2,7 +2,7 @@ package io.tidemark.dataflow.graph;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
@@ -34,13 +34,14 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
   }
 
   BitSet columnsRead() {
-    return Exprs.columnsRead(joined(conditions, outputs));
+    return ExprTrees.columnsRead(joined(conditions, outputs));
   }
 
   /** Returns a plan of the wanted rows. */
   Rel over(Rel known) {
     return new Rel.Project(
-        Exprs.and(conditions).<Rel>map(all -> new Rel.Filter(known, all)).orElse(known), outputs);
+        ExprTrees.and(conditions).<Rel>map(all -> new Rel.Filter(known, all)).orElse(known),
+        outputs);
   }
 
   /** The filters and projections at the top of a plan, fused, and the operator below them. */
@@ -80,13 +81,13 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
         return Optional.empty();
       }
       List<Expr> conditions = new ArrayList<>(core.conditions);
-      conditions.addAll(Exprs.substitute(want.conditions, core.outputs));
+      conditions.addAll(ExprTrees.substitute(want.conditions, core.outputs));
       if (!conditions.containsAll(have.conditions)) {
         return Optional.empty();
       }
       conditions.removeAll(have.conditions);
       return Optional.of(
-          new Match(conditions, Exprs.substitute(want.outputs, core.outputs), have.outputs));
+          new Match(conditions, ExprTrees.substitute(want.outputs, core.outputs), have.outputs));
     }
 
     Optional<Derivation> derivation() {
@@ -103,7 +104,7 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
       // Columns are only ever added at the end.
       case Rel.Scan have
           when wanted instanceof Rel.Scan want && want.relation().equals(have.relation()) ->
-          new Derivation(List.of(), Exprs.columnsOf(want.types()));
+          new Derivation(List.of(), ExprTrees.columnsOf(want.types()));
       case Rel.Aggregate have when wanted instanceof Rel.Aggregate want ->
           Match.of(want.input(), have.input()).map(rows -> ofGroups(want, have, rows)).orElse(null);
       case Rel.TopN have when wanted instanceof Rel.TopN want ->
@@ -118,7 +119,9 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
           when have.kind() == Rel.JoinKind.LEFT && AggregateJoinRewrite.apply(have).isPresent() ->
           of(wanted, have.left()).orElse(null);
       default ->
-          wanted.equals(known) ? new Derivation(List.of(), Exprs.columnsOf(known.types())) : null;
+          wanted.equals(known)
+              ? new Derivation(List.of(), ExprTrees.columnsOf(known.types()))
+              : null;
     };
   }
 
@@ -135,7 +138,8 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
         ? null
         : new Derivation(
             conditions,
-            picked(Exprs.columnsOf(have.types()), wanted.stream().map(known::indexOf).toList()));
+            picked(
+                ExprTrees.columnsOf(have.types()), wanted.stream().map(known::indexOf).toList()));
   }
 
   private static List<Object> meaning(AggregateCall call, List<Expr> columns) {
@@ -153,18 +157,18 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
     boolean whole =
         conditions != null
             && (conditions.isEmpty() || !keys.isEmpty())
-            && Exprs.columnsRead(conditions).stream()
+            && ExprTrees.columnsRead(conditions).stream()
                 .allMatch(key -> KeyCodec.isLossless(rows.known.get(keys.get(key)).type()));
     return whole ? positions.apply(requireNonNull(conditions)) : null;
   }
 
   private static @Nullable Derivation ofRankings(Rel.TopN want, Rel.TopN have, Match rows) {
-    List<Expr> columns = Exprs.columnsOf(have.types());
+    List<Expr> columns = ExprTrees.columnsOf(have.types());
     List<Expr> conditions =
         onKeys(
             rows,
             have.partition(),
-            all -> Exprs.substitute(all, picked(columns, have.partition())));
+            all -> ExprTrees.substitute(all, picked(columns, have.partition())));
     List<Expr> outputs = inTermsOf(rows.wanted, rows.known);
     if (conditions == null
         || outputs == null
@@ -207,7 +211,7 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
     List<Expr> shared = conditions.getFirst();
     return shared == null || columns.contains(-1)
         ? null
-        : new Derivation(shared, picked(Exprs.columnsOf(have.types()), columns));
+        : new Derivation(shared, picked(ExprTrees.columnsOf(have.types()), columns));
   }
 
   /** Returns each column of a union as its expressions in all branches. */
@@ -239,16 +243,16 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
             .equals(
                 keyPairs(
                     have,
-                    Exprs.columnsOf(have.left().types()),
-                    Exprs.columnsOf(have.right().types())))) {
+                    ExprTrees.columnsOf(have.left().types()),
+                    ExprTrees.columnsOf(have.right().types())))) {
       return null;
     }
-    List<Expr> both = Exprs.columnsOf(joined(have.left().types(), have.right().types()));
+    List<Expr> both = ExprTrees.columnsOf(joined(have.left().types(), have.right().types()));
     List<Expr> rightColumns = both.subList(have.left().types().size(), both.size());
-    List<Expr> pairs = joined(left.outputs, Exprs.substitute(right.outputs, rightColumns));
+    List<Expr> pairs = joined(left.outputs, ExprTrees.substitute(right.outputs, rightColumns));
     List<Expr> further =
         new ArrayList<>(
-            Exprs.substitute(
+            ExprTrees.substitute(
                 terms(Optional.ofNullable(want.condition()).stream().toList()), pairs));
     List<Expr> applied = terms(Optional.ofNullable(have.condition()).stream().toList());
     if (!further.containsAll(applied) || (!inner && !applied.containsAll(further))) {
@@ -257,9 +261,10 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
     further.removeAll(applied);
     List<Expr> conditions = new ArrayList<>(left.conditions);
     if (narrows) {
-      conditions.add(Exprs.predicate("is not null", rightColumns.get(have.rightKeys().getFirst())));
+      conditions.add(
+          ExprTrees.predicate("is not null", rightColumns.get(have.rightKeys().getFirst())));
     }
-    conditions.addAll(Exprs.substitute(right.conditions, rightColumns));
+    conditions.addAll(ExprTrees.substitute(right.conditions, rightColumns));
     conditions.addAll(further);
     return new Derivation(conditions, pairs.subList(0, want.types().size()));
   }
@@ -269,7 +274,7 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
     if (want.kind() != Rel.JoinKind.INNER) {
       return Optional.empty();
     }
-    List<Expr> mirrored = Exprs.columnsOf(joined(want.right().types(), want.left().types()));
+    List<Expr> mirrored = ExprTrees.columnsOf(joined(want.right().types(), want.left().types()));
     int width = want.right().types().size();
     List<Expr> columns =
         joined(mirrored.subList(width, mirrored.size()), mirrored.subList(0, width));
@@ -283,7 +288,8 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
             want.nullsMatch(),
             want.condition() == null ? null : want.condition().substitute(columns));
     return Optional.ofNullable(ofJoins(mirror, have))
-        .map(found -> new Derivation(found.conditions, Exprs.substitute(columns, found.outputs)));
+        .map(found ->
+            new Derivation(found.conditions, ExprTrees.substitute(columns, found.outputs)));
   }
 
   private static Set<List<Expr>> keyPairs(Rel.Join join, List<Expr> left, List<Expr> right) {

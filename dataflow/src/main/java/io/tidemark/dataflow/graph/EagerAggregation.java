@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.graph;
 
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -93,7 +93,7 @@ final class EagerAggregation {
     List<Expr> inputs =
         input instanceof Rel.Project project
             ? project.expressions()
-            : Exprs.columnsOf(join.types());
+            : ExprTrees.columnsOf(join.types());
     EagerAggregation rewrite = new EagerAggregation(join, rightIsUnique);
     return isAggregate(rewrite.facts()) ? Optional.empty() : rewrite.split(aggregate, inputs);
   }
@@ -123,7 +123,7 @@ final class EagerAggregation {
 
   /** The new join has the dimension's columns after the partial aggregate's. */
   private Optional<Rel> split(Rel.Aggregate aggregate, List<Expr> inputs) {
-    List<Expr> columns = Exprs.columnsOf(join.types());
+    List<Expr> columns = ExprTrees.columnsOf(join.types());
     List<Integer> factKeys = factsAreLeft ? join.leftKeys() : join.rightKeys();
     factKeys.forEach(key -> keys.add(columns.get(firstFact + key)));
     List<Expr> groups = aggregate.keys().stream().map(inputs::get).toList();
@@ -176,7 +176,7 @@ final class EagerAggregation {
     if (isOfDimension(key) || keys.contains(key)) {
       return true;
     }
-    if (Exprs.columnsRead(List.of(key)).stream().allMatch(this::isFact)) {
+    if (ExprTrees.columnsRead(List.of(key)).stream().allMatch(this::isFact)) {
       keys.add(key);
       return true;
     }
@@ -193,18 +193,18 @@ final class EagerAggregation {
   }
 
   private Rel partialAggregate() {
-    List<Expr> places = new ArrayList<>(Exprs.columnsOf(join.types()));
+    List<Expr> places = new ArrayList<>(ExprTrees.columnsOf(join.types()));
     Collections.copy(
-        places.subList(firstFact, firstFact + factWidth), Exprs.columnsOf(facts().types()));
+        places.subList(firstFact, firstFact + factWidth), ExprTrees.columnsOf(facts().types()));
     List<Expr> read =
-        Exprs.substitute(Stream.concat(keys.stream(), arguments.stream()).toList(), places);
+        ExprTrees.substitute(Stream.concat(keys.stream(), arguments.stream()).toList(), places);
     return new Rel.Aggregate(
         new Rel.Project(facts(), read), range(keys.size()), List.copyOf(partials));
   }
 
   /** A sum of no counts is NULL. */
   private static Rel withZeroCounts(Rel total, List<AggregateCall> calls) {
-    List<Expr> results = new ArrayList<>(Exprs.columnsOf(total.types()));
+    List<Expr> results = new ArrayList<>(ExprTrees.columnsOf(total.types()));
     for (int i = 0; i < calls.size(); i++) {
       if (calls.get(i).function() == AggregateCall.Function.COUNT) {
         results.set(
@@ -265,7 +265,7 @@ final class EagerAggregation {
   }
 
   private Expr afterJoin(Expr ofDimension) {
-    List<Expr> places = new ArrayList<>(Exprs.columnsOf(join.types()));
+    List<Expr> places = new ArrayList<>(ExprTrees.columnsOf(join.types()));
     for (int column = 0; column < dimensionWidth; column++) {
       places.set(
           (factsAreLeft ? factWidth : 0) + column,
@@ -277,11 +277,11 @@ final class EagerAggregation {
 
   /** A fact that has no partner must not fail, so nothing that can fail is computed early. */
   private boolean isOfFacts(Expr expr) {
-    return Exprs.columnsRead(List.of(expr)).stream().allMatch(this::isFact) && isTotal(expr);
+    return ExprTrees.columnsRead(List.of(expr)).stream().allMatch(this::isFact) && isTotal(expr);
   }
 
   private boolean isOfDimension(Expr expr) {
-    return Exprs.columnsRead(List.of(expr)).stream().noneMatch(this::isFact);
+    return ExprTrees.columnsRead(List.of(expr)).stream().noneMatch(this::isFact);
   }
 
   private boolean isFact(int column) {

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.types.RelationId;
 import java.util.List;
@@ -39,18 +40,19 @@ public record Edge(Origin origin, Traits atOrigin, Pipeline pipeline) {
   }
 
   /** Returns whether the rows already are where an input wants them. */
-  boolean satisfies(Placement wanted) {
+  boolean satisfies(Distribution wanted) {
     return switch (wanted) {
-      case Placement.ByColumns(List<Integer> columns) ->
+      case Distribution.ByColumns(List<Integer> columns) ->
           atOrigin
               .placement()
-              .equals(new Placement.ByColumns(columns.stream().map(pipeline::originOf).toList()));
-      case Placement.Scattered _,
-          Placement.Everywhere _,
-          Placement.Funnelled _,
-          Placement.Banded _ ->
+              .equals(
+                  new Distribution.ByColumns(columns.stream().map(pipeline::originOf).toList()));
+      case Distribution.Scattered _,
+          Distribution.Everywhere _,
+          Distribution.Funnelled _,
+          Distribution.Banded _ ->
           false;
-      case Placement.Unmoved _ -> true;
+      case Distribution.Unmoved _ -> true;
     };
   }
 }

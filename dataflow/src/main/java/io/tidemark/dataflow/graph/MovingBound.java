@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.graph;
 
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.time.TimeCondition;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Expr;
@@ -45,7 +45,7 @@ record MovingBound(
     boolean padsWithNulls = join.kind() == Rel.JoinKind.LEFT && join.condition() == null;
     if (!(join.kind() == Rel.JoinKind.INNER || padsWithNulls)
         || !unique.identifies(join.rightKeys(), join.right())
-        || Exprs.columnsRead(outputs).length() > width
+        || ExprTrees.columnsRead(outputs).length() > width
         || terms.size() != 1
         || !(terms.getFirst() instanceof Expr.Call(String comparison, List<Expr> sides, SqlType _))
         || !COMPARISONS.contains(comparison)
@@ -53,11 +53,11 @@ record MovingBound(
         || AggregateJoinRewrite.apply(join).isPresent()) {
       return Optional.empty();
     }
-    boolean swapped = Exprs.columnsRead(List.of(sides.getFirst())).length() > width;
+    boolean swapped = ExprTrees.columnsRead(List.of(sides.getFirst())).length() > width;
     Expr value = sides.get(swapped ? 1 : 0);
     Expr bound = sides.get(swapped ? 0 : 1);
-    if (Exprs.columnsRead(List.of(value)).length() > width
-        || Exprs.columnsRead(List.of(bound)).nextSetBit(0) < width
+    if (ExprTrees.columnsRead(List.of(value)).length() > width
+        || ExprTrees.columnsRead(List.of(bound)).nextSetBit(0) < width
         || value.type().kind() != bound.type().kind()
         || (padsWithNulls && !isNullWithoutMatch(bound, join))) {
       return Optional.empty();
@@ -74,13 +74,13 @@ record MovingBound(
 
   private static MovingBound split(
       Rel.Join join, Expr value, Expr bound, boolean below, boolean inclusive, List<Expr> outputs) {
-    List<Expr> left = Exprs.columnsOf(join.left().types());
-    List<Expr> right = Exprs.columnsOf(join.right().types());
+    List<Expr> left = ExprTrees.columnsOf(join.left().types());
+    List<Expr> right = ExprTrees.columnsOf(join.right().types());
     List<Expr> sent = new ArrayList<>(join.leftKeys().stream().map(left::get).toList());
     sent.add(value);
     int keyCount = join.leftKeys().size();
     List<Expr> places = new ArrayList<>(left);
-    Exprs.columnsRead(outputs).stream()
+    ExprTrees.columnsRead(outputs).stream()
         .forEach(column -> {
           if (!sent.contains(left.get(column))) {
             sent.add(left.get(column));
@@ -99,20 +99,21 @@ record MovingBound(
         withoutNulls(new Rel.Project(join.right(), List.copyOf(limits)), firstNotNull, keyCount),
         List.copyOf(order),
         inclusive,
-        Exprs.substitute(outputs, places));
+        ExprTrees.substitute(outputs, places));
   }
 
   private static Rel withoutNulls(Rel input, int firstColumn, int lastColumn) {
     List<Expr> terms =
-        Exprs.columnsOf(input.types()).subList(firstColumn, lastColumn + 1).stream()
-            .map(column -> Exprs.predicate("is not null", column))
+        ExprTrees.columnsOf(input.types()).subList(firstColumn, lastColumn + 1).stream()
+            .map(column -> ExprTrees.predicate("is not null", column))
             .toList();
-    return new Rel.Filter(input, Exprs.and(terms).orElseThrow());
+    return new Rel.Filter(input, ExprTrees.and(terms).orElseThrow());
   }
 
   private static boolean isNullWithoutMatch(Expr bound, Rel.Join join) {
     try {
-      return Evaluator.valueOf(bound.substitute(join.types().stream().map(Exprs::nullOf).toList()))
+      return Evaluator.valueOf(
+              bound.substitute(join.types().stream().map(ExprTrees::nullOf).toList()))
           .isNull(0);
     } catch (SqlException _) {
       return false;

@@ -3,7 +3,7 @@ package io.tidemark.dataflow.graph;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.aggregate.AggregateSpec;
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
@@ -27,12 +27,12 @@ import org.jspecify.annotations.Nullable;
  */
 record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> earlier) {
   /** Returns whether they do the same to the same rows, wherever they keep their state. */
-  boolean computeAlike(Node fresh, Node old) {
+  boolean computeAlike(OperatorNode fresh, OperatorNode old) {
     return alike(fresh, old, false);
   }
 
   /** Returns whether they also have the same tables, in the same shards and the same form. */
-  boolean storeAlike(Node fresh, Node old) {
+  boolean storeAlike(OperatorNode fresh, OperatorNode old) {
     return alike(fresh, old, true);
   }
 
@@ -49,9 +49,9 @@ record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> ea
       return false;
     }
     return switch (fresh) {
-      case Input input -> inputsAlike(input, (Input) old, strictly);
+      case NodeInput input -> inputsAlike(input, (NodeInput) old, strictly);
       case Edge edge -> edgesAlike(edge, (Edge) old);
-      case Node _ -> componentsAlike((Record) fresh, old, strictly);
+      case OperatorNode _ -> componentsAlike((Record) fresh, old, strictly);
       case Rel _ -> componentsAlike((Record) fresh, old, true);
       case AggregateSpec _ -> fresh.equals(old);
       default -> !strictly || fresh.equals(old);
@@ -75,7 +75,7 @@ record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> ea
     }
   }
 
-  private boolean inputsAlike(Input fresh, Input old, boolean strictly) {
+  private boolean inputsAlike(NodeInput fresh, NodeInput old, boolean strictly) {
     return alike(fresh.edges(), old.edges(), strictly)
         && (!strictly || (fresh.key().equals(old.key()) && fresh.traits().equals(old.traits())));
   }
@@ -129,7 +129,7 @@ record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> ea
 
   private static boolean exprAlike(Expr fresh, Expr old) {
     return (PlanFitter.isCaught(fresh) && exprAlike(fresh.children().getFirst(), old))
-        || (fresh.mapChildren(_ -> Exprs.TRUE).equals(old.mapChildren(_ -> Exprs.TRUE))
+        || (fresh.mapChildren(_ -> ExprTrees.TRUE).equals(old.mapChildren(_ -> ExprTrees.TRUE))
             && exprsAlike(fresh.children(), old.children()));
   }
 }

@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.graph;
 
 import io.tidemark.dataflow.aggregate.AggregateSpec;
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
-import io.tidemark.expression.Zoning;
+import io.tidemark.expression.function.Zoning;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.SqlType;
@@ -30,7 +30,7 @@ public record Panes(AggregateSpec spec, List<List<Expr>> windows) {
   private static final Set<String> SHIFTS = Set.of("+", "-", "*", Zoning.ADD);
 
   /** Gives an aggregate one edge in place of its copies, if they differ only by shifted periods. */
-  static Node.Grouping of(Node.Grouping node) {
+  static OperatorNode.Grouping of(OperatorNode.Grouping node) {
     List<Edge> copies = node.input().edges();
     AggregateSpec spec = node.spec();
     Edge first = copies.getFirst();
@@ -65,8 +65,8 @@ public record Panes(AggregateSpec spec, List<List<Expr>> windows) {
         copies.stream()
             .map(copy -> spec.keys().stream().map(key -> over(parts, keyOf(copy, key))).toList())
             .toList();
-    return new Node.Grouping(
-        new Input(
+    return new OperatorNode.Grouping(
+        new NodeInput(
             List.of(first.with(rows -> withOutputs(rows, outputs))), node.input().placement()),
         spec,
         node.table(),
@@ -98,7 +98,7 @@ public record Panes(AggregateSpec spec, List<List<Expr>> windows) {
    */
   private static boolean addParts(List<Expr> copies, boolean isWholeKey, List<Expr> parts) {
     Expr first = copies.getFirst();
-    if (Exprs.columnsRead(copies).isEmpty()) {
+    if (ExprTrees.columnsRead(copies).isEmpty()) {
       return true;
     }
     if (copies.stream().allMatch(first::equals)) {
@@ -109,10 +109,10 @@ public record Panes(AggregateSpec spec, List<List<Expr>> windows) {
           || first.type().kind() == SqlType.Kind.DATE
           || (first instanceof Expr.Call call && PERIODS.contains(call.function()));
     }
-    Expr shape = first.mapChildren(child -> Exprs.TRUE);
+    Expr shape = first.mapChildren(child -> ExprTrees.TRUE);
     return (first instanceof Expr.Cast
             || (first instanceof Expr.Call call && SHIFTS.contains(call.function())))
-        && copies.stream().allMatch(copy -> copy.mapChildren(child -> Exprs.TRUE).equals(shape))
+        && copies.stream().allMatch(copy -> copy.mapChildren(child -> ExprTrees.TRUE).equals(shape))
         && IntStream.range(0, first.children().size())
             .allMatch(i ->
                 addParts(

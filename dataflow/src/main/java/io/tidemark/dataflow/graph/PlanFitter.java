@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.graph;
 
-import io.tidemark.dataflow.pipeline.Exprs;
-import io.tidemark.expression.Functions;
+import io.tidemark.dataflow.pipeline.ExprTrees;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -64,7 +64,7 @@ final class PlanFitter {
         if (found != null) {
           Rel kept = harmless(old, found.columnsRead());
           return found.over(
-              keepsApart ? new Rel.Project(kept, Exprs.columnsOf(kept.types())) : kept);
+              keepsApart ? new Rel.Project(kept, ExprTrees.columnsOf(kept.types())) : kept);
         }
       }
     }
@@ -72,7 +72,8 @@ final class PlanFitter {
     return rel instanceof Rel.Project outer
             && !(outer.input() instanceof Rel.Project)
             && inputs.getFirst() instanceof Rel.Project inner
-        ? new Rel.Project(inner.input(), Exprs.substitute(outer.expressions(), inner.expressions()))
+        ? new Rel.Project(
+            inner.input(), ExprTrees.substitute(outer.expressions(), inner.expressions()))
         : Rels.withInputs(rel, inputs);
   }
 
@@ -86,13 +87,13 @@ final class PlanFitter {
           outputs.set(i, new Expr.Call(Functions.VALUE_OR_NULL, List.of(unread), unread.type()));
         }
       }
-      BitSet read = Exprs.columnsRead(needed.stream().mapToObj(expressions::get).toList());
+      BitSet read = ExprTrees.columnsRead(needed.stream().mapToObj(expressions::get).toList());
       return new Rel.Project(harmless(input, read), List.copyOf(outputs));
     }
     BitSet read = (BitSet) needed.clone();
     switch (rel) {
       case Rel.Union _ -> {}
-      case Rel.Filter filter -> read.or(Exprs.columnsRead(List.of(filter.condition())));
+      case Rel.Filter filter -> read.or(ExprTrees.columnsRead(List.of(filter.condition())));
       case Rel.Aggregate(_, List<Integer> keys, List<AggregateCall> calls) -> {
         read.clear();
         keys.forEach(read::set);
@@ -107,7 +108,7 @@ final class PlanFitter {
         int width = join.left().types().size();
         join.leftKeys().forEach(read::set);
         join.rightKeys().forEach(key -> read.set(width + key));
-        read.or(Exprs.columnsRead(Optional.ofNullable(join.condition()).stream().toList()));
+        read.or(ExprTrees.columnsRead(Optional.ofNullable(join.condition()).stream().toList()));
         return Rels.withInputs(
             join,
             List.of(

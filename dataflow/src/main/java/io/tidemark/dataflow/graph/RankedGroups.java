@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.graph;
 
 import io.tidemark.dataflow.aggregate.AggregateSpec;
+import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Rel;
@@ -18,9 +19,10 @@ import java.util.stream.Stream;
  *
  * @param reordered turns the aggregate's rows, whose partition now leads, into its former ones
  */
-record RankedGroups(Node.Grouping node, Pipeline reordered) {
+record RankedGroups(OperatorNode.Grouping node, Pipeline reordered) {
   /** Returns the aggregate laid out for a ranking of what a pipeline makes of its rows. */
-  static Optional<RankedGroups> of(Node.Grouping grouping, Pipeline between, Rel.TopN topN) {
+  static Optional<RankedGroups> of(
+      OperatorNode.Grouping grouping, Pipeline between, Rel.TopN topN) {
     AggregateSpec spec = grouping.spec();
     int keyCount = spec.keys().size();
     List<Integer> partition = topN.partition().stream().map(between::originOf).toList();
@@ -36,7 +38,7 @@ record RankedGroups(Node.Grouping node, Pipeline reordered) {
   }
 
   /** Returns the aggregate laid out by the keys at some positions. */
-  static RankedGroups by(Node.Grouping grouping, List<Integer> partition) {
+  static RankedGroups by(OperatorNode.Grouping grouping, List<Integer> partition) {
     AggregateSpec spec = grouping.spec();
     int keyCount = spec.keys().size();
     List<Integer> order =
@@ -55,10 +57,10 @@ record RankedGroups(Node.Grouping node, Pipeline reordered) {
             .toList();
     TableId table = grouping.table();
     return new RankedGroups(
-        new Node.Grouping(
-            new Input(
+        new OperatorNode.Grouping(
+            new NodeInput(
                 grouping.input().edges(),
-                new Placement.ByColumns(leading.keys().subList(0, partition.size()))),
+                new Distribution.ByColumns(leading.keys().subList(0, partition.size()))),
             leading,
             new TableId(table.relation(), table.part(), true),
             grouping.firstSidePart()),

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * @param direct whether its rows reach the task within one run of a stage, with no parcel
  */
 public record Route(
-    int number, Schedule.Task task, Input input, Edge edge, int channel, boolean direct) {
+    int number, StageSchedule.Task task, NodeInput input, Edge edge, int channel, boolean direct) {
   /** Returns the most that some routes together can make of one row. */
   public static RowCost costOf(Stream<Route> routes) {
     return RowCost.sum(routes.map(route -> RowCost.of(route.edge.pipeline())).toList());

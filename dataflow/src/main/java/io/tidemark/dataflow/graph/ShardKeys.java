@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
@@ -10,19 +11,19 @@ import java.util.List;
 /**
  * Chooses the shards of stored groups and of indexes. Few shards keep together the rows that one
  * read wants, and many spread the work. There are no statistics, so the choice must suit a column
- * with three values as well as one with millions: hence {@linkplain Placement.Banded bands}.
+ * with three values as well as one with millions: hence {@linkplain Distribution.Banded bands}.
  */
 final class ShardKeys {
   private ShardKeys() {}
 
   /** Places the groups of an aggregate that is its view's table. */
-  static Placement ofGroups(Relation.View view, List<Edge> rows, List<Integer> keys) {
+  static Distribution ofGroups(Relation.View view, List<Edge> rows, List<Integer> keys) {
     String wanted = view.options().get(ViewOptions.SHARD_BY);
     if (keys.size() < 2 || ViewOptions.ALL_COLUMNS.equals(wanted)) {
-      return new Placement.ByColumns(keys);
+      return new Distribution.ByColumns(keys);
     }
-    Placement byFirst = new Placement.ByColumns(keys.subList(0, 1));
-    if (wanted != null || new Input(rows, byFirst).isInPlace()) {
+    Distribution byFirst = new Distribution.ByColumns(keys.subList(0, 1));
+    if (wanted != null || new NodeInput(rows, byFirst).isInPlace()) {
       return byFirst;
     }
     if (view.layoutVersion() == 0) {
@@ -31,36 +32,38 @@ final class ShardKeys {
     // Only the present period gets events, so periods would spread no work.
     return keys.stream().skip(1).allMatch(key -> rows.stream().allMatch(row -> isPeriod(row, key)))
         ? byFirst
-        : new Placement.Banded(1, keys.size(), 0);
+        : new Distribution.Banded(1, keys.size(), 0);
   }
 
   /**
    * Places an index in one band, so that a range of it is found in a few shards. An ascending first
    * column picks the shard there, so that a look-up reads one.
    */
-  static Placement ofIndex(Relation.View index, Edge rows) {
-    if (rows.satisfies(Placement.singleton())) {
-      return Placement.singleton();
+  static Distribution ofIndex(Relation.View index, Edge rows) {
+    if (rows.satisfies(Distribution.singleton())) {
+      return Distribution.singleton();
     }
     SortKey first = index.indexKey().getFirst();
     boolean ascending = !first.descending() && !first.nullsFirst();
     if (index.layoutVersion() == 0) {
-      return ascending ? new Placement.ByColumns(List.of(first.column())) : new Placement.Unmoved();
+      return ascending
+          ? new Distribution.ByColumns(List.of(first.column()))
+          : new Distribution.Unmoved();
     }
-    return new Placement.Banded(0, ascending ? 1 : Integer.MAX_VALUE, index.id().value());
+    return new Distribution.Banded(0, ascending ? 1 : Integer.MAX_VALUE, index.id().value());
   }
 
   /** The first layout took a bigint or a uuid that is copied from the input to have many values. */
-  private static Placement upToIdentifier(List<Edge> rows, List<Integer> keys) {
+  private static Distribution upToIdentifier(List<Edge> rows, List<Integer> keys) {
     for (int length = 1; length < keys.size(); length++) {
-      Placement prefix = new Placement.ByColumns(List.copyOf(keys.subList(0, length)));
+      Distribution prefix = new Distribution.ByColumns(List.copyOf(keys.subList(0, length)));
       int last = keys.get(length - 1);
-      if (new Input(rows, prefix).isInPlace()
+      if (new NodeInput(rows, prefix).isInPlace()
           || rows.stream().allMatch(edge -> isIdentifier(edge, last))) {
         return prefix;
       }
     }
-    return new Placement.ByColumns(keys);
+    return new Distribution.ByColumns(keys);
   }
 
   private static boolean isIdentifier(Edge rows, int column) {

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.graph;
 
-import io.tidemark.plan.Inheritance;
+import io.tidemark.plan.KeptState;
 import io.tidemark.plan.Relation;
 import io.tidemark.storage.TableId;
 import java.util.HashMap;
@@ -29,7 +29,7 @@ final class TableNames {
 
   /** Returns whether a node has kept what was a view's own table. */
   boolean heldRows(int node) {
-    return kept(node).filter(Inheritance.Tables::holdsRows).isPresent();
+    return kept(node).filter(KeptState.Tables::holdsRows).isPresent();
   }
 
   /** Returns the table of a node that is, or once was, its view's last. */
@@ -46,7 +46,7 @@ final class TableNames {
   TableId next(int node, boolean ordered) {
     int taken = partCounts.getOrDefault(node, 0);
     setAside(node, 1);
-    Inheritance.Tables tables = of(node, false);
+    KeptState.Tables tables = of(node, false);
     return new TableId(tables.owner(), tables.firstPart() + taken, ordered);
   }
 
@@ -57,10 +57,10 @@ final class TableNames {
     nextPart += parts;
   }
 
-  Inheritance.Tables of(int node, boolean isLast) {
+  KeptState.Tables of(int node, boolean isLast) {
     return kept(node)
         .orElseGet(() ->
-            new Inheritance.Tables(
+            new KeptState.Tables(
                 view.id(),
                 firstParts.getOrDefault(node, 0),
                 partCounts.getOrDefault(node, 0),
@@ -68,9 +68,9 @@ final class TableNames {
                 partitions.getOrDefault(node, List.of())));
   }
 
-  private Optional<Inheritance.Tables> kept(int node) {
+  private Optional<KeptState.Tables> kept(int node) {
     return Optional.ofNullable(view.inheritance())
         .flatMap(state -> state.of(node))
-        .map(Inheritance.Kept::tables);
+        .map(KeptState.Kept::tables);
   }
 }

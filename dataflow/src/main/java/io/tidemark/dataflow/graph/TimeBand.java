@@ -2,7 +2,7 @@ package io.tidemark.dataflow.graph;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Expr;
@@ -126,7 +126,8 @@ record TimeBand(Rel.Join join, int leftTime, int rightTime, long minMicros, long
         rows -> {
           Expr last = periodOf(rows, rightTime, minMicros);
           return extended(
-              rows.filter(Exprs.predicate("<>", last, periodOf(rows, rightTime, maxMicros))), last);
+              rows.filter(ExprTrees.predicate("<>", last, periodOf(rows, rightTime, maxMicros))),
+              last);
         });
   }
 
@@ -149,7 +150,7 @@ record TimeBand(Rel.Join join, int leftTime, int rightTime, long minMicros, long
 
   /** Returns the original join's columns among those of the {@link #keyed} one. */
   List<Expr> withoutPeriods(List<SqlType> types) {
-    List<Expr> columns = new ArrayList<>(Exprs.columnsOf(types));
+    List<Expr> columns = new ArrayList<>(ExprTrees.columnsOf(types));
     if (types.size() > join.left().types().size() + 1) {
       columns.removeLast();
     }
@@ -182,6 +183,6 @@ record TimeBand(Rel.Join join, int leftTime, int rightTime, long minMicros, long
 
   private static Pipeline extended(Pipeline rows, Expr column) {
     return rows.project(
-        Stream.concat(Exprs.columnsOf(rows.types()).stream(), Stream.of(column)).toList());
+        Stream.concat(ExprTrees.columnsOf(rows.types()).stream(), Stream.of(column)).toList());
   }
 }

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.graph;
 
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.time.TimeCondition;
 import io.tidemark.dataflow.time.TimeRule;
 import io.tidemark.plan.Expr;
@@ -24,11 +24,11 @@ record TimeFilter(Rel before, TimeRule rule, List<Expr> after) {
         || !TimeCondition.mentionsNow(condition)) {
       return Optional.empty();
     }
-    List<Expr> columns = Exprs.columnsOf(input.types());
+    List<Expr> columns = ExprTrees.columnsOf(input.types());
     List<Expr> outputs = rel instanceof Rel.Project project ? project.expressions() : columns;
     List<Expr> sent = new ArrayList<>();
     List<Expr> places = new ArrayList<>(columns);
-    Exprs.columnsRead(outputs).stream()
+    ExprTrees.columnsRead(outputs).stream()
         .forEach(column -> {
           places.set(column, new Expr.ColumnRef(sent.size(), columns.get(column).type()));
           sent.add(columns.get(column));
@@ -39,7 +39,9 @@ record TimeFilter(Rel before, TimeRule rule, List<Expr> after) {
     Rel filtered = timeless(condition).<Rel>map(rest -> new Rel.Filter(input, rest)).orElse(input);
     return Optional.of(
         new TimeFilter(
-            new Rel.Project(filtered, List.copyOf(sent)), rule, Exprs.substitute(outputs, places)));
+            new Rel.Project(filtered, List.copyOf(sent)),
+            rule,
+            ExprTrees.substitute(outputs, places)));
   }
 
   /** Moves an inner join's conditions on time into a filter above it. */
@@ -60,12 +62,12 @@ record TimeFilter(Rel before, TimeRule rule, List<Expr> after) {
             join.rightKeys(),
             join.nullsMatch(),
             timeless(condition).orElse(null));
-    return Exprs.and(condition.operands("and").filter(TimeCondition::mentionsNow).toList())
+    return ExprTrees.and(condition.operands("and").filter(TimeCondition::mentionsNow).toList())
         .map(timed -> new Rel.Filter(plain, timed));
   }
 
   private static Optional<Expr> timeless(Expr condition) {
-    return Exprs.and(
+    return ExprTrees.and(
         condition.operands("and").filter(term -> !TimeCondition.mentionsNow(term)).toList());
   }
 }

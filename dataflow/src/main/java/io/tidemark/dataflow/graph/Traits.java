@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,14 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param uniqueKey columns in which no two rows are equal, or null if none are known
  * @param retractable whether rows may have negative weights
  */
-public record Traits(Placement placement, @Nullable List<Integer> uniqueKey, boolean retractable) {
+public record Traits(
+    Distribution placement, @Nullable List<Integer> uniqueKey, boolean retractable) {
   /** Returns the traits of the rows once they have passed a pipeline. */
   Traits after(Pipeline pipeline) {
     List<Integer> shardKey = copies(placement.shardColumns(), pipeline);
     return new Traits(
-        placement instanceof Placement.ByColumns && shardKey != null
-            ? new Placement.ByColumns(shardKey)
-            : new Placement.Scattered(),
+        placement instanceof Distribution.ByColumns && shardKey != null
+            ? new Distribution.ByColumns(shardKey)
+            : new Distribution.Scattered(),
         uniqueKey == null ? null : copies(uniqueKey, pipeline),
         retractable);
   }

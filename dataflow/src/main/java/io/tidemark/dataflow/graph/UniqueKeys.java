@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -28,7 +29,7 @@ record UniqueKeys(Function<RelationId, @Nullable List<Integer>> ofRelation) {
       case Rel.Scan scan -> ofRelation.apply(scan.relation());
       case Rel.Filter filter -> of(filter.input());
       case Rel.Project(Rel input, List<Expr> outputs) ->
-          new Traits(new Placement.Scattered(), of(input), true)
+          new Traits(new Distribution.Scattered(), of(input), true)
               .after(Pipeline.identity(input.types()).project(outputs))
               .uniqueKey();
       default -> null;

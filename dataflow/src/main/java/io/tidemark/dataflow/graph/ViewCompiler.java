@@ -3,8 +3,9 @@ package io.tidemark.dataflow.graph;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.aggregate.AggregateSpec;
+import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.join.BoundFilter;
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.time.TimeCondition;
 import io.tidemark.dataflow.topn.CandidateFilter;
@@ -12,7 +13,7 @@ import io.tidemark.dataflow.topn.ListedTopN;
 import io.tidemark.dataflow.topn.Shortlists;
 import io.tidemark.dataflow.topn.TopNOperator;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Inheritance;
+import io.tidemark.plan.KeptState;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
@@ -44,7 +45,7 @@ final class ViewCompiler {
   private final int shardCount;
   private final Relation.View view;
   private final ViewGraphs others;
-  private final List<Node> nodes = new ArrayList<>();
+  private final List<OperatorNode> nodes = new ArrayList<>();
 
   /** The nodes that may work in any shard, and so go where their reader wants their rows. */
   private final Set<Integer> movable = new HashSet<>();
@@ -52,7 +53,7 @@ final class ViewCompiler {
   private final TableNames tables;
 
   /** The aggregates, before those above them have laid them out. */
-  private final Map<Integer, Node> asWritten = new HashMap<>();
+  private final Map<Integer, OperatorNode> asWritten = new HashMap<>();
 
   ViewCompiler(Relation.View view, ViewGraphs others, int shardCount) {
     this.shardCount = shardCount;
@@ -62,17 +63,17 @@ final class ViewCompiler {
   }
 
   /** Returns where the state of a node of the compiled graph lies. */
-  Inheritance.Tables tablesOf(int node) {
+  KeptState.Tables tablesOf(int node) {
     return tables.of(node, node == nodes.size() - 1);
   }
 
   /** Returns the compiled nodes without what only makes them faster, and changes no state. */
-  List<Node> nodes() {
+  List<OperatorNode> nodes() {
     return nodes;
   }
 
   /** Returns one of those with its keys in the plan's order. */
-  Node asWritten(int node) {
+  OperatorNode asWritten(int node) {
     return asWritten.getOrDefault(node, nodes.get(node));
   }
 
@@ -93,9 +94,9 @@ final class ViewCompiler {
   }
 
   private static ViewGraph withPanes(ViewGraph graph) {
-    List<Node> nodes =
+    List<OperatorNode> nodes =
         graph.nodes().stream()
-            .map(node -> node instanceof Node.Grouping grouping ? Panes.of(grouping) : node)
+            .map(node -> node instanceof OperatorNode.Grouping grouping ? Panes.of(grouping) : node)
             .toList();
     return new ViewGraph(graph.relation(), nodes, graph.output(), graph.traits());
   }
@@ -103,18 +104,18 @@ final class ViewCompiler {
   private ViewGraph build() {
     List<Edge> rows = edges(view.plan());
     if (view.isIndex()) {
-      return stored(new Input(rows, ShardKeys.ofIndex(view, rows.getFirst()), view.indexKey()));
+      return stored(new NodeInput(rows, ShardKeys.ofIndex(view, rows.getFirst()), view.indexKey()));
     }
     // The errors of an aggregate that is its own table arise in reads, too late to be skipped.
     if (!SkippedRows.areKept(view)
         && rows.size() == 1
         && rows.getFirst().origin() instanceof Edge.Upstream
-        && nodes.getLast() instanceof Node.Grouping grouping) {
+        && nodes.getLast() instanceof OperatorNode.Grouping grouping) {
       return storedIn(grouping, rows.getFirst().pipeline());
     }
     if (rows.size() == 1
         && rows.getFirst().origin() instanceof Edge.Upstream
-        && nodes.getLast() instanceof Node.Listing listing
+        && nodes.getLast() instanceof OperatorNode.Listing listing
         && showsItsLists(listing, rows.getFirst().pipeline())) {
       return storedIn(listing, rows.getFirst());
     }
@@ -125,40 +126,40 @@ final class ViewCompiler {
    * Makes an aggregate's table the view's. Groups that share their first key columns lie together,
    * so that one short scan finds them.
    */
-  private ViewGraph storedIn(Node.Grouping grouping, Pipeline output) {
+  private ViewGraph storedIn(OperatorNode.Grouping grouping, Pipeline output) {
     int last = nodes.size() - 1;
-    Node.Grouping stored = tables.areKept(last) ? grouping : asTable(grouping, last);
+    OperatorNode.Grouping stored = tables.areKept(last) ? grouping : asTable(grouping, last);
     nodes.set(last, stored);
     return new ViewGraph(view, List.copyOf(nodes), output, traitsOf(stored).after(output));
   }
 
-  private Node.Grouping asTable(Node.Grouping grouping, int position) {
+  private OperatorNode.Grouping asTable(OperatorNode.Grouping grouping, int position) {
     List<Integer> keys = grouping.spec().keys();
     List<Edge> rows = grouping.input().edges();
-    Placement placement = ShardKeys.ofGroups(view, rows, keys);
-    return new Node.Grouping(
-        placement instanceof Placement.ByColumns(List<Integer> columns)
+    Distribution placement = ShardKeys.ofGroups(view, rows, keys);
+    return new OperatorNode.Grouping(
+        placement instanceof Distribution.ByColumns(List<Integer> columns)
             ? gathered(rows, columns)
-            : new Input(rows, placement),
+            : new NodeInput(rows, placement),
         grouping.spec(),
         tables.rowsOf(position, keys.size() > 1),
         grouping.firstSidePart());
   }
 
-  private static boolean showsItsLists(Node.Listing listing, Pipeline output) {
+  private static boolean showsItsLists(OperatorNode.Listing listing, Pipeline output) {
     List<Integer> partition = listing.topN().partition();
     return output.onlyCopies() && output.copiesOf(partition).size() == partition.size();
   }
 
   /** Makes the lists of a top-N the view's table. */
-  private ViewGraph storedIn(Node.Listing listing, Edge output) {
+  private ViewGraph storedIn(OperatorNode.Listing listing, Edge output) {
     int last = nodes.size() - 1;
     nodes.set(last, tables.areKept(last) ? listing : asTable(listing, last));
     return new ViewGraph(view, List.copyOf(nodes), output.pipeline(), output.traits());
   }
 
-  private Node.Listing asTable(Node.Listing listing, int position) {
-    return new Node.Listing(
+  private OperatorNode.Listing asTable(OperatorNode.Listing listing, int position) {
+    return new OperatorNode.Listing(
         listing.input(),
         listing.topN(),
         tables.rowsOf(position, false),
@@ -168,38 +169,39 @@ final class ViewCompiler {
 
   /** Stores the rows in the shards where they already are, if their columns tell which. */
   private ViewGraph storedApart(List<Edge> rows) {
-    Input input = leftInPlace(rows);
+    NodeInput input = leftInPlace(rows);
     List<Integer> uniqueKey = input.traits().uniqueKey();
-    if (input.placement().equals(Placement.singleton()) && uniqueKey != null) {
+    if (input.placement().equals(Distribution.singleton()) && uniqueKey != null) {
       // No column picks the shard, so a look-up by the key would otherwise be a scan.
-      return stored(new Input(rows, input.placement(), SortKey.ascending(uniqueKey)));
+      return stored(new NodeInput(rows, input.placement(), SortKey.ascending(uniqueKey)));
     }
     if (input.traits().retractable()) {
       return stored(input);
     }
     nodes.add(
-        new Node.Appending(
+        new OperatorNode.Appending(
             input, tables.rowsOf(nodes.size(), !input.key().isEmpty()), newTable(false)));
     return new ViewGraph(
         view, List.copyOf(nodes), Pipeline.identity(input.types()), input.traits());
   }
 
-  private ViewGraph stored(Input input) {
+  private ViewGraph stored(NodeInput input) {
     boolean ordered = !input.key().isEmpty();
-    nodes.add(new Node.Storing(input, tables.rowsOf(nodes.size(), ordered)));
+    nodes.add(new OperatorNode.Storing(input, tables.rowsOf(nodes.size(), ordered)));
     return new ViewGraph(
         view, List.copyOf(nodes), Pipeline.identity(input.types()), input.traits());
   }
 
-  private static Input leftInPlace(List<Edge> rows) {
-    Input inPlace = new Input(rows, rows.getFirst().traits().placement());
-    return inPlace.isInPlace() ? inPlace : new Input(rows, new Placement.Scattered());
+  private static NodeInput leftInPlace(List<Edge> rows) {
+    NodeInput inPlace = new NodeInput(rows, rows.getFirst().traits().placement());
+    return inPlace.isInPlace() ? inPlace : new NodeInput(rows, new Distribution.Scattered());
   }
 
   /** Returns an input whose rows meet by some columns, and has movable nodes work right there. */
-  private Input gathered(List<Edge> rows, List<Integer> columns) {
-    return new Input(
-        rows.stream().map(edge -> moved(edge, columns)).toList(), new Placement.ByColumns(columns));
+  private NodeInput gathered(List<Edge> rows, List<Integer> columns) {
+    return new NodeInput(
+        rows.stream().map(edge -> moved(edge, columns)).toList(),
+        new Distribution.ByColumns(columns));
   }
 
   private Edge moved(Edge edge, List<Integer> columns) {
@@ -207,11 +209,11 @@ final class ViewCompiler {
       return edge;
     }
     List<Integer> origins = columns.stream().map(edge.pipeline()::originOf).toList();
-    Node.Expiring node = (Node.Expiring) nodes.get(index);
+    OperatorNode.Expiring node = (OperatorNode.Expiring) nodes.get(index);
     if (!origins.isEmpty() && !origins.contains(-1)) {
       node =
-          new Node.Expiring(
-              new Input(node.input().edges(), new Placement.ByColumns(origins)),
+          new OperatorNode.Expiring(
+              new NodeInput(node.input().edges(), new Distribution.ByColumns(origins)),
               node.rule(),
               node.table());
       nodes.set(index, node);
@@ -306,9 +308,10 @@ final class ViewCompiler {
   }
 
   private Edge expiring(TimeFilter filter) {
-    Node.Expiring node =
-        new Node.Expiring(leftInPlace(edges(filter.before())), filter.rule(), newTable(true));
-    if (node.input().placement() instanceof Placement.Scattered) {
+    OperatorNode.Expiring node =
+        new OperatorNode.Expiring(
+            leftInPlace(edges(filter.before())), filter.rule(), newTable(true));
+    if (node.input().placement() instanceof Distribution.Scattered) {
       movable.add(nodes.size());
     }
     return add(node, node.outputTypes(), node.traits()).with(rows -> rows.project(filter.after()));
@@ -318,25 +321,27 @@ final class ViewCompiler {
     Edge once =
         new Edge(
             new Edge.Once(),
-            new Traits(Placement.singleton(), List.of(), false),
+            new Traits(Distribution.singleton(), List.of(), false),
             Pipeline.identity(List.of()));
     if (values.rows().isEmpty()) {
-      List<Expr> nulls = values.types().stream().map(Exprs::nullOf).toList();
-      return List.of(once.with(row -> row.filter(Exprs.nullOf(SqlType.BOOLEAN)).project(nulls)));
+      List<Expr> nulls = values.types().stream().map(ExprTrees::nullOf).toList();
+      return List.of(
+          once.with(row -> row.filter(ExprTrees.nullOf(SqlType.BOOLEAN)).project(nulls)));
     }
     return values.rows().stream().map(row -> once.with(empty -> empty.project(row))).toList();
   }
 
   private Edge grouping(Rel.Aggregate aggregate) {
     List<Edge> rows = edges(aggregate.input());
-    Input inPlace =
-        new Input(rows, new Placement.ByColumns(aggregate.keys().stream().limit(1).toList()));
-    Input input = inPlace.isInPlace() ? inPlace : gathered(rows, aggregate.keys());
+    NodeInput inPlace =
+        new NodeInput(
+            rows, new Distribution.ByColumns(aggregate.keys().stream().limit(1).toList()));
+    NodeInput input = inPlace.isInPlace() ? inPlace : gathered(rows, aggregate.keys());
     AggregateSpec spec =
         AggregateSpec.of(aggregate, input.traits().retractable()).inLayout(view.layoutVersion());
     TableId table = newTable(false);
     tables.setAside(nodes.size(), spec.sideTableCount());
-    Node.Grouping node = new Node.Grouping(input, spec, table, table.part() + 1);
+    OperatorNode.Grouping node = new OperatorNode.Grouping(input, spec, table, table.part() + 1);
     asWritten.put(nodes.size(), node);
     List<Integer> partition = tables.of(nodes.size(), false).partition();
     if (!partition.isEmpty()) {
@@ -348,13 +353,13 @@ final class ViewCompiler {
     return add(node, aggregate.types(), traitsOf(node));
   }
 
-  private static Traits traitsOf(Node.Grouping node) {
+  private static Traits traitsOf(OperatorNode.Grouping node) {
     List<Integer> keys = IntStream.range(0, node.spec().keys().size()).boxed().toList();
-    if (node.input().placement() instanceof Placement.Banded) {
-      return new Traits(new Placement.Scattered(), keys, true);
+    if (node.input().placement() instanceof Distribution.Banded) {
+      return new Traits(new Distribution.Scattered(), keys, true);
     }
     int shardKeyLength = node.input().placement().shardColumns().size();
-    return new Traits(new Placement.ByColumns(keys.subList(0, shardKeyLength)), keys, true);
+    return new Traits(new Distribution.ByColumns(keys.subList(0, shardKeyLength)), keys, true);
   }
 
   private Edge joining(Rel.Join join) {
@@ -362,8 +367,8 @@ final class ViewCompiler {
     List<Edge> right = edges(join.right());
     TimeBand band = view.layoutVersion() > 0 ? TimeBand.of(join).orElse(null) : null;
     if (band == null
-        || hasOneRowPerKey(new Input(left, new Placement.ByColumns(join.leftKeys())))
-        || hasOneRowPerKey(new Input(right, new Placement.ByColumns(join.rightKeys())))) {
+        || hasOneRowPerKey(new NodeInput(left, new Distribution.ByColumns(join.leftKeys())))
+        || hasOneRowPerKey(new NodeInput(right, new Distribution.ByColumns(join.rightKeys())))) {
       return joining(join, left, right);
     }
     return joining(
@@ -374,8 +379,8 @@ final class ViewCompiler {
   }
 
   private Edge joining(Rel.Join join, List<Edge> leftRows, List<Edge> rightRows) {
-    Input left = gathered(leftRows, join.leftKeys());
-    Input right = gathered(rightRows, join.rightKeys());
+    NodeInput left = gathered(leftRows, join.leftKeys());
+    NodeInput right = gathered(rightRows, join.rightKeys());
     boolean full = join.kind() == Rel.JoinKind.FULL;
     boolean repeatsLeftRows =
         !hasOneRowPerKey(right)
@@ -383,21 +388,21 @@ final class ViewCompiler {
     // A full join's unmatched right rows have NULLs where the left's keys would be.
     Traits traits =
         new Traits(
-            full && !join.leftKeys().isEmpty() ? new Placement.Scattered() : left.placement(),
+            full && !join.leftKeys().isEmpty() ? new Distribution.Scattered() : left.placement(),
             full || repeatsLeftRows ? null : left.traits().uniqueKey(),
             join.kind() != Rel.JoinKind.INNER
                 || left.traits().retractable()
                 || right.traits().retractable());
     List<TableId> tables = List.of(newSideTable(), newSideTable());
     return add(
-        new Node.Joining(
+        new OperatorNode.Joining(
             List.of(left, right), join, tables, newTable(false), sharedSide(join, left, right)),
         join.types(),
         traits);
   }
 
   /** Returns the side whose rows the join finds in an aggregate's table, or -1. */
-  private int sharedSide(Rel.Join join, Input left, Input right) {
+  private int sharedSide(Rel.Join join, NodeInput left, NodeInput right) {
     // A side whose rows can be emitted alone must store their matches.
     if (view.layoutVersion() == 0 || join.kind() == Rel.JoinKind.FULL) {
       return -1;
@@ -407,9 +412,9 @@ final class ViewCompiler {
         : join.kind() == Rel.JoinKind.INNER && isGroupedByItsKey(left) ? 0 : -1;
   }
 
-  private boolean isGroupedByItsKey(Input side) {
+  private boolean isGroupedByItsKey(NodeInput side) {
     Edge edge = side.edges().getFirst();
-    Node producer =
+    OperatorNode producer =
         switch (edge.origin()) {
           case Edge.Upstream(int node) -> nodes.get(node);
           case Edge.Stored(RelationId id) -> others.lastNodeOfView(id);
@@ -419,31 +424,31 @@ final class ViewCompiler {
     return side.edges().size() == 1
         && side.isInPlace()
         && keyLength > 0
-        && producer instanceof Node.Grouping grouping
+        && producer instanceof OperatorNode.Grouping grouping
         && grouping.spec().keys().size() == keyLength;
   }
 
   private Edge bounding(MovingBound filter) {
     List<Integer> keys = IntStream.range(0, filter.order().size() - 1).boxed().toList();
-    List<Input> inputs =
+    List<NodeInput> inputs =
         Stream.of(filter.rows(), filter.bounds())
             .map(side -> gathered(edges(side), keys))
-            .map(side -> new Input(side.edges(), side.placement(), filter.order()))
+            .map(side -> new NodeInput(side.edges(), side.placement(), filter.order()))
             .toList();
-    Input rows = inputs.getFirst();
+    NodeInput rows = inputs.getFirst();
     BoundFilter.Tables tables =
         new BoundFilter.Tables(newTable(true), newTable(false), newTable(false));
     return add(
-            new Node.Bounding(inputs, filter.inclusive(), tables),
+            new OperatorNode.Bounding(inputs, filter.inclusive(), tables),
             rows.types(),
             new Traits(rows.placement(), rows.traits().uniqueKey(), true))
         .with(passed -> passed.project(filter.outputs()));
   }
 
   private Edge expanding(WideCrossJoin join) {
-    Input input = new Input(edges(join.input()), new Placement.Scattered());
+    NodeInput input = new NodeInput(edges(join.input()), new Distribution.Scattered());
     return add(
-            new Node.Expanding(input, join.constants(), newTable(false)),
+            new OperatorNode.Expanding(input, join.constants(), newTable(false)),
             Stream.concat(input.types().stream(), join.constants().types().stream()).toList(),
             new Traits(input.placement(), null, input.traits().retractable()))
         .with(join.after());
@@ -455,23 +460,23 @@ final class ViewCompiler {
     return table;
   }
 
-  private static boolean hasOneRowPerKey(Input side) {
+  private static boolean hasOneRowPerKey(NodeInput side) {
     List<Integer> uniqueKey = side.traits().uniqueKey();
     return uniqueKey != null && side.placement().shardColumns().containsAll(uniqueKey);
   }
 
   private Edge unnesting(Rel.Unnest unnest) {
-    Input input = new Input(edges(unnest.input()), new Placement.Scattered());
+    NodeInput input = new NodeInput(edges(unnest.input()), new Distribution.Scattered());
     return add(
-        new Node.Unnesting(input, unnest, newTable(false)),
+        new OperatorNode.Unnesting(input, unnest, newTable(false)),
         unnest.types(),
         new Traits(input.placement(), null, input.traits().retractable()));
   }
 
   private Edge repeating(Rel.Repeat repeat) {
-    Input input = leftInPlace(edges(repeat.input()));
+    NodeInput input = leftInPlace(edges(repeat.input()));
     return add(
-        new Node.Repeating(input, repeat.times(), newTable(false)),
+        new OperatorNode.Repeating(input, repeat.times(), newTable(false)),
         input.types(),
         new Traits(input.placement(), null, input.traits().retractable()));
   }
@@ -479,28 +484,28 @@ final class ViewCompiler {
   private Edge ranking(Rel.TopN topN) {
     List<Edge> rows = candidates(topN);
     Optional<Edge> kept = keptByPartition(topN, rows);
-    Input input = gathered(kept.map(List::of).orElse(rows), topN.partition());
+    NodeInput input = gathered(kept.map(List::of).orElse(rows), topN.partition());
     boolean sifted =
         input.edges().size() == 1
             && input.edges().getFirst().origin() instanceof Edge.Upstream(int node)
-            && nodes.get(node) instanceof Node.Sifting;
+            && nodes.get(node) instanceof OperatorNode.Sifting;
     Traits traits = input.traits();
     if (sifted
-        && nodes.getLast() instanceof Node.Sifting sifting
-        && sifting.input().placement() instanceof Placement.Unmoved) {
+        && nodes.getLast() instanceof OperatorNode.Sifting sifting
+        && sifting.input().placement() instanceof Distribution.Unmoved) {
       input = withSharedThreshold(input, sifting);
     }
     boolean forgetsLosers = !traits.retractable() || climbs(topN, input.edges());
-    Node node =
+    OperatorNode node =
         ListedTopN.suits(topN) && (forgetsLosers || kept.isPresent() || traits.uniqueKey() != null)
-            ? new Node.Listing(
-                new Input(input.edges(), input.placement(), TopNOperator.totalOrder(topN)),
+            ? new OperatorNode.Listing(
+                new NodeInput(input.edges(), input.placement(), TopNOperator.totalOrder(topN)),
                 topN,
                 newTable(false),
                 newTable(true),
                 forgetsLosers)
-            : new Node.Ranking(input, topN, newTable(!sifted), forgetsLosers);
-    if (node instanceof Node.Listing listing && tables.heldRows(nodes.size())) {
+            : new OperatorNode.Ranking(input, topN, newTable(!sifted), forgetsLosers);
+    if (node instanceof OperatorNode.Listing listing && tables.heldRows(nodes.size())) {
       node = asTable(listing, nodes.size());
     }
     boolean onePerPartition = topN.ranking() == Rel.Ranking.ROW_NUMBER && topN.limit() == 1;
@@ -518,7 +523,7 @@ final class ViewCompiler {
         || rows.size() > 1
         || !(ListedTopN.suits(topN) || Shortlists.suits(topN))
         || !(edge.origin() instanceof Edge.Upstream(int index))
-        || !(nodes.get(index) instanceof Node.Grouping grouping)
+        || !(nodes.get(index) instanceof OperatorNode.Grouping grouping)
         || climbs(topN, rows)) {
       return Optional.empty();
     }
@@ -539,58 +544,63 @@ final class ViewCompiler {
   }
 
   /** Adds to a sifting's rows the corrections that follow from a threshold for all shards. */
-  private Input withSharedThreshold(Input sifted, Node.Sifting sifting) {
+  private NodeInput withSharedThreshold(NodeInput sifted, OperatorNode.Sifting sifting) {
     Edge threshold =
         add(
-            new Node.Thresholding(sifted, sifting.topN(), sifting.table()),
+            new OperatorNode.Thresholding(sifted, sifting.topN(), sifting.table()),
             sifted.types(),
-            new Traits(Placement.singleton(), null, true));
+            new Traits(Distribution.singleton(), null, true));
     Edge corrections =
         add(
-            new Node.Resifting(new Input(List.of(threshold), new Placement.Everywhere()), sifting),
+            new OperatorNode.Resifting(
+                new NodeInput(List.of(threshold), new Distribution.Everywhere()), sifting),
             sifted.types(),
-            new Traits(new Placement.Scattered(), null, true));
-    return new Input(List.of(sifted.edges().getFirst(), corrections), sifted.placement());
+            new Traits(new Distribution.Scattered(), null, true));
+    return new NodeInput(List.of(sifted.edges().getFirst(), corrections), sifted.placement());
   }
 
   /** A view that skips loses a group for good when its result fails. */
   private boolean climbs(Rel.TopN topN, List<Edge> rows) {
     return rows.size() == 1
-        && !(Node.Ranking.letsLosersReturn(topN)
+        && !(OperatorNode.Ranking.letsLosersReturn(topN)
             && (view.layoutVersion() > 0 || view.inheritance() != null))
         && !SkippedRows.areKept(view)
         && rows.getFirst().origin() instanceof Edge.Upstream(int node)
-        && nodes.get(node) instanceof Node.Grouping grouping
-        && Climbing.holds(topN, grouping, rows.getFirst().pipeline());
+        && nodes.get(node) instanceof OperatorNode.Grouping grouping
+        && MonotoneRanking.holds(topN, grouping, rows.getFirst().pipeline());
   }
 
   /** Spares the singleton shard most rows, if they never go away or can be read again. */
   private List<Edge> candidates(Rel.TopN topN) {
     List<Edge> rows = edges(topN.input());
-    if (!CandidateFilter.suits(topN) || new Input(rows, Placement.singleton()).isInPlace()) {
+    if (!CandidateFilter.suits(topN) || new NodeInput(rows, Distribution.singleton()).isInPlace()) {
       return rows;
     }
     boolean stored = rows.size() == 1 && isStored(rows.getFirst().origin());
-    Input input = new Input(rows, stored ? new Placement.Unmoved() : new Placement.Scattered());
+    NodeInput input =
+        new NodeInput(rows, stored ? new Distribution.Unmoved() : new Distribution.Scattered());
     if (!stored && input.traits().retractable()) {
       return rows;
     }
-    Traits traits = new Traits(new Placement.Scattered(), input.traits().uniqueKey(), true);
+    Traits traits = new Traits(new Distribution.Scattered(), input.traits().uniqueKey(), true);
     List<Edge> sifted =
-        List.of(add(new Node.Sifting(input, topN, newTable(false)), input.types(), traits));
+        List.of(add(new OperatorNode.Sifting(input, topN, newTable(false)), input.types(), traits));
     if (shardCount <= MAX_UNFUNNELLED_SHARDS) {
       return sifted;
     }
-    Input funnelled = new Input(sifted, new Placement.Funnelled((int) Math.sqrt(shardCount)));
-    return List.of(add(new Node.Sifting(funnelled, topN, newTable(false)), input.types(), traits));
+    NodeInput funnelled =
+        new NodeInput(sifted, new Distribution.Funnelled((int) Math.sqrt(shardCount)));
+    return List.of(
+        add(new OperatorNode.Sifting(funnelled, topN, newTable(false)), input.types(), traits));
   }
 
   private boolean isStored(Edge.Origin origin) {
     return origin instanceof Edge.Stored
-        || (origin instanceof Edge.Upstream(int node) && nodes.get(node) instanceof Node.Grouping);
+        || (origin instanceof Edge.Upstream(int node)
+            && nodes.get(node) instanceof OperatorNode.Grouping);
   }
 
-  private Edge add(Node node, List<SqlType> types, Traits traits) {
+  private Edge add(OperatorNode node, List<SqlType> types, Traits traits) {
     nodes.add(node);
     return new Edge(new Edge.Upstream(nodes.size() - 1), traits, Pipeline.identity(types));
   }

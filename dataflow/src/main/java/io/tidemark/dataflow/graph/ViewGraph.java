@@ -11,7 +11,8 @@ import java.util.List;
  *
  * @param output turns the last node's rows into the view's, when they are read
  */
-public record ViewGraph(Relation relation, List<Node> nodes, Pipeline output, Traits traits) {
+public record ViewGraph(
+    Relation relation, List<OperatorNode> nodes, Pipeline output, Traits traits) {
   /** The part of the table that holds a relation's own rows. */
   public static final int STORED_PART = 0;
 

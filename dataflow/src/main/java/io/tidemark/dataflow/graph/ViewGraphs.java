@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Placeholders;
@@ -83,10 +84,10 @@ public final class ViewGraphs {
 
   /** Returns the graph of an upsert source. */
   public static ViewGraph of(Relation.Source source) {
-    Placement byKey = new Placement.ByColumns(source.primaryKey());
-    Node node =
-        new Node.Upserting(
-            new Input(List.of(events(source, Upserts.eventTypes(source))), byKey),
+    Distribution byKey = new Distribution.ByColumns(source.primaryKey());
+    OperatorNode node =
+        new OperatorNode.Upserting(
+            new NodeInput(List.of(events(source, Upserts.eventTypes(source))), byKey),
             new TableId(source.id(), ViewGraph.STORED_PART, false),
             new TableId(source.id(), ViewGraph.FIRST_OPERATOR_PART, false),
             Placeholders.occurIn(source));
@@ -100,13 +101,14 @@ public final class ViewGraphs {
   /** Returns the graph that stores the rows that a view sets aside. */
   public static ViewGraph skippedRowsOf(RelationId view) {
     Relation table = SkippedRows.of(view);
-    Traits traits = new Traits(new Placement.Scattered(), null, true);
+    Traits traits = new Traits(new Distribution.Scattered(), null, true);
     Pipeline rows = Pipeline.identity(table.types());
-    Input input =
-        new Input(List.of(new Edge(new Edge.Failures(view), traits, rows)), traits.placement());
+    NodeInput input =
+        new NodeInput(List.of(new Edge(new Edge.Failures(view), traits, rows)), traits.placement());
     return new ViewGraph(
         table,
-        List.of(new Node.Storing(input, new TableId(view, ViewGraph.SKIPPED_ROWS_PART, false))),
+        List.of(
+            new OperatorNode.Storing(input, new TableId(view, ViewGraph.SKIPPED_ROWS_PART, false))),
         rows,
         traits);
   }
@@ -114,7 +116,7 @@ public final class ViewGraphs {
   private static Edge events(Relation.Source source, List<SqlType> types) {
     return new Edge(
         new Edge.Events(source.id()),
-        new Traits(new Placement.Scattered(), null, false),
+        new Traits(new Distribution.Scattered(), null, false),
         Pipeline.identity(types));
   }
 
@@ -126,7 +128,7 @@ public final class ViewGraphs {
   }
 
   /** Returns the node whose table is a view's, or null if the relation is no view. */
-  @Nullable Node lastNodeOfView(RelationId id) {
+  @Nullable OperatorNode lastNodeOfView(RelationId id) {
     return catalog.get(id) instanceof Relation.View view ? of(view).nodes().getLast() : null;
   }
 
@@ -141,7 +143,7 @@ public final class ViewGraphs {
               : events(source, source.types());
       case Relation.Table table -> {
         List<Integer> key = table.primaryKey().isEmpty() ? null : table.primaryKey();
-        yield new Edge(new Edge.Stored(id), new Traits(Placement.singleton(), key, true), rows);
+        yield new Edge(new Edge.Stored(id), new Traits(Distribution.singleton(), key, true), rows);
       }
       case Relation.View view -> new Edge(new Edge.Stored(id), of(view).traits(), rows);
       case Relation.Virtual _, Relation.PlainView _ ->

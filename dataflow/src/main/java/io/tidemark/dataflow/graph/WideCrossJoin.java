@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.graph;
 
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.time.TimeCondition;
 import io.tidemark.plan.Expr;
@@ -47,14 +47,14 @@ record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipeline> af
     Rel input = constantsAreLeft ? join.right() : join.left();
     int width = input.types().size();
     List<Expr> pair =
-        Exprs.columnsOf(
+        ExprTrees.columnsOf(
             Stream.concat(input.types().stream(), rows.getFirst().stream().map(Expr::type))
                 .toList());
     List<Expr> joined = new ArrayList<>(pair);
     Collections.rotate(joined, constantsAreLeft ? -width : 0);
     List<Expr> outputs =
         rel instanceof Rel.Project project
-            ? Exprs.substitute(project.expressions(), joined)
+            ? ExprTrees.substitute(project.expressions(), joined)
             : joined;
     Optional<Expr> condition =
         Optional.ofNullable(join.condition()).map(term -> term.substitute(joined));
@@ -70,7 +70,7 @@ record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipeline> af
     List<List<Expr>> constants =
         rows.stream()
             .map(row ->
-                Exprs.substitute(
+                ExprTrees.substitute(
                     fixed, Stream.concat(pair.stream().limit(width), row.stream()).toList()))
             .toList();
     List<Expr> results = Expr.map(outputs, output -> over(columns, output));
@@ -87,7 +87,7 @@ record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipeline> af
 
   /** Finds the largest parts of an expression that can be computed on one side. */
   private static void collectParts(Expr expr, int width, boolean hoists, Set<Expr> parts) {
-    BitSet read = Exprs.columnsRead(List.of(expr));
+    BitSet read = ExprTrees.columnsRead(List.of(expr));
     boolean oneSided = !read.isEmpty() && (read.length() <= width || read.nextSetBit(0) >= width);
     if (expr instanceof Expr.ColumnRef || (hoists && oneSided && mayComeEarly(expr, width))) {
       parts.add(expr);
@@ -110,7 +110,7 @@ record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipeline> af
   }
 
   private static boolean readsBelow(Expr expr, int width) {
-    return Exprs.columnsRead(List.of(expr)).length() <= width;
+    return ExprTrees.columnsRead(List.of(expr)).length() <= width;
   }
 
   private static Expr over(List<Expr> columns, Expr expr) {

@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.heap;
 
 import io.tidemark.storage.KeyRange;
-import io.tidemark.storage.ScanOrder;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.table.ScanOrder;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
 import java.util.Arrays;

@@ -89,12 +89,13 @@ public final class Backlog {
   }
 
   /** Adds a side's changes. Retractions go first, so that unique keys stay unique. */
-  void add(int side, Changes changes, ShardWriter state) {
+  void add(int side, JoinChanges changes, ShardWriter state) {
     add(side, changes, _ -> 0, Long.MAX_VALUE, state);
   }
 
   /** Does the same, and also ends an entry once its changes have reached some cost. */
-  void add(int side, Changes changes, IntToLongFunction costs, long maxCost, ShardWriter state) {
+  void add(
+      int side, JoinChanges changes, IntToLongFunction costs, long maxCost, ShardWriter state) {
     BytesVector entry = new BytesVector();
     for (int sign : new int[] {-1, 1}) {
       for (int change = 0; change < changes.size(); ) {
@@ -127,7 +128,7 @@ public final class Backlog {
     byte[] entry = requireNonNull(read(first, state));
     BytesVector noKey = new BytesVector();
     noKey.addWritten(0);
-    Page page = new Page();
+    JoinPage page = new JoinPage();
     Bucket.addTo(page, noKey, 0, entry, 1, entry.length);
     Records changes = new Records();
     for (int row = 0; row < page.size(); row++) {

@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.join;
 
+import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.dataflow.layout.CountedRows;
 import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.plan.SortKey;
 import io.tidemark.storage.KeyRange;

@@ -31,7 +31,7 @@ final class Bucket {
     return at + length - values.used;
   }
 
-  static void addTo(Page page, BytesVector joinKeys, int key, byte[] data, int from, int to) {
+  static void addTo(JoinPage page, BytesVector joinKeys, int key, byte[] data, int from, int to) {
     for (int at = from; at < to; ) {
       int matchesAt = Varints.skip(data, at);
       int lengthAt = Varints.skip(data, matchesAt);

@@ -26,7 +26,7 @@ final class BucketTable implements SideTable {
   private final TableId table;
   private final boolean forgetsMatched;
   private final Overflow overflow;
-  private final Page page = new Page();
+  private final JoinPage page = new JoinPage();
   private final BytesVector found = new BytesVector();
   private final BytesVector keys = new BytesVector();
   private final BytesVector values = new BytesVector();
@@ -58,7 +58,7 @@ final class BucketTable implements SideTable {
   }
 
   @Override
-  public FanOut measure(Changes changes, long maxBytes, ShardWriter state) {
+  public FanOut measure(JoinChanges changes, long maxBytes, ShardWriter state) {
     FanOut fanOut = new FanOut();
     for (int key = 0; key < askedKeys.size; key++) {
       if (hasOverflowed(key)) {
@@ -76,7 +76,7 @@ final class BucketTable implements SideTable {
 
   @Override
   public @Nullable Position read(
-      @Nullable Position from, ShardWriter state, Predicate<Page> pages) {
+      @Nullable Position from, ShardWriter state, Predicate<JoinPage> pages) {
     readsOverflow = false;
     overflowing.clear();
     for (int key = 0; key < askedKeys.size; key++) {
@@ -84,7 +84,7 @@ final class BucketTable implements SideTable {
         overflowing.set(key);
       } else if (!found.isNull(key) && from == null) {
         addBucketToPage(askedKeys, key);
-        if (page.size() > Page.CAPACITY - MAX_BUCKET_ROWS) {
+        if (page.size() > JoinPage.CAPACITY - MAX_BUCKET_ROWS) {
           page.handOver(pages);
         }
       }
@@ -114,7 +114,7 @@ final class BucketTable implements SideTable {
   }
 
   @Override
-  public void writeMatches(Page changed, ShardWriter state) {
+  public void writeMatches(JoinPage changed, ShardWriter state) {
     if (readsOverflow) {
       for (int row = 0; row < changed.size(); row++) {
         if (changed.matches[row] != changed.storedMatches[row]) {
@@ -141,7 +141,7 @@ final class BucketTable implements SideTable {
   }
 
   @Override
-  public void write(Changes changes, ShardWriter state) {
+  public void write(JoinChanges changes, ShardWriter state) {
     BytesVector joinKeys = changes.keys();
     found.clear();
     state.get(table, joinKeys, found);
@@ -169,7 +169,7 @@ final class BucketTable implements SideTable {
   }
 
   /** Returns false, with the key's old rows in the page, if they and its changes are too many. */
-  private boolean updateBucket(Changes changes, int key) {
+  private boolean updateBucket(JoinChanges changes, int key) {
     BytesVector joinKeys = changes.keys();
     int keyLength = joinKeys.lengths[key];
     if (!found.isNull(key)) {
@@ -183,7 +183,7 @@ final class BucketTable implements SideTable {
       long count = page.counts[row];
       long bit = 1;
       for (int change = changes.first[key];
-          change != Changes.NONE;
+          change != JoinChanges.NONE;
           change = changes.next[change], bit <<= 1) {
         if (Slices.equal(page.rows, row, changes.rows(), change)) {
           count = Counts.sum(count, changes.weights[change], table);
@@ -193,7 +193,7 @@ final class BucketTable implements SideTable {
       addToBucket(count, page.matches[row], page.rows, row, keyLength);
     }
     for (int change = changes.first[key];
-        change != Changes.NONE;
+        change != JoinChanges.NONE;
         change = changes.next[change], usedChanges >>= 1) {
       if ((usedChanges & 1) == 0 && keeps(changes.matches[change])) {
         addToBucket(

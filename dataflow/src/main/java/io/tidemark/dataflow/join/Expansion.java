@@ -22,7 +22,7 @@ public final class Expansion {
   /** More goes through the backlog, so that it can stop when its time is up. */
   private static final long MAX_BYTES_AT_ONCE = 1 << 20;
 
-  private final Changes changes;
+  private final JoinChanges changes;
   private final Backlog backlog;
   private final Allowance allowance;
   private final int width;
@@ -38,7 +38,7 @@ public final class Expansion {
       List<SqlType> inputTypes, Rel.Values values, TableId backlog, Allowance allowance) {
     this.backlog = new Backlog(backlog);
     this.allowance = allowance;
-    changes = new Changes(inputTypes, List.of(), true, false);
+    changes = new JoinChanges(inputTypes, List.of(), true, false);
     width = inputTypes.size();
     copies = values.rows().size();
     constants = Batch.vectorsOf(values.types());

@@ -9,7 +9,7 @@ final class FanOut {
   private long bytes;
 
   /** Adds the pairs of one key's changes with some rows of the other side. */
-  void add(Changes changes, int key, long rows, long rowBytes) {
+  void add(JoinChanges changes, int key, long rows, long rowBytes) {
     pairs += changes.countOf(key) * rows;
     bytes +=
         changes.countOf(key) * (rowBytes + Allowance.ROW_OVERHEAD_BYTES * rows)

@@ -119,7 +119,7 @@ public final class JoinOperator {
     }
     return retracts || Set.copyOf(key).size() == types.size()
         ? new BucketTable(table, forgetsMatched)
-        : new RowLog(table, forgetsMatched);
+        : new AppendOnlySide(table, forgetsMatched);
   }
 
   List<Side> sides() {
@@ -141,7 +141,7 @@ public final class JoinOperator {
 
   /** Starts on changes of side 0 or 1, and returns roughly how many bytes they take. */
   long load(int number, Records input, ShardWriter state) {
-    Changes changes = sides().get(number).changes;
+    JoinChanges changes = sides().get(number).changes;
     changes.load(input);
     sides().get(1 - number).table.open(changes.keys(), state);
     return changes.bytes() + (long) Allowance.ROW_OVERHEAD_BYTES * changes.size();
@@ -161,7 +161,7 @@ public final class JoinOperator {
       int number, Backlog.@Nullable Progress from, LongPredicate goesOn, ShardWriter state) {
     Side side = sides().get(number);
     Side other = sides().get(1 - number);
-    Changes changes = side.changes;
+    JoinChanges changes = side.changes;
     if (from != null) {
       System.arraycopy(from.matches(), 0, changes.matches, 0, changes.size());
     }
@@ -185,7 +185,7 @@ public final class JoinOperator {
   }
 
   /** Pairs the changes with one page, and returns roughly how many bytes that made. */
-  private long meet(Side side, Side other, Page page, ShardWriter state) {
+  private long meet(Side side, Side other, JoinPage page, ShardWriter state) {
     Vector[] columns = other.format.decodeWhole(page.rows, null, page.size());
     pairing.match(side, other, page, columns);
     FanOut made = new FanOut();

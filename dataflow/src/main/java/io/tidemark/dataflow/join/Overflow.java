@@ -37,7 +37,7 @@ final class Overflow {
   }
 
   /** Adds one key's pairs. Once they take too many bytes, it reads only so far. */
-  void measure(Changes changes, int key, FanOut fanOut, long maxBytes, ShardWriter state) {
+  void measure(JoinChanges changes, int key, FanOut fanOut, long maxBytes, ShardWriter state) {
     KeyRange range = KeyRange.prefixed(changes.keys().bytes(key));
     byte[] after = null;
     long extraRows = (long) SURVEYED_ROWS_PER_CHANGE * changes.countOf(key);
@@ -62,9 +62,9 @@ final class Overflow {
       BytesVector joinKeys,
       int key,
       byte @Nullable [] from,
-      Page page,
+      JoinPage page,
       ShardWriter state,
-      Predicate<Page> pages) {
+      Predicate<JoinPage> pages) {
     KeyRange range = KeyRange.prefixed(joinKeys.bytes(key));
     byte[] after = from;
     do {
@@ -85,7 +85,7 @@ final class Overflow {
   }
 
   /** Stores or deletes a page's row at the next {@link #flush}. */
-  void set(Page page, int row, boolean kept) {
+  void set(JoinPage page, int row, boolean kept) {
     keys.addFrom(page.rows, row);
     addValue(kept ? page.counts[row] : 0, page.matches[row]);
   }
@@ -97,14 +97,14 @@ final class Overflow {
   }
 
   /** Applies those changes of some keys that are kept. */
-  void apply(Changes changes, BitSet chosenKeys, IntPredicate kept, ShardWriter state) {
+  void apply(JoinChanges changes, BitSet chosenKeys, IntPredicate kept, ShardWriter state) {
     written = Scratch.atLeast(written, changes.size());
     shrunk.clear();
     chosenKeys.stream()
         .forEach(key -> {
           boolean grows = false;
           for (int change = changes.first[key];
-              change != Changes.NONE;
+              change != JoinChanges.NONE;
               change = changes.next[change]) {
             if (kept.test(change)) {
               written[keys.size] = change;

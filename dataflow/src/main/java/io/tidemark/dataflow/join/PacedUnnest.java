@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.join;
 
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Unnester;
 import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.plan.Rel;
@@ -24,7 +24,7 @@ public final class PacedUnnest {
   /** The size of a value that is no string. */
   private static final int VALUE_BYTES = 8;
 
-  private final Changes changes;
+  private final JoinChanges changes;
   private final Unnester unnester;
   private final Backlog backlog;
   private final Allowance allowance;
@@ -36,8 +36,8 @@ public final class PacedUnnest {
     this.backlog = new Backlog(backlog);
     this.allowance = allowance;
     this.failures = failures;
-    changes = new Changes(plan.input().types(), List.of(), true, true);
-    unnester = new Unnester(plan, Exprs.allColumns(plan.types().size()));
+    changes = new JoinChanges(plan.input().types(), List.of(), true, true);
+    unnester = new Unnester(plan, ExprTrees.allColumns(plan.types().size()));
     fixedBytes = Allowance.ROW_OVERHEAD_BYTES + VALUE_BYTES * plan.types().size();
   }
 

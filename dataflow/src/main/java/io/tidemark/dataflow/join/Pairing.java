@@ -34,8 +34,8 @@ final class Pairing {
             Stream.concat(join.left().types().stream(), join.right().types().stream()).toList());
   }
 
-  void match(Side side, Side other, Page page, Vector[] pageColumns) {
-    Changes changes = side.changes;
+  void match(Side side, Side other, JoinPage page, Vector[] pageColumns) {
+    JoinChanges changes = side.changes;
     reserve((int) Math.min(CAPACITY, (long) changes.size() * page.size()));
     int row = 0;
     int change = changes.first[page.keys[0]];
@@ -47,7 +47,7 @@ final class Pairing {
         pageRowOf[count] = row;
         weights[count] = Math.multiplyExact(changes.weights[change], page.counts[row]);
         change = changes.next[change];
-        if (change == Changes.NONE && ++row < page.size()) {
+        if (change == JoinChanges.NONE && ++row < page.size()) {
           change = changes.first[page.keys[row]];
         }
       }
@@ -72,7 +72,7 @@ final class Pairing {
     }
   }
 
-  private void accept(Batch pairs, Side side, Side other, Page page) {
+  private void accept(Batch pairs, Side side, Side other, JoinPage page) {
     int count = pairs.size();
     int[] matched = ALL_PAIRS;
     if (condition != null) {

@@ -24,7 +24,7 @@ final class SharedTable implements SideTable {
   private final TableId known;
   private final JoinOperator.Lookup lookup;
   private final RowFormat format;
-  private final Page page = new Page();
+  private final JoinPage page = new JoinPage();
   private final BytesVector stored = new BytesVector();
   private final BytesVector others = new BytesVector();
   private final Records written = new Records();
@@ -67,7 +67,7 @@ final class SharedTable implements SideTable {
   }
 
   @Override
-  public FanOut measure(Changes changes, long maxBytes, ShardWriter state) {
+  public FanOut measure(JoinChanges changes, long maxBytes, ShardWriter state) {
     FanOut fanOut = new FanOut();
     for (int row = 0; row < rows.size; row++) {
       fanOut.add(changes, keyOfRow[row], 1, rows.lengths[row]);
@@ -77,11 +77,11 @@ final class SharedTable implements SideTable {
 
   @Override
   public @Nullable Position read(
-      @Nullable Position from, ShardWriter state, Predicate<Page> pages) {
+      @Nullable Position from, ShardWriter state, Predicate<JoinPage> pages) {
     for (int row = 0; row < rows.size; row++) {
       page.describe(page.size(), keyOfRow[row], 1, 0);
       page.rows.addFrom(rows, row);
-      if (page.size() == Page.CAPACITY) {
+      if (page.size() == JoinPage.CAPACITY) {
         page.handOver(pages);
       }
     }
@@ -90,33 +90,33 @@ final class SharedTable implements SideTable {
   }
 
   @Override
-  public void writeMatches(Page changed, ShardWriter state) {
+  public void writeMatches(JoinPage changed, ShardWriter state) {
     throw new InvariantViolation("shared rows have no matches");
   }
 
   @Override
-  public void putOff(Changes changes, ShardWriter state) {
+  public void putOff(JoinChanges changes, ShardWriter state) {
     remember(changes, false, -1, state);
   }
 
   @Override
-  public void write(Changes changes, ShardWriter state) {
+  public void write(JoinChanges changes, ShardWriter state) {
     remember(changes, true, 1, state);
   }
 
   /** Stores the row with this sign of each key that the join's own table has, or of each other. */
-  private void remember(Changes changes, boolean ifKnown, int sign, ShardWriter state) {
+  private void remember(JoinChanges changes, boolean ifKnown, int sign, ShardWriter state) {
     stored.clear();
     state.get(known, changes.keys(), stored);
     written.clear();
     for (int key = 0; key < stored.size; key++) {
       if (stored.isNull(key) != ifKnown) {
         int change = changes.first[key];
-        while (change != Changes.NONE && Long.signum(changes.weights[change]) != sign) {
+        while (change != JoinChanges.NONE && Long.signum(changes.weights[change]) != sign) {
           change = changes.next[change];
         }
         written.keys.addFrom(changes.keys(), key);
-        if (change == Changes.NONE) {
+        if (change == JoinChanges.NONE) {
           written.values.addWritten(0);
         } else {
           written.values.addFrom(changes.rows(), change);

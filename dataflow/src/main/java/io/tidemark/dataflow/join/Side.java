@@ -19,7 +19,7 @@ final class Side {
 
   final RowFormat format;
   final SideTable table;
-  final Changes changes;
+  final JoinChanges changes;
   final Alone alone;
 
   /** Where this side's columns start in a pair. */
@@ -37,7 +37,7 @@ final class Side {
     this.format = new RowFormat(types, key);
 
     this.table = table;
-    this.changes = new Changes(types, key, nullsMatch, table instanceof RowLog);
+    this.changes = new JoinChanges(types, key, nullsMatch, table instanceof AppendOnlySide);
     this.firstColumn = firstColumn;
     this.width = types.size();
     this.alone = alone;

@@ -6,7 +6,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the rows of one side that can match. */
-sealed interface SideTable permits BucketTable, RowLog, SharedTable {
+sealed interface SideTable permits BucketTable, AppendOnlySide, SharedTable {
   /** Where the reading of a key that has many rows goes on. */
   record Position(int key, byte[] after) {}
 
@@ -14,20 +14,20 @@ sealed interface SideTable permits BucketTable, RowLog, SharedTable {
   void open(BytesVector joinKeys, ShardWriter state);
 
   /** Counts the pairs that the changes would make. Beyond a limit it may give a lower bound. */
-  FanOut measure(Changes changes, long maxBytes, ShardWriter state);
+  FanOut measure(JoinChanges changes, long maxBytes, ShardWriter state);
 
   /**
    * Hands over the rows of the open keys, from a position on, until a page is answered with false.
    *
    * @return where to go on, or null at the end
    */
-  @Nullable Position read(@Nullable Position from, ShardWriter state, Predicate<Page> pages);
+  @Nullable Position read(@Nullable Position from, ShardWriter state, Predicate<JoinPage> pages);
 
   /** Stores the numbers of matches that changed in a page that is being handed over. */
-  void writeMatches(Page changed, ShardWriter state);
+  void writeMatches(JoinPage changed, ShardWriter state);
 
-  void write(Changes changes, ShardWriter state);
+  void write(JoinChanges changes, ShardWriter state);
 
   /** Hears of changes that will be paired and written in a later turn. */
-  default void putOff(Changes changes, ShardWriter state) {}
+  default void putOff(JoinChanges changes, ShardWriter state) {}
 }

@@ -4,7 +4,7 @@ import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.dataflow.exchange.PartitionedChanges;
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.layout.Chunks;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
@@ -12,7 +12,7 @@ import java.util.List;
 
 /** Adds rows to a view that is stored in chunks. */
 final class AppendingRunner implements NodeRunner {
-  private final Node.Appending node;
+  private final OperatorNode.Appending node;
   private final Chunks format;
   private final PartitionedChanges changes;
   private final BytesVector counterKey = new BytesVector();
@@ -21,7 +21,7 @@ final class AppendingRunner implements NodeRunner {
   private final BytesVector chunks = new BytesVector();
   private final byte[] number = new byte[Varints.MAX_BYTES];
 
-  AppendingRunner(Node.Appending node) {
+  AppendingRunner(OperatorNode.Appending node) {
     this.node = node;
     format = new Chunks(node.input().types(), node.input().key());
     changes = new PartitionedChanges(node.input().types(), node.input().placement().shardColumns());
@@ -29,7 +29,7 @@ final class AppendingRunner implements NodeRunner {
   }
 
   @Override
-  public void run(Turn turn, List<Records> inputs, Audience audience) {
+  public void run(Turn turn, List<Records> inputs, ActiveRoutes audience) {
     changes.load(inputs.getFirst());
     counter.clear();
     turn.state().get(node.counter(), counterKey, counter);

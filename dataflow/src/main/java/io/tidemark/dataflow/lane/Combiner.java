@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.aggregate.AggregateInput;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
-import io.tidemark.dataflow.aggregate.Feed;
 import io.tidemark.dataflow.aggregate.GroupTable;
 import io.tidemark.dataflow.exchange.Destination;
 import io.tidemark.types.Batch;
@@ -11,7 +11,7 @@ import io.tidemark.types.Vector;
 import java.util.List;
 
 /** Sums up an aggregate's rows before they are sent, in a table small enough to stay in cache. */
-final class Combiner implements Unloader.Receiver {
+final class Combiner implements BlockReceiver.Receiver {
   private static final int MAX_GROUPS = 2048;
 
   /** Groups hold sets of values too, so few groups can still grow large. */
@@ -49,14 +49,14 @@ final class Combiner implements Unloader.Receiver {
     this.destination = destination;
   }
 
-  void add(Batch batch, Feed feed) {
+  void add(Batch batch, AggregateInput feed) {
     table.add(batch, feed);
     noteLongValues(batch);
     added(batch.size());
   }
 
   @Override
-  public void add(BytesVector keys, Batch batch, Feed feed) {
+  public void add(BytesVector keys, Batch batch, AggregateInput feed) {
     table.add(keys, batch, feed);
     added(batch.size());
   }

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.graph.Schedule;
+import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.plan.EventNotes;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.Batch;
@@ -42,7 +42,7 @@ final class ErrorLog {
   private final Predicate<RelationId> skipping;
   private final BiConsumer<RelationId, Batch> skipped;
   private final ErrorLog lane;
-  private final Schedule.@Nullable Task task;
+  private final StageSchedule.@Nullable Task task;
   private @Nullable IntFunction<String> eventNames;
 
   ErrorLog(Predicate<RelationId> skipping, BiConsumer<RelationId, Batch> skipped) {
@@ -54,7 +54,7 @@ final class ErrorLog {
     task = null;
   }
 
-  private ErrorLog(ErrorLog lane, Schedule.Task task) {
+  private ErrorLog(ErrorLog lane, StageSchedule.Task task) {
     this.lane = lane;
     this.task = task;
     skipping = lane.skipping;
@@ -64,7 +64,7 @@ final class ErrorLog {
   }
 
   /** Returns the same log for what happens in one task, or on the way to it. */
-  ErrorLog at(Schedule.Task where) {
+  ErrorLog at(StageSchedule.Task where) {
     return new ErrorLog(this, where);
   }
 

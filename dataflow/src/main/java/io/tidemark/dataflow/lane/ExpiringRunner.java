@@ -1,15 +1,15 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.dataflow.graph.Node;
-import io.tidemark.dataflow.layout.CountedRows;
+import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.dataflow.scratch.FanOutBudget;
-import io.tidemark.dataflow.time.Agenda;
-import io.tidemark.dataflow.time.Appointments;
-import io.tidemark.dataflow.time.ChunkAgenda;
-import io.tidemark.dataflow.time.RowAgenda;
+import io.tidemark.dataflow.time.ChunkTimerTable;
+import io.tidemark.dataflow.time.RowTimerTable;
+import io.tidemark.dataflow.time.TimedChanges;
+import io.tidemark.dataflow.time.TimerTable;
 import io.tidemark.dataflow.time.Timetable;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.Batch;
@@ -26,11 +26,11 @@ final class ExpiringRunner implements NodeRunner {
   private final CountedRows arriving;
   private final CountedRows leaving;
   private final Timetable timetable;
-  private final Agenda agenda;
-  private final Appointments appointments = new Appointments();
+  private final TimerTable agenda;
+  private final TimedChanges appointments = new TimedChanges();
   private final BytesVector presentCounts = new BytesVector();
 
-  ExpiringRunner(Node.Expiring node, FanOutBudget budget, ErrorLog errors) {
+  ExpiringRunner(OperatorNode.Expiring node, FanOutBudget budget, ErrorLog errors) {
     view = node.table().relation();
     allowance = new Allowance(budget, view);
     this.errors = errors;
@@ -38,11 +38,12 @@ final class ExpiringRunner implements NodeRunner {
     arriving = new CountedRows(node.input().types(), node.input().key());
     leaving = new CountedRows(node.outputTypes(), List.of());
     timetable = Timetable.of(node.rule(), node.outputTypes().size());
-    agenda = node.retractable() ? new RowAgenda(node.table()) : new ChunkAgenda(node.table());
+    agenda =
+        node.retractable() ? new RowTimerTable(node.table()) : new ChunkTimerTable(node.table());
   }
 
   @Override
-  public void run(Turn turn, List<Records> inputs, Audience audience) {
+  public void run(Turn turn, List<Records> inputs, ActiveRoutes audience) {
     Records records = inputs.getFirst();
     allowance.beginTurn();
     allowance.countInput(Allowance.bytesOf(records.keys));
@@ -60,7 +61,7 @@ final class ExpiringRunner implements NodeRunner {
     }
   }
 
-  private void admit(Batch batch, Turn turn, Audience audience) {
+  private void admit(Batch batch, Turn turn, ActiveRoutes audience) {
     long now = turn.timeMicros();
     BytesVector rows = leaving.encodeRows(batch);
     timetable.measure(batch);

@@ -32,7 +32,7 @@ final class GroupLookup implements JoinOperator.Lookup {
     loaded =
         view.equals(groups.table().relation())
             ? null
-            : Loader.loadedKeys(view, groups.table(), turn);
+            : BackfillScan.loadedKeys(view, groups.table(), turn);
   }
 
   @Override

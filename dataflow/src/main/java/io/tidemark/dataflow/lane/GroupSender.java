@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.aggregate.AggregateInput;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
-import io.tidemark.dataflow.aggregate.Feed;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.pipeline.Pipeline;
@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds rows to an aggregate's combiner. A row that fails still goes to its group, as an error. */
 final class GroupSender extends Sender {
-  private final Feed feed;
+  private final AggregateInput feed;
 
   /** Returns the combiner, given how many rows it is about to hold. */
   private final IntFunction<Combiner> combiners;
 
-  private final IntFunction<Shipper> shippers;
+  private final IntFunction<BlockSender> shippers;
   private final Pipeline keysOnly;
   private final boolean skips;
   private @Nullable PipelineRunner keyRunner;
@@ -29,10 +29,10 @@ final class GroupSender extends Sender {
       Route route,
       AggregateSpec spec,
       IntFunction<Combiner> combiners,
-      IntFunction<Shipper> shippers,
+      IntFunction<BlockSender> shippers,
       ErrorLog errors) {
     Pipeline pipeline = route.edge().pipeline();
-    Feed branch = Feed.of(spec, pipeline.outputs());
+    AggregateInput branch = AggregateInput.of(spec, pipeline.outputs());
     super(route.view(), pipeline.select(branch.columns()), errors);
     feed = branch;
     skips = errors.skips(route.view());

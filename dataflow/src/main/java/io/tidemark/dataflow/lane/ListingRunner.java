@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.dataflow.graph.Node;
-import io.tidemark.dataflow.graph.Schedule;
+import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.topn.ListedTopN;
@@ -30,10 +30,10 @@ final class ListingRunner implements NodeRunner {
   }
 
   private final Lists lists;
-  private final Schedule.Task task;
-  private final Map<Integer, BiConsumer<Batch, Audience>> publishers = new HashMap<>();
+  private final StageSchedule.Task task;
+  private final Map<Integer, BiConsumer<Batch, ActiveRoutes>> publishers = new HashMap<>();
 
-  ListingRunner(Schedule.Task task, Node.Listing node, @Nullable PartitionRows kept) {
+  ListingRunner(StageSchedule.Task task, OperatorNode.Listing node, @Nullable PartitionRows kept) {
     Losers losers =
         kept != null
             ? Losers.in(kept, node.topN())
@@ -47,13 +47,13 @@ final class ListingRunner implements NodeRunner {
     this.task = task;
   }
 
-  private static BiConsumer<Batch, Audience> publisherOf(Schedule.Task task) {
+  private static BiConsumer<Batch, ActiveRoutes> publisherOf(StageSchedule.Task task) {
     if (task.isStored()) {
       PipelineRunner columns = new PipelineRunner(task.graph().output());
       StoredLayout layout = StoredLayout.of(task.graph());
       return (rows, audience) -> audience.publish(columns.run(rows), layout);
     }
-    Rel.TopN topN = ((Node.Listing) task.node()).topN();
+    Rel.TopN topN = ((OperatorNode.Listing) task.node()).topN();
     List<SqlType> types = topN.types();
     return (rows, audience) ->
         audience.publish(
@@ -66,15 +66,15 @@ final class ListingRunner implements NodeRunner {
             });
   }
 
-  private void publish(Batch rows, Schedule.Task as, Audience audience) {
+  private void publish(Batch rows, StageSchedule.Task as, ActiveRoutes audience) {
     publishers.computeIfAbsent(as.number(), _ -> publisherOf(as)).accept(rows, audience);
-    for (Audience.Follower follower : audience.followers()) {
+    for (ActiveRoutes.Follower follower : audience.followers()) {
       publish(rows, follower.task(), follower.audience());
     }
   }
 
   @Override
-  public void run(Turn turn, List<Records> inputs, Audience audience) {
+  public void run(Turn turn, List<Records> inputs, ActiveRoutes audience) {
     lists.process(
         inputs.getFirst(),
         turn.state(),

@@ -12,7 +12,7 @@ interface NodeRunner {
    *
    * @param inputs the records of each input
    */
-  void run(Turn turn, List<Records> inputs, Audience audience);
+  void run(Turn turn, List<Records> inputs, ActiveRoutes audience);
 
   /**
    * Some or all keys of one shard in one epoch.

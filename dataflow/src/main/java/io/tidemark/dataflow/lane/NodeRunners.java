@@ -2,11 +2,11 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Operator;
+import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.Edge;
-import io.tidemark.dataflow.graph.Input;
-import io.tidemark.dataflow.graph.Node;
-import io.tidemark.dataflow.graph.Placement;
-import io.tidemark.dataflow.graph.Schedule;
+import io.tidemark.dataflow.graph.NodeInput;
+import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.join.Backlog;
 import io.tidemark.dataflow.join.BoundFilter;
@@ -19,7 +19,7 @@ import io.tidemark.dataflow.layout.CountedReader;
 import io.tidemark.dataflow.layout.GroupReader;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.scratch.Allowance;
@@ -51,15 +51,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the runner of each kind of node. */
 record NodeRunners(
-    Schedule schedule,
+    StageSchedule schedule,
     ErrorLog errors,
     Consumer<Batch> rejections,
     FanOutBudget fanOut,
     int shardCount) {
-  NodeRunner of(Schedule.Task task) {
+  NodeRunner of(StageSchedule.Task task) {
     return switch (task.node()) {
-      case Node.Grouping node -> new GroupingRunner(node, rowsOf(task).reader());
-      case Node.Upserting node ->
+      case OperatorNode.Grouping node -> new GroupingRunner(node, rowsOf(task).reader());
+      case OperatorNode.Upserting node ->
           new UpsertRunner(
               node,
               task.graph().relation(),
@@ -68,31 +68,33 @@ record NodeRunners(
                 errors.countRejection(task.view());
                 rejections.accept(row);
               });
-      case Node.Expiring node -> new ExpiringRunner(node, fanOut, errors);
-      case Node.Repeating node ->
+      case OperatorNode.Expiring node -> new ExpiringRunner(node, fanOut, errors);
+      case OperatorNode.Repeating node ->
           new OperatorRunner(
               node, (inputs, _, output) -> output.accept(inputs.getFirst().repeated(node.times())));
-      case Node.Appending node -> new AppendingRunner(node);
-      case Node.Storing node ->
+      case OperatorNode.Appending node -> new AppendingRunner(node);
+      case OperatorNode.Storing node ->
           new StoringRunner(
               node,
               task.graph().relation().addedValues(),
               SkippedRows.viewOf(task.view()).isPresent());
-      case Node.Joining node -> join(task.view(), node);
-      case Node.Sifting node when node.input().placement() instanceof Placement.Funnelled ->
+      case OperatorNode.Joining node -> join(task.view(), node);
+      case OperatorNode.Sifting node
+          when node.input().placement() instanceof Distribution.Funnelled ->
           new OperatorRunner(node, new CandidateFunnel(node.topN(), node.table()));
-      case Node.Sifting node -> new OperatorRunner(node, filter(task, node));
-      case Node.Thresholding node ->
+      case OperatorNode.Sifting node -> new OperatorRunner(node, filter(task, node));
+      case OperatorNode.Thresholding node ->
           new OperatorRunner(
               node,
               new SharedThreshold(node.topN(), node.table(), !task.graph().relation().building()));
-      case Node.Resifting node -> new OperatorRunner(node, filter(task, node.sifting())::obey);
-      case Node.Listing node -> new ListingRunner(task, node, keptRows(task, node));
-      case Node.Ranking node ->
+      case OperatorNode.Resifting node ->
+          new OperatorRunner(node, filter(task, node.sifting())::obey);
+      case OperatorNode.Listing node -> new ListingRunner(task, node, keptRows(task, node));
+      case OperatorNode.Ranking node ->
           node.hasLostRows() ? refusal(node) : ranking(node, keptRows(task, node));
-      case Node.Bounding node -> bounding(node);
-      case Node.Unnesting node -> unnesting(task.view(), node);
-      case Node.Expanding node -> expanding(node);
+      case OperatorNode.Bounding node -> bounding(node);
+      case OperatorNode.Unnesting node -> unnesting(task.view(), node);
+      case OperatorNode.Expanding node -> expanding(node);
     };
   }
 
@@ -100,24 +102,24 @@ record NodeRunners(
    * Returns the rows in the table of an aggregate or a view. They have all columns, whoever reads
    * them, so that a row fails when it is retracted just as it did when it came.
    */
-  static StoredRows rowsOf(Schedule.Task task) {
-    if (!task.isStored() && task.node() instanceof Node.Grouping node) {
+  static StoredRows rowsOf(StageSchedule.Task task) {
+    if (!task.isStored() && task.node() instanceof OperatorNode.Grouping node) {
       List<SqlType> types = node.spec().outputTypes();
       return new StoredRows(
           node.table(),
           new GroupReader(
               node.spec(),
               Pipeline.identity(types),
-              Exprs.allColumns(types.size()),
+              ExprTrees.allColumns(types.size()),
               SkippedRows.areKept(task.graph().relation())));
     }
-    if (!task.isStored() && task.node() instanceof Node.Listing node) {
+    if (!task.isStored() && task.node() instanceof OperatorNode.Listing node) {
       return new StoredRows(node.table(), new ListReader(node.topN(), node.table())::read);
     }
-    if (!task.isStored() && task.node() instanceof Node.Unary kept) {
-      Input rows = kept.input();
+    if (!task.isStored() && task.node() instanceof OperatorNode.Unary kept) {
+      NodeInput rows = kept.input();
       RowReader reader =
-          kept instanceof Node.Appending
+          kept instanceof OperatorNode.Appending
               ? new Chunks(rows.types(), rows.key())
               : new CountedReader(rows.types(), rows.key());
       return new StoredRows(kept.table(), RowReader.of(task.graph().relation(), reader));
@@ -126,13 +128,13 @@ record NodeRunners(
   }
 
   /** Returns whether a node has put off work in a shard, and so must run even if no rows come. */
-  static boolean hasBacklog(Node node, ShardWriter state) {
+  static boolean hasBacklog(OperatorNode node, ShardWriter state) {
     return switch (node) {
-      case Node.Joining join -> Backlog.exists(join.backlog(), state);
-      case Node.Bounding bounding ->
+      case OperatorNode.Joining join -> Backlog.exists(join.backlog(), state);
+      case OperatorNode.Bounding bounding ->
           Lag.exists(ViewGraph.lagTable(bounding.tables().rows()), state);
-      case Node.Ranking _, Node.Expanding _, Node.Unnesting _ ->
-          Lag.exists(ViewGraph.lagTable(((Node.Unary) node).table()), state);
+      case OperatorNode.Ranking _, OperatorNode.Expanding _, OperatorNode.Unnesting _ ->
+          Lag.exists(ViewGraph.lagTable(((OperatorNode.Unary) node).table()), state);
       default -> false;
     };
   }
@@ -142,7 +144,7 @@ record NodeRunners(
   }
 
   /** Makes the view fail its reads, and notes that it has. */
-  private NodeRunner refusal(Node.Ranking node) {
+  private NodeRunner refusal(OperatorNode.Ranking node) {
     TableId note = ViewGraph.segmentTable(node.table());
     BytesVector key = new BytesVector();
     key.add("refused");
@@ -157,10 +159,10 @@ record NodeRunners(
   }
 
   /** Returns a ranking's input, if an aggregate of its view keeps that in order for it. */
-  private @Nullable PartitionRows keptRows(Schedule.Task task, Node.Top node) {
+  private @Nullable PartitionRows keptRows(StageSchedule.Task task, OperatorNode.Top node) {
     Edge edge = node.input().edges().getFirst();
     return edge.origin() instanceof Edge.Upstream(int index)
-            && task.graph().nodes().get(index) instanceof Node.Grouping grouping
+            && task.graph().nodes().get(index) instanceof OperatorNode.Grouping grouping
             && grouping.table().ordered()
             && !(task.graph().relation() instanceof Relation.View view
                 && view.inheritance() != null
@@ -169,7 +171,7 @@ record NodeRunners(
         : null;
   }
 
-  private NodeRunner ranking(Node.Ranking node, @Nullable PartitionRows kept) {
+  private NodeRunner ranking(OperatorNode.Ranking node, @Nullable PartitionRows kept) {
     TableId table = node.table();
     if (!table.ordered()) {
       return new OperatorRunner(node, new CandidateMerge(node.topN(), table));
@@ -200,8 +202,8 @@ record NodeRunners(
     };
   }
 
-  private NodeRunner bounding(Node.Bounding node) {
-    Input rows = node.inputs().getFirst();
+  private NodeRunner bounding(OperatorNode.Bounding node) {
+    NodeInput rows = node.inputs().getFirst();
     TableId table = node.tables().rows();
     BoundFilter filter =
         new BoundFilter(
@@ -218,7 +220,7 @@ record NodeRunners(
             turn.state());
   }
 
-  private NodeRunner expanding(Node.Expanding node) {
+  private NodeRunner expanding(OperatorNode.Expanding node) {
     Expansion expansion =
         new Expansion(
             node.input().types(),
@@ -233,7 +235,7 @@ record NodeRunners(
             turn.state());
   }
 
-  private NodeRunner unnesting(RelationId view, Node.Unnesting node) {
+  private NodeRunner unnesting(RelationId view, OperatorNode.Unnesting node) {
     List<SqlType> types = node.input().types();
     PacedUnnest unnest =
         new PacedUnnest(
@@ -255,7 +257,7 @@ record NodeRunners(
     return new GroupLookup(view, rowsOf(schedule.producer(view, edge).orElseThrow()), edge);
   }
 
-  private NodeRunner join(RelationId view, Node.Joining node) {
+  private NodeRunner join(RelationId view, OperatorNode.Joining node) {
     List<SqlType> pairTypes =
         node.inputs().stream().flatMap(side -> side.types().stream()).toList();
     GroupLookup lookup =
@@ -286,12 +288,12 @@ record NodeRunners(
     };
   }
 
-  private CandidateFilter filter(Schedule.Task task, Node.Sifting node) {
+  private CandidateFilter filter(StageSchedule.Task task, OperatorNode.Sifting node) {
     return new CandidateFilter(node.topN(), node.table(), rescan(task, node));
   }
 
-  private CandidateFilter.Rescan rescan(Schedule.Task task, Node.Sifting node) {
-    if (!(node.input().placement() instanceof Placement.Unmoved)) {
+  private CandidateFilter.Rescan rescan(StageSchedule.Task task, OperatorNode.Sifting node) {
+    if (!(node.input().placement() instanceof Distribution.Unmoved)) {
       return CandidateFilter.Rescan.NEVER;
     }
     Edge edge = node.input().edges().getFirst();

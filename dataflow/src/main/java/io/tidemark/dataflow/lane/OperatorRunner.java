@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Operator;
+import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.dataflow.graph.Node;
-import io.tidemark.dataflow.layout.CountedRows;
+import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.types.Batch;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,14 +13,14 @@ final class OperatorRunner implements NodeRunner {
   private final Operator operator;
   private final List<CountedRows> codecs;
 
-  OperatorRunner(Node node, Operator operator) {
+  OperatorRunner(OperatorNode node, Operator operator) {
     this.operator = operator;
     codecs =
         node.inputs().stream().map(input -> new CountedRows(input.types(), input.key())).toList();
   }
 
   @Override
-  public void run(Turn turn, List<Records> inputs, Audience audience) {
+  public void run(Turn turn, List<Records> inputs, ActiveRoutes audience) {
 
     List<Batch> batches =
         IntStream.range(0, inputs.size())

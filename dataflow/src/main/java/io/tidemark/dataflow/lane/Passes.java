@@ -2,8 +2,8 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.exchange.Partitioner;
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.dataflow.graph.Input;
-import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.graph.NodeInput;
+import io.tidemark.dataflow.graph.OperatorNode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -36,11 +36,14 @@ final class Passes {
    * says whether it is the last.
    */
   static void forEach(
-      Node node, List<Records> inputs, int shardCount, BiConsumer<List<Records>, Boolean> pass) {
+      OperatorNode node,
+      List<Records> inputs,
+      int shardCount,
+      BiConsumer<List<Records>, Boolean> pass) {
     int passes = recordCount(inputs) / RECORDS_PER_PASS;
     if (isOneEnough(recordCount(inputs))
-        || node instanceof Node.Sifting
-        || node instanceof Node.Thresholding) {
+        || node instanceof OperatorNode.Sifting
+        || node instanceof OperatorNode.Thresholding) {
       pass.accept(inputs, true);
       return;
     }
@@ -75,15 +78,15 @@ final class Passes {
     return rows;
   }
 
-  private static Partitioner partitioner(Node node, Input input, int parts) {
+  private static Partitioner partitioner(OperatorNode node, NodeInput input, int parts) {
     return switch (node) {
-      case Node.Grouping _,
-          Node.Storing _,
-          Node.Appending _,
-          Node.Repeating _,
-          Node.Expanding _,
-          Node.Unnesting _,
-          Node.Expiring _ ->
+      case OperatorNode.Grouping _,
+          OperatorNode.Storing _,
+          OperatorNode.Appending _,
+          OperatorNode.Repeating _,
+          OperatorNode.Expanding _,
+          OperatorNode.Unnesting _,
+          OperatorNode.Expiring _ ->
           Partitioner.byWholeKey(parts);
       default -> Wiring.byShardColumns(input, parts);
     };

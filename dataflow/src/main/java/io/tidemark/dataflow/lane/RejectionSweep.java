@@ -3,7 +3,7 @@ package io.tidemark.dataflow.lane;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.dataflow.bytes.Counts;
-import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.layout.Chunks;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
@@ -67,7 +67,10 @@ final class RejectionSweep {
    * @return whether it has to go on in the next epoch
    */
   boolean run(
-      Node.Appending rejections, ShardWriter state, boolean adding, Supplier<Audience> readers) {
+      OperatorNode.Appending rejections,
+      ShardWriter state,
+      boolean adding,
+      Supplier<ActiveRoutes> readers) {
     BytesVector stored = new BytesVector();
     state.get(rejections.counter(), vectorOf(SOURCES, PROGRESS, COUNT), stored);
     long chunks = Counts.read(stored, 2);
@@ -111,7 +114,8 @@ final class RejectionSweep {
    *
    * @param readers gives those who must hear of deleted rows
    */
-  boolean trim(Node.Appending rejections, ShardWriter state, Supplier<Audience> readers) {
+  boolean trim(
+      OperatorNode.Appending rejections, ShardWriter state, Supplier<ActiveRoutes> readers) {
     BytesVector stored = new BytesVector();
     state.get(rejections.counter(), vectorOf(COUNT, TRIMMED), stored);
     long lastSurplus = Counts.read(stored, 0) - keptChunks;
@@ -129,7 +133,7 @@ final class RejectionSweep {
         keys.add(number, 0, Varints.write(number, 0, ++trimmed));
         nulls.addNull();
       }
-      Audience audience = readers.get();
+      ActiveRoutes audience = readers.get();
       if (audience.isListening()) {
         BytesVector chunks = new BytesVector();
         state.get(rejections.table(), keys, chunks);
@@ -147,9 +151,9 @@ final class RejectionSweep {
   private byte @Nullable [] sweep(
       Map<Integer, Long> known,
       byte @Nullable [] after,
-      Node.Appending rejections,
+      OperatorNode.Appending rejections,
       ShardWriter state,
-      Supplier<Audience> readers) {
+      Supplier<ActiveRoutes> readers) {
     Map<String, Long> firstChunks = new HashMap<>();
     for (Relation.Source source : sources) {
       long first = known.getOrDefault(source.id().value(), 0L) + 1;

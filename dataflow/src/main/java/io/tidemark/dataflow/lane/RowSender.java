@@ -1,17 +1,17 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Destination;
-import io.tidemark.dataflow.graph.Input;
-import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.graph.NodeInput;
+import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.layout.CountedReader;
-import io.tidemark.dataflow.layout.CountedRows;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.pipeline.PartialPipeline;
 import io.tidemark.dataflow.pipeline.RowFailure;
 import io.tidemark.dataflow.topn.CandidateScreen;
-import io.tidemark.dataflow.topn.Contenders;
+import io.tidemark.dataflow.topn.TopNPrefilter;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -28,8 +28,8 @@ final class RowSender extends Sender {
   /** The columns that place a failed row in the view's table, or null if it cannot be stored. */
   private final @Nullable BitSet placing;
 
-  private final Input input;
-  private final @Nullable Contenders contenders;
+  private final NodeInput input;
+  private final @Nullable TopNPrefilter contenders;
   private final @Nullable CandidateScreen screen;
   private final Supplier<ShardReader> shard;
 
@@ -37,27 +37,27 @@ final class RowSender extends Sender {
     super(route.view(), route.edge().pipeline(), errors);
     this.shard = shard;
     screen =
-        route.direct() && route.task().node() instanceof Node.Sifting sifting
+        route.direct() && route.task().node() instanceof OperatorNode.Sifting sifting
             ? new CandidateScreen(sifting.topN(), sifting.table())
             : null;
     codec =
         new CountedRows(
             route.input().types(),
             route.input().key(),
-            route.task().node() instanceof Node.Storing
+            route.task().node() instanceof OperatorNode.Storing
                 ? route.task().graph().relation().addedValues()
                 : List.of());
     this.destination = destination;
     input = route.input();
     contenders =
-        route.task().node() instanceof Node.Top top
+        route.task().node() instanceof OperatorNode.Top top
                 && top.forgetsLosers()
-                && Contenders.suits(top.topN())
-            ? new Contenders(top.topN())
+                && TopNPrefilter.suits(top.topN())
+            ? new TopNPrefilter(top.topN())
             : null;
     placing =
-        (route.task().node() instanceof Node.Storing
-                    || route.task().node() instanceof Node.Appending)
+        (route.task().node() instanceof OperatorNode.Storing
+                    || route.task().node() instanceof OperatorNode.Appending)
                 && !errors.skips(route.view())
             ? new BitSet()
             : null;

@@ -2,7 +2,7 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
@@ -26,7 +26,7 @@ record StoredRows(TableId table, RowReader reader) {
 
   static StoredRows of(StoredLayout layout) {
     return new StoredRows(
-        layout.table(), layout.newReader(Exprs.allColumns(layout.relation().columns().size())));
+        layout.table(), layout.newReader(ExprTrees.allColumns(layout.relation().columns().size())));
   }
 
   /**
@@ -42,7 +42,7 @@ record StoredRows(TableId table, RowReader reader) {
       long maxBytes,
       RowCost cost,
       LongPredicate goesOn,
-      Audience audience) {
+      ActiveRoutes audience) {
     return forEachPage(
         state,
         after,

@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.layout.CountedReader;
-import io.tidemark.dataflow.layout.CountedRows;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.plan.Expr;
 import io.tidemark.storage.TableId;
@@ -18,7 +18,7 @@ final class StoringRunner implements NodeRunner {
   /** A view may take back a skipped row that only its earlier version has set aside. */
   private final boolean lenient;
 
-  StoringRunner(Node.Storing node, List<Expr.Literal> added, boolean lenient) {
+  StoringRunner(OperatorNode.Storing node, List<Expr.Literal> added, boolean lenient) {
     this.lenient = lenient;
     table = node.table();
     reader = new CountedReader(node.input().types(), node.input().key(), added);
@@ -26,7 +26,7 @@ final class StoringRunner implements NodeRunner {
   }
 
   @Override
-  public void run(Turn turn, List<Records> inputs, Audience audience) {
+  public void run(Turn turn, List<Records> inputs, ActiveRoutes audience) {
     Records records = inputs.getFirst();
     if (records.size() > 0) {
       rows.sum(records.keys, records.values);

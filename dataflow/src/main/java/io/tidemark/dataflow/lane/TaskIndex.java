@@ -3,7 +3,7 @@ package io.tidemark.dataflow.lane;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Route;
-import io.tidemark.dataflow.graph.Schedule;
+import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;
@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the tasks that may have work in a shard, so that a view without input costs nothing. Sets
- * of tasks go by {@link Schedule.Task#number}. All lanes of a plan share one.
+ * of tasks go by {@link StageSchedule.Task#number}. All lanes of a plan share one.
  */
 public final class TaskIndex {
-  private final Schedule schedule;
+  private final StageSchedule schedule;
   private final int shardCount;
   private final int[] taskByChannel;
   private final BitSet[] inStage;
@@ -43,7 +43,7 @@ public final class TaskIndex {
 
   private record Backfilling(Dataflow.EpochContext epoch, BitSet tasks) {}
 
-  public TaskIndex(Schedule schedule, int shardCount, @Nullable TaskIndex earlier) {
+  public TaskIndex(StageSchedule schedule, int shardCount, @Nullable TaskIndex earlier) {
     this.schedule = schedule;
     this.shardCount = shardCount;
     int stages = schedule.lastStage() + 1;
@@ -54,7 +54,7 @@ public final class TaskIndex {
     earlierVisits = earlier == null ? new AtomicReferenceArray<>(0) : earlier.visits;
     schedule.tasks().forEach(task -> changed.set(task.number(), !schedule.isUnchanged(task)));
     int end = taskByChannel.length;
-    for (Schedule.Task task : schedule.tasks().reversed()) {
+    for (StageSchedule.Task task : schedule.tasks().reversed()) {
       inStage[task.stage()].set(task.number());
       restless[task.stage()].set(
           task.number(),

@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.dataflow.graph.Node;
-import io.tidemark.dataflow.layout.CountedRows;
+import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.plan.Placeholders;
 import io.tidemark.plan.Rejections;
@@ -32,7 +32,7 @@ final class UpsertRunner implements NodeRunner {
   /** Stands for a key's stored record where a row of the batch is expected. */
   private static final int STORED = -1;
 
-  private final Node.Upserting node;
+  private final OperatorNode.Upserting node;
   private final Relation source;
   private final RowReader reader;
   private final Consumer<Batch> rejections;
@@ -50,7 +50,8 @@ final class UpsertRunner implements NodeRunner {
   private long[] owners = {};
   private int[] latest = {};
 
-  UpsertRunner(Node.Upserting node, Relation source, RowReader reader, Consumer<Batch> rejections) {
+  UpsertRunner(
+      OperatorNode.Upserting node, Relation source, RowReader reader, Consumer<Batch> rejections) {
     this.source = source;
     this.rejections = rejections;
     this.node = node;
@@ -63,7 +64,7 @@ final class UpsertRunner implements NodeRunner {
   }
 
   @Override
-  public void run(Turn turn, List<Records> inputs, Audience audience) {
+  public void run(Turn turn, List<Records> inputs, ActiveRoutes audience) {
     Batch batch = events.decode(inputs.getFirst().keys, inputs.getFirst().values);
     numbers = Scratch.atLeast(numbers, batch.size());
     distinctKeys.clear();
@@ -88,7 +89,7 @@ final class UpsertRunner implements NodeRunner {
       }
     }
     storeTombstones(turn.state(), keys, deleted);
-    new Replacements(keys, before, after).apply(turn.state(), node.table(), reader, audience);
+    new ValueChanges(keys, before, after).apply(turn.state(), node.table(), reader, audience);
   }
 
   /** Returns each key's last record, new or stored. */

@@ -3,22 +3,22 @@ package io.tidemark.dataflow.lane;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
-import io.tidemark.dataflow.exchange.BlockReader;
+import io.tidemark.dataflow.exchange.BlockDecoder;
 import io.tidemark.dataflow.exchange.Destination;
+import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.exchange.Inbox;
 import io.tidemark.dataflow.exchange.Outbox;
 import io.tidemark.dataflow.exchange.Partitioner;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Edge;
-import io.tidemark.dataflow.graph.Input;
-import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.graph.NodeInput;
+import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.Panes;
-import io.tidemark.dataflow.graph.Placement;
 import io.tidemark.dataflow.graph.Route;
-import io.tidemark.dataflow.graph.Schedule;
+import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.dataflow.scratch.MemoryLimits;
-import io.tidemark.dataflow.scratch.Rack;
 import io.tidemark.dataflow.scratch.ScratchBudget;
+import io.tidemark.dataflow.scratch.ScratchPool;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.storage.ShardReader;
@@ -44,22 +44,22 @@ final class Wiring {
   final ErrorLog errors;
   final MemoryLimits limits;
   final ViewMeter meter;
-  private final Schedule schedule;
+  private final StageSchedule schedule;
   private final int shardCount;
   private final SortedMap<Integer, Outbox> outboxesByStage = new TreeMap<>();
-  private final Rack<NodeRunner> runners;
-  private final Rack<Sender> senders;
+  private final ScratchPool<NodeRunner> runners;
+  private final ScratchPool<Sender> senders;
 
   /** By task: the combiners whose groups go into parcels, and those whose groups stay. */
-  private final Rack<Combiner> sendingCombiners;
+  private final ScratchPool<Combiner> sendingCombiners;
 
-  private final Rack<Combiner> directCombiners;
+  private final ScratchPool<Combiner> directCombiners;
 
   /** By route: the two ends of the way for an aggregate's rows that are not combined. */
-  private final Rack<Shipper> shippers;
+  private final ScratchPool<BlockSender> shippers;
 
-  private final Rack<Unloader> unloaders;
-  private final List<Rack<?>> racks;
+  private final ScratchPool<BlockReceiver> unloaders;
+  private final List<ScratchPool<?>> racks;
   private int flushes;
   private long grownBytes;
   private boolean inStage;
@@ -67,7 +67,7 @@ final class Wiring {
   /** The shard that the lane works on, or last worked on. */
   private @Nullable ShardReader shard;
 
-  Wiring(Schedule schedule, int shardCount, MemoryLimits limits) {
+  Wiring(StageSchedule schedule, int shardCount, MemoryLimits limits) {
     this.limits = limits;
     meter = new ViewMeter(limits.fanOut()::nanos, this::accountOf);
     ScratchBudget budget = limits.scratch();
@@ -75,17 +75,21 @@ final class Wiring {
     this.schedule = schedule;
     this.shardCount = shardCount;
     inbox = new Inbox(schedule.channelCount());
-    List<Schedule.Task> tasks = schedule.tasks();
-    List<RelationId> ofTasks = tasks.stream().map(Schedule.Task::view).toList();
+    List<StageSchedule.Task> tasks = schedule.tasks();
+    List<RelationId> ofTasks = tasks.stream().map(StageSchedule.Task::view).toList();
     List<RelationId> ofRoutes = schedule.routes().stream().map(Route::view).toList();
-    runners = new Rack<>(budget, ofTasks, task -> newRunner(tasks.get(task)), _ -> {});
-    senders = new Rack<>(budget, ofRoutes, this::newSender, _ -> {});
+    runners = new ScratchPool<>(budget, ofTasks, task -> newRunner(tasks.get(task)), _ -> {});
+    senders = new ScratchPool<>(budget, ofRoutes, this::newSender, _ -> {});
     sendingCombiners =
-        new Rack<>(budget, ofTasks, task -> newCombiner(task, false), Combiner::drain);
-    directCombiners = new Rack<>(budget, ofTasks, task -> newCombiner(task, true), Combiner::drain);
+        new ScratchPool<>(budget, ofTasks, task -> newCombiner(task, false), Combiner::drain);
+    directCombiners =
+        new ScratchPool<>(budget, ofTasks, task -> newCombiner(task, true), Combiner::drain);
     List<Route> routes = schedule.routes();
-    shippers = new Rack<>(budget, ofRoutes, route -> newShipper(routes.get(route)), Shipper::drain);
-    unloaders = new Rack<>(budget, ofRoutes, route -> newUnloader(routes.get(route)), _ -> {});
+    shippers =
+        new ScratchPool<>(
+            budget, ofRoutes, route -> newShipper(routes.get(route)), BlockSender::drain);
+    unloaders =
+        new ScratchPool<>(budget, ofRoutes, route -> newUnloader(routes.get(route)), _ -> {});
     racks = List.of(runners, senders, sendingCombiners, directCombiners, shippers, unloaders);
   }
 
@@ -103,7 +107,7 @@ final class Wiring {
     return inStage ? limits.accounts().of(view) : new HeapGuard.Account();
   }
 
-  NodeRunner runner(Schedule.Task task, int rows) {
+  NodeRunner runner(StageSchedule.Task task, int rows) {
     return runners.take(task.number(), rows);
   }
 
@@ -112,7 +116,7 @@ final class Wiring {
   }
 
   /** Brings to the inbox what earlier nodes of the same run have combined for a task. */
-  void drainDirectCombiner(Schedule.Task task) {
+  void drainDirectCombiner(StageSchedule.Task task) {
     Combiner combiner = directCombiners.find(task.number());
     if (combiner != null) {
       combiner.drain();
@@ -120,17 +124,17 @@ final class Wiring {
   }
 
   /** Hands over the rows that came for an aggregate in blocks. */
-  void unload(Records blocks, Unloader.Receiver receiver) {
+  void unload(Records blocks, BlockReceiver.Receiver receiver) {
     BitSet routes = new BitSet();
     for (int block = 0; block < blocks.size(); block++) {
-      routes.set(BlockReader.numberOf(blocks, block));
+      routes.set(BlockDecoder.numberOf(blocks, block));
     }
     routes.stream()
-        .forEach(route -> unloaders.take(route, Unloader.BATCH_ROWS).unload(blocks, receiver));
+        .forEach(route -> unloaders.take(route, BlockReceiver.BATCH_ROWS).unload(blocks, receiver));
   }
 
   /** Returns the combiner whose groups {@link #drainDirectCombiner} brings to the inbox. */
-  Combiner directCombiner(Schedule.Task task, int rows) {
+  Combiner directCombiner(StageSchedule.Task task, int rows) {
     return directCombiners.take(task.number(), rows);
   }
 
@@ -141,19 +145,19 @@ final class Wiring {
       dropAllParts();
     } else {
       grownBytes += grown;
-      racks.forEach(Rack::settle);
+      racks.forEach(ScratchPool::settle);
     }
   }
 
   private void dropAllParts() {
-    racks.forEach(Rack::clear);
+    racks.forEach(ScratchPool::clear);
     limits.growth().giveBack(grownBytes);
     grownBytes = 0;
   }
 
   long pendingBytes() {
     return sendingCombiners.tools().mapToLong(Combiner::pendingBytes).sum()
-        + shippers.tools().mapToLong(Shipper::pendingBytes).sum()
+        + shippers.tools().mapToLong(BlockSender::pendingBytes).sum()
         + outboxesByStage.values().stream().mapToLong(Outbox::pendingBytes).sum();
   }
 
@@ -168,7 +172,7 @@ final class Wiring {
       inStage = false;
     }
     sendingCombiners.forEach(Combiner::flush);
-    shippers.forEach(Shipper::drain);
+    shippers.forEach(BlockSender::drain);
     senders.forEach(Sender::flushed);
     List<Dataflow.Parcel> parcels = new ArrayList<>();
     outboxesByStage.values().forEach(outbox -> outbox.drainTo(parcels));
@@ -194,15 +198,15 @@ final class Wiring {
         .forEach(route -> sender(route, 1).accept(rejection));
   }
 
-  private NodeRunner newRunner(Schedule.Task task) {
+  private NodeRunner newRunner(StageSchedule.Task task) {
     return new NodeRunners(schedule, errors.at(task), this::reject, limits.fanOut(), shardCount)
         .of(task);
   }
 
   private Sender newSender(int number) {
     Route route = schedule.routes().get(number);
-    if (route.task().node() instanceof Node.Grouping grouping) {
-      Rack<Combiner> combiners = route.direct() ? directCombiners : sendingCombiners;
+    if (route.task().node() instanceof OperatorNode.Grouping grouping) {
+      ScratchPool<Combiner> combiners = route.direct() ? directCombiners : sendingCombiners;
       return new GroupSender(
           route,
           grouping.partialSpec(),
@@ -218,8 +222,8 @@ final class Wiring {
   }
 
   private Combiner newCombiner(int number, boolean direct) {
-    Schedule.Task task = schedule.tasks().get(number);
-    Node.Grouping node = (Node.Grouping) task.node();
+    StageSchedule.Task task = schedule.tasks().get(number);
+    OperatorNode.Grouping node = (OperatorNode.Grouping) task.node();
     Destination groups = destination(task, node.input(), task.firstChannel(), direct);
     Panes panes = node.panes();
     return new Combiner(
@@ -228,22 +232,23 @@ final class Wiring {
         direct || panes != null ? Long.MAX_VALUE : (long) MIN_ROWS_PER_BLOCK * shardCount);
   }
 
-  private Shipper newShipper(Route route) {
-    Node.Grouping node = (Node.Grouping) route.task().node();
-    return new Shipper(
+  private BlockSender newShipper(Route route) {
+    OperatorNode.Grouping node = (OperatorNode.Grouping) route.task().node();
+    return new BlockSender(
         route, node, outbox(route.task()), partitioner(node, node.input()), shardCount);
   }
 
-  private static Unloader newUnloader(Route route) {
-    return new Unloader(route, (Node.Grouping) route.task().node());
+  private static BlockReceiver newUnloader(Route route) {
+    return new BlockReceiver(route, (OperatorNode.Grouping) route.task().node());
   }
 
-  private Outbox outbox(Schedule.Task task) {
+  private Outbox outbox(StageSchedule.Task task) {
     return outboxesByStage.computeIfAbsent(task.stage(), stage -> new Outbox(stage, shardCount));
   }
 
-  private Destination destination(Schedule.Task task, Input input, int channel, boolean direct) {
-    if (input.placement() instanceof Placement.Everywhere) {
+  private Destination destination(
+      StageSchedule.Task task, NodeInput input, int channel, boolean direct) {
+    if (input.placement() instanceof Distribution.Everywhere) {
       return outbox(task).everywhere(channel);
     }
     return direct
@@ -251,27 +256,27 @@ final class Wiring {
         : outbox(task).destination(channel, partitioner(task.node(), input));
   }
 
-  private Partitioner partitioner(Node node, Input input) {
-    if (input.placement() instanceof Placement.Banded band) {
+  private Partitioner partitioner(OperatorNode node, NodeInput input) {
+    if (input.placement() instanceof Distribution.Banded band) {
       List<Field> key =
-          node instanceof Node.Grouping grouping
+          node instanceof OperatorNode.Grouping grouping
               ? Field.all(grouping.spec().keyTypes())
               : SortKey.fields(input.key(), input.types());
       return Partitioner.inBands(band, key, shardCount);
     }
-    if (node instanceof Node.Grouping grouping) {
+    if (node instanceof OperatorNode.Grouping grouping) {
       int length = input.placement().shardColumns().size();
       return Partitioner.of(grouping.spec().keyTypes(), length, shardCount);
     }
-    if (input.placement() instanceof Placement.Funnelled(int shards)) {
+    if (input.placement() instanceof Distribution.Funnelled(int shards)) {
       return Partitioner.overFew(shards, shardCount);
     }
-    return input.placement() instanceof Placement.Scattered
+    return input.placement() instanceof Distribution.Scattered
         ? Partitioner.byWholeKey(shardCount)
         : byShardColumns(input, shardCount);
   }
 
-  static Partitioner byShardColumns(Input input, int shardCount) {
+  static Partitioner byShardColumns(NodeInput input, int shardCount) {
     return Partitioner.byPrefix(
         input.placement().shardColumns().stream().map(input.types()::get).toList(), shardCount);
   }

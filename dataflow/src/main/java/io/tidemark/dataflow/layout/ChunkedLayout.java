@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.layout;
 
-import io.tidemark.dataflow.graph.Placement;
+import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.plan.Relation;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
@@ -13,7 +13,7 @@ import java.util.List;
  * A view whose rows are only ever added. They are stored as {@link Chunks}, under the columns that
  * pick their shard and a rising number.
  */
-record ChunkedLayout(Relation relation, TableId table, Placement placement)
+record ChunkedLayout(Relation relation, TableId table, Distribution placement)
     implements StoredLayout {
   @Override
   public List<Integer> keyColumns() {

@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.layout;
 
-import io.tidemark.dataflow.graph.Placement;
+import io.tidemark.dataflow.bytes.CountedRows;
+import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
 import io.tidemark.storage.TableId;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * A relation with no known unique key. The stored key is the whole row, starting with the columns
  * that pick its shard or with an index's key, and the value is how often the row occurs.
  */
-record CountedLayout(Relation relation, TableId table, Placement placement, List<SortKey> keyOrder)
+record CountedLayout(
+    Relation relation, TableId table, Distribution placement, List<SortKey> keyOrder)
     implements StoredLayout {
   @Override
   public List<Integer> keyColumns() {
@@ -32,8 +34,8 @@ record CountedLayout(Relation relation, TableId table, Placement placement, List
   }
 
   @Override
-  public Placement.@Nullable Banded bands() {
-    return placement instanceof Placement.Banded bands ? bands : null;
+  public Distribution.@Nullable Banded bands() {
+    return placement instanceof Distribution.Banded bands ? bands : null;
   }
 
   @Override

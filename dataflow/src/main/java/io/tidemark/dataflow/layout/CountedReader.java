@@ -1,7 +1,8 @@
 package io.tidemark.dataflow.layout;
 
+import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.Words;
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.RowPicker;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.SortKey;
@@ -88,7 +89,7 @@ public final class CountedReader implements RowReader {
         failures.add(failedRow(rows, row, keys.data, at));
       }
     }
-    return new RowPicker(types, Exprs.allColumns(types.size())).pick(rows, sound, count);
+    return new RowPicker(types, ExprTrees.allColumns(types.size())).pick(rows, sound, count);
   }
 
   private FailedRow failedRow(Batch rows, int row, byte[] data, int at) {

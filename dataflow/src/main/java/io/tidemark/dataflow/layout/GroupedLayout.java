@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.layout;
 
-import io.tidemark.dataflow.graph.Node;
-import io.tidemark.dataflow.graph.Placement;
+import io.tidemark.dataflow.exchange.Distribution;
+import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Relation;
 import io.tidemark.storage.TableId;
@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A view whose table is its aggregate's state. What lies above the aggregate runs at each read. */
-record GroupedLayout(Relation relation, Node.Grouping grouping, Pipeline output)
+record GroupedLayout(Relation relation, OperatorNode.Grouping grouping, Pipeline output)
     implements StoredLayout {
   @Override
   public TableId table() {
@@ -37,8 +37,8 @@ record GroupedLayout(Relation relation, Node.Grouping grouping, Pipeline output)
   }
 
   @Override
-  public Placement.@Nullable Banded bands() {
-    return grouping.input().placement() instanceof Placement.Banded bands ? bands : null;
+  public Distribution.@Nullable Banded bands() {
+    return grouping.input().placement() instanceof Distribution.Banded bands ? bands : null;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.layout;
 
+import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.layout;
 
-import io.tidemark.dataflow.graph.Node;
+import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.topn.ListReader;
@@ -14,7 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /** A view whose table is its top-N's state: a list of rows under each partition's key. */
-record ListedLayout(Relation relation, Node.Listing listing, Pipeline output)
+record ListedLayout(Relation relation, OperatorNode.Listing listing, Pipeline output)
     implements StoredLayout {
   @Override
   public TableId table() {

@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.layout;
 
+import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.exchange.Partitioner;
-import io.tidemark.dataflow.graph.Placement;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Field;
@@ -17,7 +17,7 @@ final class PrefixEncoder implements KeyEncoder {
 
   PrefixEncoder(StoredLayout layout, List<Field> key, int shardCount) {
     codec = new KeyCodec(IntStream.range(0, key.size()).mapToObj(i -> key.get(i).at(i)).toList());
-    Placement.Banded bands = layout.bands();
+    Distribution.Banded bands = layout.bands();
     if (key.size() < layout.bandKeyLength()) {
       partitioner = null;
     } else if (bands == null) {

@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.layout;
 
-import io.tidemark.dataflow.graph.Input;
-import io.tidemark.dataflow.graph.Node;
-import io.tidemark.dataflow.graph.Placement;
+import io.tidemark.dataflow.exchange.Distribution;
+import io.tidemark.dataflow.graph.NodeInput;
+import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.graph.ViewGraphs;
 import io.tidemark.plan.Catalog;
@@ -38,17 +38,19 @@ public sealed interface StoredLayout
 
   static StoredLayout of(ViewGraph graph) {
     return switch (graph.nodes().getLast()) {
-      case Node.Grouping grouping -> new GroupedLayout(graph.relation(), grouping, graph.output());
-      case Node.Upserting(Input input, TableId table, _, _) ->
+      case OperatorNode.Grouping grouping ->
+          new GroupedLayout(graph.relation(), grouping, graph.output());
+      case OperatorNode.Upserting(NodeInput input, TableId table, _, _) ->
           new KeyedLayout(
               graph.relation(),
               table,
               input.placement().shardColumns(),
               input.placement().shardColumns().size());
-      case Node.Listing listing -> new ListedLayout(graph.relation(), listing, graph.output());
-      case Node.Appending appending ->
+      case OperatorNode.Listing listing ->
+          new ListedLayout(graph.relation(), listing, graph.output());
+      case OperatorNode.Appending appending ->
           new ChunkedLayout(graph.relation(), appending.table(), appending.input().placement());
-      case Node.Storing(Input input, TableId table) ->
+      case OperatorNode.Storing(NodeInput input, TableId table) ->
           new CountedLayout(graph.relation(), table, input.placement(), input.key());
       default -> throw new InvariantViolation(graph.relation().name() + " ends without a table");
     };
@@ -63,7 +65,7 @@ public sealed interface StoredLayout
     TableId id = new TableId(table.id(), ViewGraph.STORED_PART, keyed);
     return keyed
         ? new KeyedLayout(table, id, table.primaryKey(), 0)
-        : new CountedLayout(table, id, Placement.singleton(), List.of());
+        : new CountedLayout(table, id, Distribution.singleton(), List.of());
   }
 
   Relation relation();
@@ -97,13 +99,13 @@ public sealed interface StoredLayout
   int shardKeyLength();
 
   /** Returns the bands that the rows lie in, if they do. */
-  default Placement.@Nullable Banded bands() {
+  default Distribution.@Nullable Banded bands() {
     return null;
   }
 
   /** Returns how many of the {@link #keyColumns} pick the shard, or at least its band. */
   default int bandKeyLength() {
-    Placement.Banded bands = bands();
+    Distribution.Banded bands = bands();
     return bands == null ? shardKeyLength() : bands.bandKeyLength();
   }
 
@@ -112,7 +114,7 @@ public sealed interface StoredLayout
     if (columnCount >= shardKeyLength()) {
       return 1;
     }
-    Placement.Banded bands = bands();
+    Distribution.Banded bands = bands();
     return bands != null && columnCount >= bands.bandKeyLength()
         ? bands.width(shardCount)
         : shardCount;

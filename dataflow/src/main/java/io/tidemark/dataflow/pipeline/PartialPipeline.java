@@ -14,7 +14,7 @@ public final class PartialPipeline {
   private record Formula(BitSet reads, Evaluator evaluator, Vector unknown) {
     Formula(Expr expr) {
       this(
-          Exprs.columnsRead(List.of(expr)),
+          ExprTrees.columnsRead(List.of(expr)),
           Evaluator.tolerant(List.of(expr)),
           Vector.of(expr.type()));
     }

@@ -20,14 +20,14 @@ public record Pipeline(List<SqlType> inputTypes, List<Step> steps) {
   public record Step(List<Expr> conditions, List<Expr> outputs) {
     /** Returns the input columns that are needed from the given condition on. */
     BitSet columnsRead(int firstCondition) {
-      BitSet read = Exprs.columnsRead(outputs);
-      read.or(Exprs.columnsRead(conditions.subList(firstCondition, conditions.size())));
+      BitSet read = ExprTrees.columnsRead(outputs);
+      read.or(ExprTrees.columnsRead(conditions.subList(firstCondition, conditions.size())));
       return read;
     }
   }
 
   public static Pipeline identity(List<SqlType> types) {
-    return new Pipeline(types, List.of(new Step(List.of(), Exprs.columnsOf(types))));
+    return new Pipeline(types, List.of(new Step(List.of(), ExprTrees.columnsOf(types))));
   }
 
   /** Returns the outputs, as expressions over the last step's input. */
@@ -40,7 +40,7 @@ public record Pipeline(List<SqlType> inputTypes, List<Step> steps) {
   }
 
   public Pipeline filter(Expr condition) {
-    return then(new Step(List.of(condition), Exprs.columnsOf(types())));
+    return then(new Step(List.of(condition), ExprTrees.columnsOf(types())));
   }
 
   public Pipeline project(List<Expr> expressions) {
@@ -67,13 +67,13 @@ public record Pipeline(List<SqlType> inputTypes, List<Step> steps) {
       return new Pipeline(inputTypes, Stream.concat(steps.stream(), Stream.of(next)).toList());
     }
     List<Expr> conditions = new ArrayList<>(steps.getLast().conditions());
-    conditions.addAll(Exprs.substitute(next.conditions(), outputs()));
-    return withLast(new Step(conditions, Exprs.substitute(next.outputs(), outputs())));
+    conditions.addAll(ExprTrees.substitute(next.conditions(), outputs()));
+    return withLast(new Step(conditions, ExprTrees.substitute(next.outputs(), outputs())));
   }
 
   private long fusedSize(List<Expr> exprs) {
-    int[] sizes = outputs().stream().mapToInt(e -> Exprs.nodes(List.of(e)).size()).toArray();
-    return Exprs.nodes(exprs).stream()
+    int[] sizes = outputs().stream().mapToInt(e -> ExprTrees.nodes(List.of(e)).size()).toArray();
+    return ExprTrees.nodes(exprs).stream()
         .mapToLong(node -> node instanceof Expr.ColumnRef column ? sizes[column.index()] - 1 : 0)
         .sum();
   }

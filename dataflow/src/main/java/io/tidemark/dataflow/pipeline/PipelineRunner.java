@@ -3,7 +3,7 @@ package io.tidemark.dataflow.pipeline;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.expression.Condition;
 import io.tidemark.expression.Evaluator;
-import io.tidemark.expression.RowFailures;
+import io.tidemark.expression.program.RowFailures;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlType;
@@ -37,7 +37,7 @@ public final class PipelineRunner {
       }
       types = step.outputs().stream().map(Expr::type).toList();
       Evaluator evaluator = Evaluator.tolerant(step.outputs());
-      RowPicker picker = new RowPicker(types, Exprs.allColumns(types.size()));
+      RowPicker picker = new RowPicker(types, ExprTrees.allColumns(types.size()));
       stages.add(rows -> project(rows, evaluator, picker));
     }
   }

@@ -57,7 +57,7 @@ public record RowCost(long fixedBytes, long copies) {
 
   /** Returns whether a function of the pipeline can make kilobytes of any row. */
   public static boolean inflates(Pipeline pipeline) {
-    return Exprs.nodes(pipeline.expressions().toList()).stream()
+    return ExprTrees.nodes(pipeline.expressions().toList()).stream()
         .anyMatch(expr ->
             expr instanceof Expr.Call call
                 && !hasFixedWidth(call.type())

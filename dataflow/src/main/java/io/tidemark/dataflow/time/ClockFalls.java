@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.time;
 
-import io.tidemark.expression.Zoning;
+import io.tidemark.expression.function.Zoning;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Timestamps;
 import java.util.ArrayList;

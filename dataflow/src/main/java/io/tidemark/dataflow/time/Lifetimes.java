@@ -55,7 +55,7 @@ final class Lifetimes implements Timetable {
   }
 
   @Override
-  public boolean schedule(Batch batch, int row, long nowMicros, Appointments later) {
+  public boolean schedule(Batch batch, int row, long nowMicros, TimedChanges later) {
     long start = starts[row];
     long end = ends[row];
     if (start != NEVER && wavering.get(row)) {
@@ -71,7 +71,7 @@ final class Lifetimes implements Timetable {
     return ahead && start <= nowMicros;
   }
 
-  private boolean scheduleWavering(Batch batch, int row, long nowMicros, Appointments later) {
+  private boolean scheduleWavering(Batch batch, int row, long nowMicros, TimedChanges later) {
     List<List<Long>> crossings =
         limits.stream().map(limit -> limit.clock.crossings(limit.valueOf(batch, row))).toList();
     SortedSet<Long> times = new TreeSet<>();

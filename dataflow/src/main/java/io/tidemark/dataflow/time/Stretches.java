@@ -25,7 +25,7 @@ final class Stretches implements Timetable {
   private final Vector[] terms;
 
   /** For each condition, its changes for the row at hand. */
-  private final Appointments[] changes;
+  private final TimedChanges[] changes;
 
   private final boolean[] holdsAtFirst;
   private int[] firstStretches = {};
@@ -40,8 +40,8 @@ final class Stretches implements Timetable {
           new Lifetimes(List.of(condition), firstValueColumn + this.conditions.size()));
     }
     terms = Batch.vectorsOf(Collections.nCopies(termCount, SqlType.BOOLEAN));
-    changes = new Appointments[conditions.size()];
-    Arrays.setAll(changes, _ -> new Appointments());
+    changes = new TimedChanges[conditions.size()];
+    Arrays.setAll(changes, _ -> new TimedChanges());
     holdsAtFirst = new boolean[conditions.size()];
   }
 
@@ -94,7 +94,7 @@ final class Stretches implements Timetable {
   }
 
   @Override
-  public boolean schedule(Batch batch, int row, long nowMicros, Appointments later) {
+  public boolean schedule(Batch batch, int row, long nowMicros, TimedChanges later) {
     boolean isThereNow = false;
     boolean wasThere = false;
     for (int stretch = firstStretches[row]; stretch < firstStretches[row + 1]; stretch++) {

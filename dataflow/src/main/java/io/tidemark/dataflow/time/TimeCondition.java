@@ -3,7 +3,7 @@ package io.tidemark.dataflow.time;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.expression.Evaluator;
-import io.tidemark.expression.Zoning;
+import io.tidemark.expression.function.Zoning;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Interval;
 import io.tidemark.types.ObjectVector;

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.time;
 
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
@@ -47,7 +47,7 @@ public record TimeRule(List<Expr> values, List<TimeCondition> conditions, @Nulla
       return new TimeRule(conditions.stream().map(TimeCondition::value).toList(), conditions, null);
     }
     Cutter cutter = new Cutter();
-    Expr formula = cutter.cut(Exprs.and(conjuncts).orElseThrow(), Exprs.TRUE);
+    Expr formula = cutter.cut(ExprTrees.and(conjuncts).orElseThrow(), ExprTrees.TRUE);
     List<Expr> values = new ArrayList<>();
     cutter.conditions.forEach(condition -> values.add(condition.value()));
     values.addAll(cutter.facts);
@@ -70,7 +70,7 @@ public record TimeRule(List<Expr> values, List<TimeCondition> conditions, @Nulla
       return expr;
     }
     return switch (function) {
-      case "<>" -> Exprs.predicate("not", new Expr.Call("=", values, SqlType.BOOLEAN));
+      case "<>" -> ExprTrees.predicate("not", new Expr.Call("=", values, SqlType.BOOLEAN));
       case "in" -> equalsAny(values.getFirst(), values.subList(1, values.size()));
       case "= any" ->
           values.getLast() instanceof Expr.Call list && list.function().equals("array")
@@ -82,7 +82,7 @@ public record TimeRule(List<Expr> values, List<TimeCondition> conditions, @Nulla
 
   private static Expr equalsAny(Expr value, List<Expr> items) {
     return new Expr.Call(
-        "or", Expr.map(items, item -> Exprs.predicate("=", value, item)), SqlType.BOOLEAN);
+        "or", Expr.map(items, item -> ExprTrees.predicate("=", value, item)), SqlType.BOOLEAN);
   }
 
   /** Puts the facts, which stand as parameters until they are counted, after the conditions. */
@@ -140,7 +140,7 @@ public record TimeRule(List<Expr> values, List<TimeCondition> conditions, @Nulla
                 ? timeless.getFirst()
                 : new Expr.Call(call.function(), timeless, SqlType.BOOLEAN);
         operands.add(cut(fact, reached));
-        open = both(reached, Exprs.predicate(undecided, fact));
+        open = both(reached, ExprTrees.predicate(undecided, fact));
       }
       for (Expr term : all) {
         if (TimeCondition.mentionsNow(term)) {
@@ -160,21 +160,21 @@ public record TimeRule(List<Expr> values, List<TimeCondition> conditions, @Nulla
         boolean known = !TimeCondition.mentionsNow(test);
         tests.add(cut(test, open));
         results.add(cut(choice.results().get(results.size()), known ? both(open, test) : open));
-        open = known ? both(open, Exprs.predicate("is not true", test)) : open;
+        open = known ? both(open, ExprTrees.predicate("is not true", test)) : open;
       }
       return new Expr.Case(
           List.copyOf(tests), List.copyOf(results), cut(choice.otherwise(), open), SqlType.BOOLEAN);
     }
 
     private static Expr both(Expr first, Expr second) {
-      return first.equals(Exprs.TRUE) ? second : Exprs.predicate("and", first, second);
+      return first.equals(ExprTrees.TRUE) ? second : ExprTrees.predicate("and", first, second);
     }
 
     private static Expr onlyIf(Expr condition, Expr value) {
-      return condition.equals(Exprs.TRUE)
+      return condition.equals(ExprTrees.TRUE)
           ? value
           : new Expr.Case(
-              List.of(condition), List.of(value), Exprs.nullOf(value.type()), value.type());
+              List.of(condition), List.of(value), ExprTrees.nullOf(value.type()), value.type());
     }
   }
 }

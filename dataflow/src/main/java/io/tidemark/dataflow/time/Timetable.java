@@ -19,5 +19,5 @@ public sealed interface Timetable permits Lifetimes, Stretches {
    * Adds the comings and goings of a row of the measured batch that lie after now, and tells
    * whether it is there now.
    */
-  boolean schedule(Batch batch, int row, long nowMicros, Appointments later);
+  boolean schedule(Batch batch, int row, long nowMicros, TimedChanges later);
 }

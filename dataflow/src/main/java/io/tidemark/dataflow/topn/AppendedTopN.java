@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * most rows never reach it.
  */
 public final class AppendedTopN implements Operator {
-  private static final int NONE = Partitions.NONE;
+  private static final int NONE = PartitionChains.NONE;
 
   /** Contenders are sorted and cut when there are this many more than twice those last kept. */
   private static final int SLACK = 8;
@@ -28,8 +28,8 @@ public final class AppendedTopN implements Operator {
   private final TableId table;
   private final long lastPlace;
   private final SortedFormat format;
-  private final Standings standings;
-  private final Partitions partitions;
+  private final TopNReader standings;
+  private final PartitionChains partitions;
   private final @Nullable LongLists longLists;
   private final List<Integer> contenders = new ArrayList<>();
   private final BytesVector writtenRows = new BytesVector();
@@ -52,8 +52,8 @@ public final class AppendedTopN implements Operator {
     this.table = table;
     this.lastPlace = TopNOperator.lastPlace(topN);
     this.format = new SortedFormat(topN);
-    this.standings = new Standings(topN, table, format);
-    this.partitions = new Partitions(topN);
+    this.standings = new TopNReader(topN, table, format);
+    this.partitions = new PartitionChains(topN);
   }
 
   @Override
@@ -107,7 +107,7 @@ public final class AppendedTopN implements Operator {
   /** Returns the best row that is known to have no place. */
   private int cutContenders(int bestLoser) {
     contenders.sort(this::compare);
-    Ranker ranker = standings.newRanker();
+    PartitionRanker ranker = standings.newRanker();
     for (int i = 0; i < contenders.size(); i++) {
       int row = contenders.get(i);
       if (ranker.place(rows, row, counts[row]) > lastPlace) {
@@ -128,7 +128,7 @@ public final class AppendedTopN implements Operator {
   /** Ranks old leaders and new rows together, and notes which to store and which to delete. */
   private void settle() {
     contenders.sort(this::compare);
-    Ranker ranker = standings.newRanker();
+    PartitionRanker ranker = standings.newRanker();
     int next = 0;
     while (next < contenders.size()) {
       int row = contenders.get(next);

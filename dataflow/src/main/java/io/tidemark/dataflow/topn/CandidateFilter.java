@@ -45,7 +45,7 @@ public final class CandidateFilter implements Operator {
   private final int minSpare;
   private final Rescan rescan;
   private final Candidates candidates;
-  private final Tally difference = new Tally();
+  private final WeightSums difference = new WeightSums();
   private final Vector[] passed;
   private long[] passedWeights = {};
 
@@ -141,9 +141,10 @@ public final class CandidateFilter implements Operator {
   }
 
   private void forward(Batch input, int count, Consumer<Batch> output) {
-    for (int from = 0; from < count; from += Tally.BATCH_ROWS) {
+    for (int from = 0; from < count; from += WeightSums.BATCH_ROWS) {
       int[] rows =
-          Arrays.copyOfRange(candidates.selected(), from, Math.min(count, from + Tally.BATCH_ROWS));
+          Arrays.copyOfRange(
+              candidates.selected(), from, Math.min(count, from + WeightSums.BATCH_ROWS));
       for (int i = 0; i < passed.length; i++) {
         passed[i].clear();
         passed[i].gather(input.column(i), rows, rows.length);

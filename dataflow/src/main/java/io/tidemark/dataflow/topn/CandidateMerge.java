@@ -23,7 +23,7 @@ public final class CandidateMerge implements Operator {
   private final RowCodec outputCodec;
   private final Vector[] outputColumns;
   private final BytesVector encoded = new BytesVector();
-  private final Tally difference = new Tally();
+  private final WeightSums difference = new WeightSums();
 
   /** Creates an operator whose state is this table, which needs no order. */
   public CandidateMerge(Rel.TopN topN, TableId table) {
@@ -42,7 +42,7 @@ public final class CandidateMerge implements Operator {
     tallyLeaders(state, -1);
     funnel.process(inputs, state, _ -> {});
     tallyLeaders(state, 1);
-    difference.emit(Tally.Decoder.of(outputCodec, outputColumns), output);
+    difference.emit(WeightSums.Decoder.of(outputCodec, outputColumns), output);
   }
 
   /** Ranks the stored candidates from scratch, in a table that is then thrown away. */

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.topn;
 
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.RowPicker;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.ShardReader;
@@ -16,7 +16,7 @@ public final class CandidateScreen {
 
   public CandidateScreen(Rel.TopN topN, TableId table) {
     candidates = new Candidates(topN, table);
-    picker = new RowPicker(topN.input().types(), Exprs.allColumns(topN.input().types().size()));
+    picker = new RowPicker(topN.input().types(), ExprTrees.allColumns(topN.input().types().size()));
   }
 
   /** Returns the rows that reach the shard's threshold, valid until the next call. */

@@ -28,14 +28,14 @@ final class Candidates {
   private final TableId table;
   private final RowCodec codec;
   private final RowOrder order;
-  private final Tally.Decoder decoder;
+  private final WeightSums.Decoder decoder;
   private final Vector[] threshold;
   private final BytesVector key = new BytesVector();
   private final BytesVector stored = new BytesVector();
   private final BytesVector encoded = new BytesVector();
   private final BytesVector thresholdBytes = new BytesVector();
-  private Tally rows = new Tally();
-  private Tally trimmed = new Tally();
+  private WeightSums rows = new WeightSums();
+  private WeightSums trimmed = new WeightSums();
   private long total;
   private int storedRowsAt;
   private int storedEnd;
@@ -46,7 +46,7 @@ final class Candidates {
     this.table = table;
     this.codec = RowCodec.of(types);
     this.order = new RowOrder(SortedFormat.totalOrder(topN));
-    this.decoder = Tally.Decoder.of(codec, Batch.vectorsOf(types));
+    this.decoder = WeightSums.Decoder.of(codec, Batch.vectorsOf(types));
     this.threshold = Batch.vectorsOf(types);
     key.add(new byte[1]);
   }
@@ -137,7 +137,7 @@ final class Candidates {
             rows.strings().data, rows.strings().starts[live[i]], rows.strings().lengths[live[i]]);
       }
     }
-    Tally old = rows;
+    WeightSums old = rows;
     rows = trimmed;
     trimmed = old;
   }
@@ -160,7 +160,7 @@ final class Candidates {
     addSelected(all, select(all));
   }
 
-  void differenceFromStored(Tally difference) {
+  void differenceFromStored(WeightSums difference) {
     difference.clear();
     addStoredRows(difference, -1);
     for (int row = 0; row < rows.size(); row++) {
@@ -195,7 +195,7 @@ final class Candidates {
     return rows.toBatch(decoder);
   }
 
-  Tally.Decoder decoder() {
+  WeightSums.Decoder decoder() {
     return decoder;
   }
 
@@ -206,7 +206,7 @@ final class Candidates {
     codec.decode(thresholdBytes, threshold);
   }
 
-  private long addStoredRows(Tally into, int sign) {
+  private long addStoredRows(WeightSums into, int sign) {
     return WeightedStrings.addTo(into, sign, stored.data, storedRowsAt, storedEnd);
   }
 }

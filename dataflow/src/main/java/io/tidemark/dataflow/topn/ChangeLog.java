@@ -29,7 +29,7 @@ final class ChangeLog {
   private final TableId table;
   private final RowCodec codec;
   private final Vector[] columns;
-  private final Tally net = new Tally();
+  private final WeightSums net = new WeightSums();
   private final BytesVector encoded = new BytesVector();
   private final BytesVector keys = new BytesVector();
   private final BytesVector values = new BytesVector();
@@ -69,7 +69,7 @@ final class ChangeLog {
   void scan(ShardWriter state, Consumer<Batch> rows) {
     readHeader(state);
     sumChunks(state);
-    net.emit(Tally.Decoder.of(codec, columns), rows);
+    net.emit(WeightSums.Decoder.of(codec, columns), rows);
   }
 
   private void readHeader(ShardWriter state) {

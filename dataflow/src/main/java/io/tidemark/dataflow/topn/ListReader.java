@@ -7,10 +7,10 @@ import io.tidemark.types.BytesVector;
 
 /** Turns the stored lists of a {@link ListedTopN} into its output. It belongs to one thread. */
 public final class ListReader {
-  private final Standings standings;
+  private final TopNReader standings;
 
   public ListReader(Rel.TopN topN, TableId table) {
-    standings = new Standings(topN, table, new SortedFormat(topN));
+    standings = new TopNReader(topN, table, new SortedFormat(topN));
   }
 
   /** Returns the rows that have a place, valid until the next call. */

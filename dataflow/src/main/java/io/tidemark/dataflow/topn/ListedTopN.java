@@ -28,7 +28,7 @@ public final class ListedTopN {
   private final @Nullable Losers reserve;
   private final long lastPlace;
   private final int minSpare;
-  private final Standings standings;
+  private final TopNReader standings;
   private final PartitionedChanges changes;
   private final LeaderList list = new LeaderList();
   private final BytesVector lists = new BytesVector();
@@ -43,7 +43,7 @@ public final class ListedTopN {
     this.reserve = reserve;
     lastPlace = TopNOperator.lastPlace(topN);
     minSpare = reserve == null ? 0 : (int) lastPlace / 2 + 2;
-    standings = new Standings(topN, table, new SortedFormat(topN));
+    standings = new TopNReader(topN, table, new SortedFormat(topN));
     changes = new PartitionedChanges(topN.input().types(), topN.partition());
   }
 

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ranks the partitions that have too many leaders to read them all at each change, such as a
- * million ties. Their leaders are summed up in {@link Segment}s, and rows after the last segment
- * are not in the output.
+ * million ties. Their leaders are summed up in {@link RankSummary}s, and rows after the last
+ * segment are not in the output.
  *
  * <p>A change touches only its own segment. Then the summaries tell which other segments' output is
  * out of date, and those are put right for as long as the allowance lasts.
@@ -31,14 +31,14 @@ public final class LongLists {
   private final Rel.TopN topN;
   private final long lastPlace;
   private final TableId rows;
-  private final SegmentTable segments;
+  private final RankSummaryTable segments;
   private final boolean forgetsLosers;
   private final int segmentRows;
   private final Allowance allowance;
-  private final Standings standings;
+  private final TopNReader standings;
   private final BytesVector page = new BytesVector();
   private final BytesVector counts = new BytesVector();
-  private final Tally changes = new Tally();
+  private final WeightSums changes = new WeightSums();
   private boolean anyLong;
   private Consumer<Batch> output = _ -> {};
 
@@ -56,12 +56,12 @@ public final class LongLists {
       Allowance allowance) {
     this.topN = topN;
     this.rows = rows;
-    this.segments = new SegmentTable(segments, topN.ranking());
+    this.segments = new RankSummaryTable(segments, topN.ranking());
     this.forgetsLosers = forgetsLosers;
     this.allowance = allowance;
     this.segmentRows = segmentRows;
     lastPlace = TopNOperator.lastPlace(topN);
-    standings = new Standings(topN, rows, new SortedFormat(topN));
+    standings = new TopNReader(topN, rows, new SortedFormat(topN));
   }
 
   /** Returns how many distinct leaders a partition may have without being long. */
@@ -95,7 +95,13 @@ public final class LongLists {
   /** Takes over a partition whose leaders are all in the output. */
   void adoptShown(byte[] partition, ShardWriter state) {
     adoptHidden(partition, state);
-    extend(partition, new ArrayList<>(), Ranker.Position.START, Ranker.Position.START, 0, state);
+    extend(
+        partition,
+        new ArrayList<>(),
+        PartitionRanker.Position.START,
+        PartitionRanker.Position.START,
+        0,
+        state);
   }
 
   /** Takes over a partition that has no rows in the output. */
@@ -123,8 +129,8 @@ public final class LongLists {
             .toArray();
     int from = 0;
     byte[] after = null;
-    Ranker.Position end = Ranker.Position.START;
-    for (Segment segment : segments.load(partition, state)) {
+    PartitionRanker.Position end = PartitionRanker.Position.START;
+    for (RankSummary segment : segments.load(partition, state)) {
       end = segment.after(end);
       int to = from;
       while (to < sorted.length && Slices.compare(strings, sorted[to], segment.lastKey) <= 0) {
@@ -137,7 +143,7 @@ public final class LongLists {
       from = to;
       after = segment.lastKey;
     }
-    Ranker.Position covered = end;
+    PartitionRanker.Position covered = end;
     int[] tail =
         Arrays.stream(sorted, from, sorted.length)
             .filter(change ->
@@ -176,7 +182,11 @@ public final class LongLists {
   }
 
   private void change(
-      byte[] partition, byte @Nullable [] after, Segment segment, Edits edits, ShardWriter state) {
+      byte[] partition,
+      byte @Nullable [] after,
+      RankSummary segment,
+      Edits edits,
+      ShardWriter state) {
     long moreCopies = Arrays.stream(edits.differences).sum();
     long first = segment.firstPlace(segment.shown);
     long last =
@@ -215,8 +225,8 @@ public final class LongLists {
   private void read(
       byte[] partition,
       byte @Nullable [] after,
-      Segment segment,
-      Ranker.Position start,
+      RankSummary segment,
+      PartitionRanker.Position start,
       int sign,
       ShardWriter state) {
     KeyRange range =
@@ -227,7 +237,7 @@ public final class LongLists {
     for (byte[] from = after; state.scan(rows, range, from, limit, page, counts) == limit; ) {
       from = page.bytes(page.size - 1);
     }
-    Ranker ranker = standings.newRanker(start);
+    PartitionRanker ranker = standings.newRanker(start);
     for (int row = 0; sign != 0 && row < page.size; row++) {
       standings.tally(ranker, page, row, Counts.read(counts, row), sign);
     }
@@ -235,15 +245,15 @@ public final class LongLists {
 
   /** Makes a segment's summary anew, and splits it if it has grown large. */
   private void summarize(
-      byte[] partition, byte @Nullable [] after, Segment old, int sign, ShardWriter state) {
+      byte[] partition, byte @Nullable [] after, RankSummary old, int sign, ShardWriter state) {
     read(partition, after, old, old.shown, sign, state);
-    Ranker ranker = standings.newRanker(old.shown);
-    Segment piece = new Segment(topN.ranking(), old.shown, old.lastKey);
+    PartitionRanker ranker = standings.newRanker(old.shown);
+    RankSummary piece = new RankSummary(topN.ranking(), old.shown, old.lastKey);
     for (int row = 0; row < page.size; row++) {
       if (piece.distinctRows == segmentRows && page.size - row >= segmentRows) {
         piece.lastKey = page.bytes(row - 1);
         segments.save(piece, state);
-        piece = new Segment(topN.ranking(), ranker.position(), old.lastKey);
+        piece = new RankSummary(topN.ranking(), ranker.position(), old.lastKey);
       }
       long count = Counts.read(counts, row);
       var _ = ranker.place(page, row, count);
@@ -255,11 +265,11 @@ public final class LongLists {
 
   /** Brings a partition's output up to date, unless the allowance ends first. */
   private boolean update(byte[] partition, ShardWriter state) {
-    List<Segment> kept = new ArrayList<>();
-    Ranker.Position lastStart = Ranker.Position.START;
-    Ranker.Position start = Ranker.Position.START;
+    List<RankSummary> kept = new ArrayList<>();
+    PartitionRanker.Position lastStart = PartitionRanker.Position.START;
+    PartitionRanker.Position start = PartitionRanker.Position.START;
     byte[] after = null;
-    for (Segment segment : segments.load(partition, state)) {
+    for (RankSummary segment : segments.load(partition, state)) {
       if (!looksTheSame(segment, start)) {
         // The readers of a top-N with one place rely on never seeing two rows.
         if (!allowance.isLeft() && (topN.limit() > 1 || topN.ranking() != Rel.Ranking.ROW_NUMBER)) {
@@ -275,7 +285,7 @@ public final class LongLists {
       after = segment.lastKey;
       start = segment.after(start);
     }
-    start = Ranker.Position.START;
+    start = PartitionRanker.Position.START;
     int leading = 0;
     for (; leading < kept.size() && kept.get(leading).firstPlace(start) <= lastPlace; leading++) {
       lastStart = start;
@@ -294,7 +304,7 @@ public final class LongLists {
     return true;
   }
 
-  private boolean looksTheSame(Segment segment, Ranker.Position start) {
+  private boolean looksTheSame(RankSummary segment, PartitionRanker.Position start) {
     long oldFirst = segment.firstPlace(segment.shown);
     long oldLast = segment.lastPlace(segment.shown);
     long first = segment.firstPlace(start);
@@ -312,12 +322,12 @@ public final class LongLists {
    */
   private boolean extend(
       byte[] partition,
-      List<Segment> covered,
-      Ranker.Position lastStart,
-      Ranker.Position end,
+      List<RankSummary> covered,
+      PartitionRanker.Position lastStart,
+      PartitionRanker.Position end,
       int sign,
       ShardWriter state) {
-    Ranker ranker = standings.newRanker(end);
+    PartitionRanker ranker = standings.newRanker(end);
     if (!covered.isEmpty()) {
       covered.getLast().shown = lastStart;
     }
@@ -325,11 +335,11 @@ public final class LongLists {
       if (limit > 1 && sign != 0 && !allowance.isLeft()) {
         return false;
       }
-      Ranker.Position start = ranker.position();
+      PartitionRanker.Position start = ranker.position();
       readAfter(partition, lastKeyOf(covered), limit, state);
-      Segment open =
+      RankSummary open =
           covered.isEmpty() || covered.getLast().distinctRows >= segmentRows
-              ? new Segment(topN.ranking(), start, partition)
+              ? new RankSummary(topN.ranking(), start, partition)
               : covered.getLast();
       boolean isNew = open.distinctRows == 0;
       int taken = 0;
@@ -356,7 +366,7 @@ public final class LongLists {
     return true;
   }
 
-  private boolean forgetTail(byte[] partition, List<Segment> covered, ShardWriter state) {
+  private boolean forgetTail(byte[] partition, List<RankSummary> covered, ShardWriter state) {
     byte[] after = lastKeyOf(covered);
     do {
       readAfter(partition, after, segmentRows, state);
@@ -370,7 +380,7 @@ public final class LongLists {
     return page.size < segmentRows;
   }
 
-  private static byte @Nullable [] lastKeyOf(List<Segment> covered) {
+  private static byte @Nullable [] lastKeyOf(List<RankSummary> covered) {
     return covered.isEmpty() ? null : covered.getLast().lastKey;
   }
 
@@ -386,7 +396,7 @@ public final class LongLists {
   }
 
   private void flushIfFull() {
-    if (standings.size() >= Tally.BATCH_ROWS) {
+    if (standings.size() >= WeightSums.BATCH_ROWS) {
       flush();
     }
   }

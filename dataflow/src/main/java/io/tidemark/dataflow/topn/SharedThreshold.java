@@ -39,12 +39,12 @@ public final class SharedThreshold implements Operator {
   private final boolean imposes;
   private final RowCodec codec;
   private final RowOrder order;
-  private final Tally.Decoder decoder;
+  private final WeightSums.Decoder decoder;
   private final Vector[] threshold;
   private final BytesVector thresholdBytes = new BytesVector();
   private final BytesVector key = new BytesVector();
   private final BytesVector value = new BytesVector();
-  private final Tally changes = new Tally();
+  private final WeightSums changes = new WeightSums();
   private long spare;
   private long count;
   private long crowdedEpochs;
@@ -60,7 +60,7 @@ public final class SharedThreshold implements Operator {
     wanted = TopNOperator.lastPlace(topN);
     codec = RowCodec.of(topN.input().types());
     order = new RowOrder(SortedFormat.totalOrder(topN));
-    decoder = Tally.Decoder.of(codec, Batch.vectorsOf(topN.input().types()));
+    decoder = WeightSums.Decoder.of(codec, Batch.vectorsOf(topN.input().types()));
     threshold = Batch.vectorsOf(topN.input().types());
     key.add(new byte[] {1});
   }

@@ -4,7 +4,7 @@ import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Slices;
-import io.tidemark.dataflow.pipeline.Exprs;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.RowPicker;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.KeyRange;
@@ -40,7 +40,7 @@ public final class Shortlists implements Operator {
   private final PartitionRows input;
   private final int places;
   private final SortedFormat format;
-  private final Partitions partitions;
+  private final PartitionChains partitions;
   private final RowPicker picker;
   private final BytesVector stored = new BytesVector();
   private int[] passed = {};
@@ -74,8 +74,8 @@ public final class Shortlists implements Operator {
     this.input = input;
     places = (int) TopNOperator.lastPlace(topN);
     format = new SortedFormat(withoutPlace(topN));
-    partitions = new Partitions(topN);
-    picker = new RowPicker(topN.input().types(), Exprs.allColumns(topN.input().types().size()));
+    partitions = new PartitionChains(topN);
+    picker = new RowPicker(topN.input().types(), ExprTrees.allColumns(topN.input().types().size()));
   }
 
   public static boolean suits(Rel.TopN topN) {
@@ -113,7 +113,7 @@ public final class Shortlists implements Operator {
       Shortlist list = read(partition);
       lists[partition] = list;
       for (int row = partitions.last(partition);
-          row != Partitions.NONE;
+          row != PartitionChains.NONE;
           row = partitions.before(row)) {
         if (list.covers(strings, row)) {
           passed[count++] = row;
@@ -219,7 +219,7 @@ public final class Shortlists implements Operator {
       copies += Counts.read(counts, end);
     }
     list.bound = format.peerPrefix(rows, end - 1);
-    Tally dropped = new Tally();
+    WeightSums dropped = new WeightSums();
     for (int row = end; row < rows.size; row++) {
       if (!list.covers(rows, row)) {
         dropped.add(rows, row, -Counts.read(counts, row));

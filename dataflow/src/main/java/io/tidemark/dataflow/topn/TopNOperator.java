@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class TopNOperator implements Operator {
   private final Rel.TopN topN;
   private final TableId table;
-  private final Standings standings;
+  private final TopNReader standings;
   private final SortedFormat format;
-  private final Partitions partitions;
-  private final Tally changes = new Tally();
+  private final PartitionChains partitions;
+  private final WeightSums changes = new WeightSums();
   private final @Nullable LongLists longLists;
 
   /** Creates an operator whose state is this ordered table, for partitions with few leaders. */
@@ -41,8 +41,8 @@ public final class TopNOperator implements Operator {
     this.topN = topN;
     this.table = table;
     this.format = new SortedFormat(topN);
-    this.standings = new Standings(topN, table, format);
-    this.partitions = new Partitions(topN);
+    this.standings = new TopNReader(topN, table, format);
+    this.partitions = new PartitionChains(topN);
   }
 
   /** Returns the order, from the partition on, in which only rows equal in every column tie. */
@@ -79,7 +79,7 @@ public final class TopNOperator implements Operator {
           partitions, partition, encoded, longLists, state, (_, _, _) -> {})) {
         shortOnes.set(partition);
         for (int row = partitions.last(partition);
-            row != Partitions.NONE;
+            row != PartitionChains.NONE;
             row = partitions.before(row)) {
           changes.add(encoded, row, input.weight(row));
         }

@@ -42,7 +42,7 @@ final class WeightedStrings {
   }
 
   /** Adds the entries in a range, times the sign, and returns the sum of their own weights. */
-  static long addTo(Tally tally, int sign, byte[] data, int from, int to) {
+  static long addTo(WeightSums tally, int sign, byte[] data, int from, int to) {
     return forEach(
         data, from, to, (start, length, weight) -> tally.add(data, start, length, sign * weight));
   }

@@ -2,12 +2,12 @@ package io.tidemark.dataflow.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.heap.HeapShard;
-import io.tidemark.dataflow.layout.CountedRows;
 import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.dataflow.scratch.Lag;
-import io.tidemark.expression.Functions;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rel.JoinKind;
@@ -193,7 +193,7 @@ class JoinOperatorTest {
   void aKeyWithThousandsOfRowsIsJoinedInBoundedBatches(JoinKind kind) {
     Random random = new Random(1);
     List<List<String>> many =
-        IntStream.range(0, 2 * Page.CAPACITY).mapToObj(i -> List.of("7", "" + i)).toList();
+        IntStream.range(0, 2 * JoinPage.CAPACITY).mapToObj(i -> List.of("7", "" + i)).toList();
     List<List<String>> few =
         List.of(List.of("7", "0"), List.of("7.0", "900"), List.of("7", "1500"));
     Run run = new Run(kind, false, true);
@@ -210,7 +210,7 @@ class JoinOperatorTest {
   void thousandsOfUniqueKeysAreMatchedAcrossPages() {
     Random random = new Random(1);
     List<List<String>> rows =
-        IntStream.range(0, Page.CAPACITY + 50).mapToObj(i -> List.of("" + i, "1")).toList();
+        IntStream.range(0, JoinPage.CAPACITY + 50).mapToObj(i -> List.of("" + i, "1")).toList();
     Run run = new Run(JoinKind.FULL, false, false);
     run.changeTo(rows, List.of(), random);
     run.changeTo(rows, rows, random);

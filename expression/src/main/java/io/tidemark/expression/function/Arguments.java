@@ -5,11 +5,11 @@ import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.Interval;
+import io.tidemark.types.Json;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.NonFinite;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.Vector;
-import io.tidemark.types.json.Json;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.function.ToLongFunction;
@@ -151,9 +151,10 @@ final class Arguments {
     return ((BytesVector) vectors[index]).text(row);
   }
 
-  Slice slice(int index) {
+  ByteSlice slice(int index) {
     BytesVector strings = (BytesVector) vectors[index];
-    return new Slice(strings.data, strings.starts[row], strings.starts[row] + strings.lengths[row]);
+    return new ByteSlice(
+        strings.data, strings.starts[row], strings.starts[row] + strings.lengths[row]);
   }
 
   byte[] bytes(int index) {

@@ -4,7 +4,6 @@ import static io.tidemark.types.SqlType.BOOLEAN;
 import static io.tidemark.types.SqlType.INTEGER;
 import static io.tidemark.types.SqlType.TEXT;
 
-import io.tidemark.expression.CastContext;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.ObjectVector;
@@ -25,7 +24,7 @@ import java.util.stream.Stream;
 final class ArrayFunctions {
   private ArrayFunctions() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     for (Comparison comparison : Comparison.values()) {
       registry.addGeneric(
           comparison.symbol + " any", arguments -> quantified(comparison, true, arguments));
@@ -71,7 +70,7 @@ final class ArrayFunctions {
 
   /** Adds a function of any array and further parameters, given all parameters and the element. */
   private static void add(
-      Registry registry,
+      FunctionRegistry registry,
       String name,
       List<SqlType> further,
       BiFunction<List<SqlType>, SqlType, Overload> overload) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ArrayOperators {
   private ArrayOperators() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     addTest(registry, "@>", a -> indexes(a.array(1)).allMatch(isIn(a.array(1), a.array(0))));
     addTest(registry, "<@", a -> indexes(a.array(0)).allMatch(isIn(a.array(0), a.array(1))));
     addTest(registry, "&&", a -> indexes(a.array(0)).anyMatch(isIn(a.array(0), a.array(1))));
@@ -38,7 +38,7 @@ final class ArrayOperators {
     return type.kind() == Kind.ARRAY || type.kind() == Kind.UNKNOWN;
   }
 
-  private static void addTest(Registry registry, String operator, Arguments.Formula test) {
+  private static void addTest(FunctionRegistry registry, String operator, Arguments.Formula test) {
     registry.addGeneric(
         operator,
         types -> {

@@ -2,7 +2,6 @@ package io.tidemark.expression.function;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.expression.CastContext;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;

@@ -7,11 +7,11 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.TypeNames;
 import io.tidemark.types.Vector;
 import io.tidemark.types.WireType;
 import io.tidemark.types.codec.Field;
 import io.tidemark.types.codec.KeyCodec;
-import io.tidemark.types.text.TypeNames;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -26,7 +26,7 @@ final class CatalogFunctions {
 
   private CatalogFunctions() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     registry.add(
         "format_type",
         Overload.byRow(List.of(INTEGER, INTEGER), TEXT, CatalogFunctions::formatType)

@@ -2,15 +2,14 @@ package io.tidemark.expression.function;
 
 import static java.util.function.Predicate.not;
 
-import io.tidemark.expression.CastContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.CatalogType;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
+import io.tidemark.types.TypeNames;
 import io.tidemark.types.text.TextFormat;
-import io.tidemark.types.text.TypeNames;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;

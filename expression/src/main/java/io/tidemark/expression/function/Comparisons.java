@@ -23,7 +23,7 @@ final class Comparisons {
 
   private Comparisons() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     List<List<SqlType>> pairs = new ArrayList<>(FloatArithmetic.PAIRS);
     for (Kind kind :
         EnumSet.complementOf(

@@ -3,7 +3,6 @@ package io.tidemark.expression.function;
 import static io.tidemark.types.SqlType.BYTEA;
 import static io.tidemark.types.SqlType.TEXT;
 
-import io.tidemark.expression.CastContext;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Concatenation {
   private Concatenation() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     registry.addGeneric("||", Concatenation::operator);
     registry.addGeneric("concat", types -> types.isEmpty() ? null : joining(types, false));
     registry.addGeneric(
@@ -89,7 +88,7 @@ final class Concatenation {
                 length = separates && part.size > 0 ? a.slice(0).appendTo(out, length) : length;
                 int start = part.used;
                 TextFormat.format(printed.get(i), a.vector(i), a.row(), part);
-                length = new Slice(part.data, start, part.used).appendTo(out, length);
+                length = new ByteSlice(part.data, start, part.used).appendTo(out, length);
               }
             }
             return length;

@@ -2,15 +2,13 @@ package io.tidemark.expression.function;
 
 import static io.tidemark.types.SqlType.BOOLEAN;
 
-import io.tidemark.expression.CastContext;
-import io.tidemark.expression.Functions;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.TypeNames;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowOrder;
-import io.tidemark.types.text.TypeNames;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -26,7 +24,7 @@ final class Conditionals {
 
   private Conditionals() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     for (String name : List.of("and", "or")) {
       registry.addGeneric(
           name, arguments -> Overload.of(booleans(name, arguments), BOOLEAN, COMPILED_ELSEWHERE));
@@ -88,7 +86,7 @@ final class Conditionals {
     return Collections.nCopies(arguments.size(), BOOLEAN);
   }
 
-  private static void addTest(Registry registry, String state, Predicate<Arguments> test) {
+  private static void addTest(FunctionRegistry registry, String state, Predicate<Arguments> test) {
     for (boolean wanted : new boolean[] {true, false}) {
       String name = (wanted ? "is " : "is not ") + state;
       Kernel kernel = Arguments.longKernel(a -> test.test(a) == wanted ? 1 : 0);
@@ -114,7 +112,7 @@ final class Conditionals {
     return Overload.of(Collections.nCopies(arguments.size(), common), BOOLEAN, COMPILED_ELSEWHERE);
   }
 
-  private static void addChoice(Registry registry, String name, Kernel kernel) {
+  private static void addChoice(FunctionRegistry registry, String name, Kernel kernel) {
     registry.addGeneric(
         name,
         arguments -> {

@@ -13,8 +13,8 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TimeField;
 import io.tidemark.types.Timestamps;
+import io.tidemark.types.TypeNames;
 import io.tidemark.types.Vector;
-import io.tidemark.types.text.TypeNames;
 import io.tidemark.types.text.Zone;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
@@ -25,7 +25,7 @@ import java.util.Locale;
 final class DateTrunc {
   private DateTrunc() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
       registry.add(
           "date_trunc",

@@ -17,7 +17,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TimeField;
 import io.tidemark.types.Timestamps;
-import io.tidemark.types.text.TypeNames;
+import io.tidemark.types.TypeNames;
 import io.tidemark.types.text.Zone;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -37,7 +37,7 @@ final class Extract {
 
   private Extract() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     for (SqlType type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
       registry.add(
           "extract", List.of(TEXT, type), NUMERIC, withInfinity(true, a -> extract(type, a)));

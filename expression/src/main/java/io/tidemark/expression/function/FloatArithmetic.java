@@ -21,7 +21,7 @@ final class FloatArithmetic {
 
   private FloatArithmetic() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     for (List<SqlType> pair : PAIRS) {
       boolean real = !pair.contains(DOUBLE);
       for (char operator : new char[] {'+', '-', '*', '/'}) {

@@ -15,7 +15,7 @@ final class IntegerArithmetic {
     this.range = range;
   }
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     for (IntegerRange range : IntegerRange.ALL) {
       IntegerArithmetic loops = new IntegerArithmetic(range);
       SqlType type = range.type();

@@ -3,7 +3,7 @@ package io.tidemark.expression.function;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.text.TypeNames;
+import io.tidemark.types.TypeNames;
 import java.math.BigInteger;
 import java.util.List;
 

@@ -6,14 +6,13 @@ import static io.tidemark.types.SqlType.JSONB;
 import static io.tidemark.types.SqlType.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.expression.CastContext;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.Json;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
-import io.tidemark.types.json.Json;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -40,7 +39,7 @@ final class JsonAccess {
 
   private JsonAccess() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     for (SqlType type : List.of(JSON, JSONB)) {
       String prefix = type.equals(JSON) ? "json" : "jsonb";
       addFinder(registry, "->", List.of(type, TEXT), JsonAccess::field);
@@ -70,14 +69,14 @@ final class JsonAccess {
 
   /** Adds an operator, and the one with a further {@code >} that gives text. */
   private static void addFinder(
-      Registry registry, String operator, List<SqlType> parameters, Finder finder) {
+      FunctionRegistry registry, String operator, List<SqlType> parameters, Finder finder) {
     registry.add(operator, parameters, parameters.getFirst(), finder::find);
     registry.add(operator + ">", parameters, TEXT, a -> textOf(finder.find(a)));
   }
 
   /** Adds a function that gives an array of parts, and one that gives their texts. */
   private static void addRows(
-      Registry registry, String name, SqlType type, Function<Json, List<Json>> parts) {
+      FunctionRegistry registry, String name, SqlType type, Function<Json, List<Json>> parts) {
     for (SqlType element : List.of(type, TEXT)) {
       registry.add(
           element.equals(TEXT) ? name + " as text" : name,

@@ -6,8 +6,8 @@ import static io.tidemark.types.SqlType.JSONB;
 import static io.tidemark.types.SqlType.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.types.Json;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.json.Json;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +24,7 @@ final class JsonContainment {
     this.steps = steps;
   }
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     List<SqlType> pair = List.of(JSONB, JSONB);
     registry.add("@>", pair, BOOLEAN, a -> contains(a.json(0), a.json(1), a.limits()));
     registry.add("<@", pair, BOOLEAN, a -> contains(a.json(1), a.json(0), a.limits()));

@@ -7,12 +7,12 @@ import static io.tidemark.types.SqlType.JSONB;
 import static io.tidemark.types.SqlType.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.types.Json;
+import io.tidemark.types.Json.Member;
+import io.tidemark.types.JsonParser;
+import io.tidemark.types.JsonWriter;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import io.tidemark.types.json.Json;
-import io.tidemark.types.json.Json.Member;
-import io.tidemark.types.json.JsonParser;
-import io.tidemark.types.json.JsonWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class JsonEdits {
   private JsonEdits() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     registry.add("||", List.of(JSONB, JSONB), JSONB, a -> joined(a.json(0), a.json(1)));
     registry.add("-", List.of(JSONB, TEXT), JSONB, a -> without(a.json(0), List.of(a.bytes(1))));
     registry.add(

@@ -6,21 +6,20 @@ import static io.tidemark.types.SqlType.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.expression.Zoning;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
+import io.tidemark.types.Json;
+import io.tidemark.types.JsonParser;
+import io.tidemark.types.JsonWriter;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
+import io.tidemark.types.TypeNames;
 import io.tidemark.types.Vector;
-import io.tidemark.types.json.Json;
-import io.tidemark.types.json.JsonParser;
-import io.tidemark.types.json.JsonWriter;
 import io.tidemark.types.text.TextFormat;
-import io.tidemark.types.text.TypeNames;
 import io.tidemark.types.text.Zone;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -34,7 +33,7 @@ final class JsonValues {
 
   private JsonValues() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     for (SqlType type : List.of(JSON, JSONB)) {
       String name = TypeNames.of(type);
       registry.addGeneric(

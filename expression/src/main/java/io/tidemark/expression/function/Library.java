@@ -1,11 +1,10 @@
 package io.tidemark.expression.function;
 
-import io.tidemark.expression.CastContext;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
-import io.tidemark.types.text.TypeNames;
+import io.tidemark.types.TypeNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,7 +13,7 @@ import java.util.Set;
 
 /** All functions and operators, and PostgreSQL's rules for choosing among their overloads. */
 public final class Library {
-  private static final Registry REGISTRY = new Registry();
+  private static final FunctionRegistry REGISTRY = new FunctionRegistry();
 
   /** Functions that PostgreSQL has, for which "does not exist" would mislead. */
   private static final Set<String> NOT_IMPLEMENTED =
@@ -73,7 +72,7 @@ public final class Library {
   }
 
   public static Overload resolve(String name, List<SqlType> arguments) {
-    Registry.Generic generic = REGISTRY.generic(name);
+    FunctionRegistry.Generic generic = REGISTRY.generic(name);
     Overload instance = generic == null ? null : generic.resolve(arguments);
     if (instance != null) {
       return instance;

@@ -7,9 +7,9 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.Utf8;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowOrder;
-import io.tidemark.types.text.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -35,7 +35,7 @@ final class Like implements Kernel.Limited {
     this.negated = negated;
   }
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     for (String name : List.of("like", "not like", "ilike", "not ilike")) {
       boolean ignoresCase = name.endsWith("ilike");
       boolean negated = name.startsWith("not");
@@ -140,7 +140,7 @@ final class Like implements Kernel.Limited {
     }
     return ignoresCase || tokens[token] < 0
         ? at
-        : new Slice(text, at, to).find((byte) tokens[token], at);
+        : new ByteSlice(text, at, to).find((byte) tokens[token], at);
   }
 
   private int fold(byte part) {

@@ -26,7 +26,7 @@ final class MathFunctions {
 
   private MathFunctions() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     addRounding(registry, "round", Math::rint, RoundingMode.HALF_UP);
     addRounding(registry, "trunc", x -> x < 0 ? Math.ceil(x) : Math.floor(x), RoundingMode.DOWN);
     addRounding(registry, "floor", Math::floor, RoundingMode.FLOOR);
@@ -62,7 +62,7 @@ final class MathFunctions {
     registerTrigonometry(registry);
   }
 
-  private static void registerPowers(Registry registry) {
+  private static void registerPowers(FunctionRegistry registry) {
     addFloat(
         registry,
         "exp",
@@ -84,7 +84,7 @@ final class MathFunctions {
     registry.alias("^", "power");
   }
 
-  private static void registerTrigonometry(Registry registry) {
+  private static void registerTrigonometry(FunctionRegistry registry) {
     addCircular(registry, "sin", StrictMath::sin);
     addCircular(registry, "cos", StrictMath::cos);
     addCircular(registry, "tan", StrictMath::tan);
@@ -102,17 +102,19 @@ final class MathFunctions {
         x -> FloatArithmetic.checked(x / (Math.PI / 180), Double.isInfinite(x), x == 0));
   }
 
-  private static void addFloat(Registry registry, String name, DoubleUnaryOperator function) {
+  private static void addFloat(
+      FunctionRegistry registry, String name, DoubleUnaryOperator function) {
     registry.add(name, ONE_FLOAT, DOUBLE, a -> function.applyAsDouble(a.real(0)));
   }
 
   private static void addRounding(
-      Registry registry, String name, DoubleUnaryOperator ofFloat, RoundingMode mode) {
+      FunctionRegistry registry, String name, DoubleUnaryOperator ofFloat, RoundingMode mode) {
     addFloat(registry, name, ofFloat);
     registry.add(name, ONE_NUMERIC, NUMERIC, unary(x -> x, a -> a.decimal(0).setScale(0, mode)));
   }
 
-  private static void addCircular(Registry registry, String name, DoubleUnaryOperator function) {
+  private static void addCircular(
+      FunctionRegistry registry, String name, DoubleUnaryOperator function) {
     addFloat(
         registry,
         name,
@@ -125,7 +127,7 @@ final class MathFunctions {
         });
   }
 
-  private static void refuse(Registry registry, String name, List<SqlType> parameters) {
+  private static void refuse(FunctionRegistry registry, String name, List<SqlType> parameters) {
     registry.add(
         name, Overload.refused(name + " of a numeric (cast it to double precision)", parameters));
   }

@@ -26,7 +26,7 @@ final class NumericArithmetic {
 
   private NumericArithmetic() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     List<SqlType> one = List.of(NUMERIC);
     List<SqlType> two = List.of(NUMERIC, NUMERIC);
     registry.add(

@@ -45,7 +45,7 @@ public final class Quoting {
 
   private Quoting() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     registry.add("quote_ident", List.of(TEXT), TEXT, a -> name(a.text(0)));
     registry.add("parse_ident", List.of(TEXT), SqlType.arrayOf(TEXT), a -> parts(a.text(0), true));
     registry.add(

@@ -85,7 +85,7 @@ final class RegularExpressions {
     }
   }
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     for (String operator : List.of("~", "!~", "~*", "!~*")) {
       registry.add(
           operator,

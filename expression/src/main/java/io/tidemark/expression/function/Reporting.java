@@ -18,7 +18,7 @@ final class Reporting {
 
   private Reporting() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     registry.add(
         "width_bucket",
         List.of(NUMERIC, NUMERIC, NUMERIC, INTEGER),

@@ -37,7 +37,7 @@ final class Sequences {
 
   private Sequences() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     for (SqlType type : List.of(INTEGER, BIGINT)) {
       addSeries(registry, List.of(type, type), a -> integers(a, 1));
       addSeries(registry, List.of(type, type, type), a -> integers(a, a.integer(2)));
@@ -55,7 +55,7 @@ final class Sequences {
   }
 
   private static void addSeries(
-      Registry registry, List<SqlType> types, Function<Arguments, Vector> series) {
+      FunctionRegistry registry, List<SqlType> types, Function<Arguments, Vector> series) {
     registry.add(SERIES, types, SqlType.arrayOf(types.getFirst()), bounded(series));
   }
 

@@ -2,7 +2,6 @@ package io.tidemark.expression.function;
 
 import static io.tidemark.types.SqlType.TEXT;
 
-import io.tidemark.expression.CastContext;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

@@ -23,7 +23,7 @@ final class TextFunctions {
 
   private TextFunctions() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     for (SqlType type : List.of(TEXT, BYTEA)) {
 
       registry.add("md5", List.of(type), TEXT, a -> md5(a.bytes(0)));

@@ -18,11 +18,11 @@ final class TextSlices {
   private static final List<SqlType> ONE = List.of(TEXT);
   private static final List<SqlType> TWO = List.of(TEXT, TEXT);
   private static final List<SqlType> TEXT_AND_COUNT = List.of(TEXT, INTEGER);
-  private static final Slice SPACE = new Slice(new byte[] {' '}, 0, 1);
+  private static final ByteSlice SPACE = new ByteSlice(new byte[] {' '}, 0, 1);
 
   private TextSlices() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     addNumber(registry, "length", ONE, a -> a.slice(0).characters());
     registry.alias("char_length", "length");
     registry.alias("character_length", "length");
@@ -46,7 +46,7 @@ final class TextSlices {
     registerCuts(registry);
   }
 
-  private static void registerCuts(Registry registry) {
+  private static void registerCuts(FunctionRegistry registry) {
     addCut(
         registry,
         "split_part",
@@ -97,12 +97,18 @@ final class TextSlices {
   }
 
   private static void addNumber(
-      Registry registry, String name, List<SqlType> parameters, ToLongFunction<Arguments> formula) {
+      FunctionRegistry registry,
+      String name,
+      List<SqlType> parameters,
+      ToLongFunction<Arguments> formula) {
     registry.add(name, parameters, INTEGER, Arguments.longKernel(formula));
   }
 
   private static void addCut(
-      Registry registry, String name, List<SqlType> parameters, Function<Arguments, Slice> cut) {
+      FunctionRegistry registry,
+      String name,
+      List<SqlType> parameters,
+      Function<Arguments, ByteSlice> cut) {
     registry.add(
         name, parameters, TEXT, Arguments.textKernel((a, out) -> cut.apply(a).appendTo(out, 0)));
   }
@@ -121,15 +127,15 @@ final class TextSlices {
     });
   }
 
-  private static int position(Slice text, Slice needle) {
+  private static int position(ByteSlice text, ByteSlice needle) {
     int at = text.find(needle, text.from());
     return at < 0 ? 0 : text.between(text.from(), at).characters() + 1;
   }
 
   private static int replace(Arguments row, BytesVector out) {
-    Slice text = row.slice(0);
-    Slice old = row.slice(1);
-    Slice replacement = row.slice(2);
+    ByteSlice text = row.slice(0);
+    ByteSlice old = row.slice(1);
+    ByteSlice replacement = row.slice(2);
     int length = 0;
     int at = text.from();
     for (int found = old.length() == 0 ? -1 : text.find(old, at);
@@ -144,7 +150,7 @@ final class TextSlices {
     return text.between(at, text.to()).appendTo(out, length);
   }
 
-  private static Slice splitPart(Slice text, Slice separator, long place) {
+  private static ByteSlice splitPart(ByteSlice text, ByteSlice separator, long place) {
     if (place == 0) {
       throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "field position must not be zero");
     }
@@ -158,7 +164,7 @@ final class TextSlices {
     return text.between(start, before == 0 ? end : start);
   }
 
-  private static int partCount(Slice text, Slice separator) {
+  private static int partCount(ByteSlice text, ByteSlice separator) {
     int count = 1;
     for (int end = endOfPart(text, separator, text.from()); end < text.to(); count++) {
       end = endOfPart(text, separator, end + separator.length());
@@ -166,20 +172,21 @@ final class TextSlices {
     return count;
   }
 
-  private static int endOfPart(Slice text, Slice separator, int start) {
+  private static int endOfPart(ByteSlice text, ByteSlice separator, int start) {
     int found = separator.length() == 0 ? -1 : text.find(separator, start);
     return found < 0 ? text.to() : found;
   }
 
-  private static Slice substring(Slice text, long start, long length) {
+  private static ByteSlice substring(ByteSlice text, long start, long length) {
     if (length < 0) {
       throw new SqlException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
     }
     return text.cut(start - 1, start - 1 + length);
   }
 
-  private static Slice trim(Slice text, Slice unwanted, boolean leading, boolean trailing) {
-    Slice rest = text;
+  private static ByteSlice trim(
+      ByteSlice text, ByteSlice unwanted, boolean leading, boolean trailing) {
+    ByteSlice rest = text;
     while (leading && rest.length() > 0 && unwanted.find(rest.cut(0, 1), unwanted.from()) >= 0) {
       rest = rest.cut(1, Long.MAX_VALUE);
     }

@@ -25,7 +25,7 @@ final class TimeArithmetic {
 
   private TimeArithmetic() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     for (SqlType type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ)) {
       SqlType result = type.equals(DATE) ? TIMESTAMP : type;
       boolean date = type.equals(DATE);

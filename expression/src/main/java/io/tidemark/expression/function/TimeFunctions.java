@@ -25,7 +25,7 @@ final class TimeFunctions {
 
   private TimeFunctions() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     registry.add(
         "make_date",
         List.of(INTEGER, INTEGER, INTEGER),

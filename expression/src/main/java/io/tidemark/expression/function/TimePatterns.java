@@ -38,7 +38,7 @@ final class TimePatterns implements Arguments.Formula {
     this.zone = zone;
   }
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
       registry.add(
           "to_char",

@@ -55,7 +55,7 @@ final class TimeReader {
   /** How many more spaces and separators the text has had than the format, since the last field. */
   private int surplus;
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     List<SqlType> texts = List.of(TEXT, TEXT);
     registry.add("to_timestamp", new Overload(texts, TIMESTAMPTZ, true, () -> inZone(Zone.UTC)));
     registry.add(

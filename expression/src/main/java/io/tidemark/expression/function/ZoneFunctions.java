@@ -8,7 +8,6 @@ import static io.tidemark.types.SqlType.TEXT;
 import static io.tidemark.types.SqlType.TIMESTAMP;
 import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 
-import io.tidemark.expression.Zoning;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Interval;
 import io.tidemark.types.SqlException;
@@ -27,7 +26,7 @@ import java.util.function.Function;
 final class ZoneFunctions {
   private ZoneFunctions() {}
 
-  static void register(Registry registry) {
+  static void register(FunctionRegistry registry) {
     registerConversions(registry);
     List<SqlType> unitAndTime = List.of(TEXT, TIMESTAMPTZ, TEXT);
     add(registry, "date_trunc", unitAndTime, 2, TIMESTAMPTZ, DateTrunc::inZone);
@@ -84,7 +83,7 @@ final class ZoneFunctions {
     }
   }
 
-  private static void registerConversions(Registry registry) {
+  private static void registerConversions(FunctionRegistry registry) {
     List<SqlType> ofInstant = List.of(TEXT, TIMESTAMPTZ);
     List<SqlType> ofLocal = List.of(TEXT, TIMESTAMP);
     add(
@@ -123,7 +122,7 @@ final class ZoneFunctions {
   }
 
   private static void add(
-      Registry registry,
+      FunctionRegistry registry,
       String name,
       List<SqlType> parameters,
       int zoneArgument,

@@ -5,9 +5,9 @@ import java.util.List;
 
 /** Steps that run in order on the same rows. */
 final class Block {
-  private final List<Step> steps = new ArrayList<>();
+  private final List<ProgramStep> steps = new ArrayList<>();
 
-  Step add(Step step) {
+  ProgramStep add(ProgramStep step) {
     steps.add(step);
     return step;
   }

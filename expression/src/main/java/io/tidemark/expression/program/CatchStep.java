@@ -1,6 +1,5 @@
 package io.tidemark.expression.program;
 
-import io.tidemark.expression.RowFailures;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
@@ -10,7 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** Computes an expression that may fail, and yields either its value or its error. */
-final class CatchStep extends Step {
+final class CatchStep extends ProgramStep {
   private final Program attempt;
   private final boolean yieldsError;
   private final Vector own = result;

@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** CASE and COALESCE: each row takes the value of the first branch that accepts it. */
-final class ChoiceStep extends Step {
+final class ChoiceStep extends ProgramStep {
   /** A branch without a value takes its test as the value, for the rows where that is not NULL. */
   record Branch(Operand test, @Nullable Operand value) {}
 

@@ -1,8 +1,8 @@
 package io.tidemark.expression.program;
 
-import io.tidemark.expression.Functions;
 import io.tidemark.expression.function.Casts;
 import io.tidemark.expression.function.Coercions;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.expression.function.Library;
 import io.tidemark.expression.function.Overload;
 import io.tidemark.plan.Expr;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Compiler {
   private final Block block;
   private final boolean hoistsConstants;
-  private final Map<Expr, Step> compiled = new HashMap<>();
+  private final Map<Expr, ProgramStep> compiled = new HashMap<>();
 
   /** The compiler of the enclosing block, whose rows include this one's. */
   private final @Nullable Compiler outer;
@@ -34,19 +34,19 @@ final class Compiler {
     this.outer = outer;
   }
 
-  Step compile(Expr expression) {
+  ProgramStep compile(Expr expression) {
     for (Compiler scope = this; scope != null; scope = scope.outer) {
-      Step known = scope.compiled.get(expression);
+      ProgramStep known = scope.compiled.get(expression);
       if (known != null) {
         return known;
       }
     }
-    Step step = build(expression);
+    ProgramStep step = build(expression);
     compiled.put(expression, step);
     return step;
   }
 
-  private Step build(Expr expression) {
+  private ProgramStep build(Expr expression) {
     if (hoistsConstants && !contains(expression, Expr.ColumnRef.class)) {
       return block.add(new ConstantStep(expression, contains(expression, Expr.Parameter.class)));
     }
@@ -69,7 +69,7 @@ final class Compiler {
     };
   }
 
-  private Step call(Expr.Call call) {
+  private ProgramStep call(Expr.Call call) {
     Overload overload =
         Library.resolve(call.function(), call.arguments().stream().map(Expr::type).toList());
     if (overload.result().kind() != call.type().kind()) {
@@ -96,18 +96,18 @@ final class Compiler {
     };
   }
 
-  private Step apply(Overload overload, List<Expr> arguments) {
+  private ProgramStep apply(Overload overload, List<Expr> arguments) {
     return block.add(new KernelStep(overload, arguments.stream().map(this::compile).toList()));
   }
 
-  private Step logic(List<Expr> arguments, boolean deciding) {
+  private ProgramStep logic(List<Expr> arguments, boolean deciding) {
     compile(arguments.getFirst());
     Compiler narrowing = nested();
     return block.add(new LogicStep(arguments.stream().map(narrowing::next).toList(), deciding));
   }
 
   /** Compiles a CASE or, without results, a COALESCE. */
-  private Step choice(
+  private ProgramStep choice(
       List<Expr> tests, @Nullable List<Expr> results, Expr otherwise, SqlType type) {
     if (!tests.isEmpty()) {
       // Every row reaches the first test, so later expressions may share it.

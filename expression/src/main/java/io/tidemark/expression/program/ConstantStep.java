@@ -12,7 +12,7 @@ import java.util.List;
  * Repeats the value of an expression that reads no column, so that kernels need no second loop for
  * constants. It is computed when a row first reaches it, and the copies are kept between runs.
  */
-final class ConstantStep extends Step {
+final class ConstantStep extends ProgramStep {
   private static final Batch ONE_ROW = new Batch(new Vector[0], 1);
 
   private final Program value;

@@ -5,7 +5,7 @@ import io.tidemark.types.Vector;
 import java.util.function.Function;
 
 /** Yields a vector that exists already: a column, a parameter or a literal. */
-final class InputStep extends Step {
+final class InputStep extends ProgramStep {
   private final Function<Program, Vector> source;
 
   InputStep(SqlType type, Function<Program, Vector> source) {

@@ -9,22 +9,22 @@ import io.tidemark.types.Vector;
 import java.util.List;
 
 /** Applies a function to its arguments. */
-final class KernelStep extends Step {
+final class KernelStep extends ProgramStep {
 
   private static final int MAX_STRICT_BYTES =
       (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   private final Kernel kernel;
   private final boolean strict;
-  private final Step[] operands;
+  private final ProgramStep[] operands;
   private final Vector[] arguments;
   private int[] notNull = new int[0];
 
-  KernelStep(Overload overload, List<Step> operands) {
+  KernelStep(Overload overload, List<ProgramStep> operands) {
     super(overload.result());
     this.kernel = overload.kernels().get();
     this.strict = overload.strict();
-    this.operands = operands.toArray(Step[]::new);
+    this.operands = operands.toArray(ProgramStep[]::new);
     this.arguments = new Vector[operands.size()];
   }
 

@@ -5,7 +5,7 @@ import io.tidemark.types.SqlType;
 import java.util.List;
 
 /** AND and OR. A row leaves as soon as one operand decides it. */
-final class LogicStep extends Step {
+final class LogicStep extends ProgramStep {
   private final List<Operand> operands;
   private final long deciding;
   private int[] undecided = new int[0];

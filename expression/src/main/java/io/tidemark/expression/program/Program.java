@@ -1,6 +1,5 @@
 package io.tidemark.expression.program;
 
-import io.tidemark.expression.RowFailures;
 import io.tidemark.expression.function.RowLimits;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
@@ -14,7 +13,7 @@ public final class Program {
   final boolean tolerant;
   private final RowFailures failures = new RowFailures();
   private final Block block = new Block();
-  private final Step[] outputs;
+  private final ProgramStep[] outputs;
   private final Vector[] results;
   private int[] allRows = {0};
 
@@ -36,7 +35,7 @@ public final class Program {
     this.tolerant = tolerant;
     limits = tolerant ? RowLimits.VIEW : RowLimits.QUERY;
     Compiler compiler = new Compiler(block, hoistsConstants);
-    outputs = expressions.stream().map(compiler::compile).toArray(Step[]::new);
+    outputs = expressions.stream().map(compiler::compile).toArray(ProgramStep[]::new);
     results = new Vector[outputs.length];
   }
 

@@ -3,7 +3,6 @@ package io.tidemark.expression.function;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.expression.Functions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -12,7 +12,7 @@ import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
 import io.tidemark.gateway.session.Variables;
 import io.tidemark.plan.Statement;
-import io.tidemark.query.PreparedQuery;
+import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;

@@ -2,7 +2,7 @@ package io.tidemark.gateway.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.gateway.session.Waiter;
+import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.query.Step;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -39,7 +39,7 @@ final class Pending<T extends @Nullable Object> implements Execution {
       if (!future.isDone()) {
         return new Step.Wait(future);
       }
-      rest = sequel.apply(Waiter.result(future));
+      rest = sequel.apply(ClientFutures.result(future));
     }
     return rest.next();
   }

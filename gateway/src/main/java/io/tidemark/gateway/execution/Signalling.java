@@ -1,7 +1,7 @@
 package io.tidemark.gateway.execution;
 
 import io.tidemark.client.Cluster;
-import io.tidemark.gateway.session.Waiter;
+import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.plan.SessionOrder;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
@@ -50,7 +50,7 @@ final class Signalling implements Execution {
       return new Step.Wait(signalled);
     }
     waiting = null;
-    return new Step.Rows(withResults(batch, Waiter.result(signalled)));
+    return new Step.Rows(withResults(batch, ClientFutures.result(signalled)));
   }
 
   private Batch withResults(Batch batch, Set<Integer> found) {

@@ -9,8 +9,8 @@ import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Settings;
-import io.tidemark.gateway.subscribe.Request;
 import io.tidemark.gateway.subscribe.Subscription;
+import io.tidemark.gateway.subscribe.SubscriptionRequest;
 import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
@@ -64,8 +64,8 @@ public record Subscribing(
       values.add(TextFormat.format(types.get(i), parameters[i], 0));
     }
     Settings settings = session.variables().current();
-    Request request =
-        new Request(
+    SubscriptionRequest request =
+        new SubscriptionRequest(
             statement.sql(),
             types,
             values,

@@ -3,15 +3,15 @@ package io.tidemark.gateway.execution;
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyReader;
+import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.session.OpenTransaction;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
-import io.tidemark.gateway.session.Waiter;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.QueryContext;
-import io.tidemark.query.Transaction;
+import io.tidemark.query.write.Transaction;
 import io.tidemark.query.write.Upload;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -94,7 +94,7 @@ final class Writes {
         outcome.handle((_, _) -> true),
         _ -> {
           try {
-            byte[] result = Waiter.result(outcome);
+            byte[] result = ClientFutures.result(outcome);
             if (!Transaction.needsScan(result)) {
               session.changes().settle();
               return done(write, Transaction.rowCount(result));

@@ -9,17 +9,17 @@ import io.tidemark.types.DecimalVector;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.InputLimit;
 import io.tidemark.types.Interval;
+import io.tidemark.types.Json;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
+import io.tidemark.types.TypeNames;
 import io.tidemark.types.Vector;
 import io.tidemark.types.WireType;
-import io.tidemark.types.json.Json;
 import io.tidemark.types.text.TextFormat;
-import io.tidemark.types.text.TypeNames;
 import java.util.UUID;
 
 /** Reads and writes values as PostgreSQL's send and receive functions do. */

@@ -1,16 +1,16 @@
 package io.tidemark.gateway.planning;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogSchema;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Grants;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
-import io.tidemark.plan.postgres.CatalogSchema;
-import io.tidemark.query.Explanations;
-import io.tidemark.query.PreparedQuery;
-import io.tidemark.sql.BoundStatement;
+import io.tidemark.query.planning.Explanations;
+import io.tidemark.query.planning.PreparedQuery;
+import io.tidemark.sql.bind.BoundStatement;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;

@@ -5,7 +5,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
-import io.tidemark.query.PreparedQuery;
+import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;

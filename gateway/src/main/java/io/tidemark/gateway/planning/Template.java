@@ -1,9 +1,9 @@
 package io.tidemark.gateway.planning;
 
 import io.tidemark.plan.Catalog;
-import io.tidemark.query.PreparedQuery;
-import io.tidemark.sql.BoundStatement;
+import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.sql.ParsedStatement;
+import io.tidemark.sql.bind.BoundStatement;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.text.Zone;

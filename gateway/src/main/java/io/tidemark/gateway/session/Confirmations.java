@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  * it was asked for, so Parse and Execute, or a whole pipeline of queries, wait only once.
  */
 public final class Confirmations {
-  private final Rounds rounds;
+  private final QueryBatcher rounds;
   private final Waiter waiter;
   private @Nullable CompletableFuture<Snapshot> covering;
   private long askedNanos;
   private final RetryPace retries = new RetryPace();
 
-  Confirmations(Rounds rounds, Waiter waiter) {
+  Confirmations(QueryBatcher rounds, Waiter waiter) {
     this.rounds = rounds;
     this.waiter = waiter;
   }

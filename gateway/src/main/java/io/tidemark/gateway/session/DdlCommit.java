@@ -1,8 +1,9 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
-import io.tidemark.query.Transaction;
+import io.tidemark.query.write.Transaction;
 import io.tidemark.types.RelationId;
 import java.util.Map;
 import java.util.Optional;
@@ -44,7 +45,7 @@ record DdlCommit(Services services, CompletableFuture<?> cancel) {
   }
 
   private CompletableFuture<?> validate(Statement.Ddl ddl) {
-    CompletableFuture<?> checks = Waiter.NOW;
+    CompletableFuture<?> checks = ClientFutures.NOW;
     for (Statement.Ddl part : ddl.parts()) {
       Relation defined =
           switch (part) {

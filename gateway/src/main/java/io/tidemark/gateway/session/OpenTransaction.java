@@ -4,7 +4,7 @@ import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
-import io.tidemark.query.Transaction;
+import io.tidemark.query.write.Transaction;
 import io.tidemark.query.write.Upload;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

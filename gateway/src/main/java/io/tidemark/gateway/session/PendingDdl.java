@@ -6,7 +6,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
-import io.tidemark.query.planning.Lineage;
+import io.tidemark.query.planning.RelationsRead;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +60,7 @@ public final class PendingDdl {
       return true;
     }
     if (plan.statement() instanceof Statement.Insert insert) {
-      return Lineage.all(insert.rows(), catalog).stream()
+      return RelationsRead.all(insert.rows(), catalog).stream()
           .anyMatch(id ->
               catalog.get(id) instanceof Relation.Virtual
                   || (isProvisional(id) && !(catalog.get(id) instanceof Relation.Table)));

@@ -3,6 +3,7 @@ package io.tidemark.gateway.session;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Snapshot;
+import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.planning.Template;
@@ -52,7 +53,7 @@ public final class Planning implements AutoCloseable {
     if (text.constants() != null && text.statements().isCompletedExceptionally()) {
       return advanceAsWritten();
     }
-    List<Template> statements = Waiter.result(text.statements());
+    List<Template> statements = ClientFutures.result(text.statements());
     statementCount = statements.size();
     if (statementCount == 0) {
       return true;
@@ -129,7 +130,7 @@ public final class Planning implements AutoCloseable {
     if (!session.waiter().isReady(earlyCommit)) {
       return false;
     }
-    var _ = Waiter.result(earlyCommit);
+    var _ = ClientFutures.result(earlyCommit);
     session.committed();
     session.changes().setPartlyCommitted(true);
     earlyCommit = null;
@@ -149,7 +150,7 @@ public final class Planning implements AutoCloseable {
 
   /** Returns the plan, or throws what is wrong with the statement. */
   public Plan plan() {
-    return Waiter.result(requireNonNull(plan));
+    return ClientFutures.result(requireNonNull(plan));
   }
 
   /** Returns the plan's parameters if they were lifted from the text. */
@@ -158,7 +159,7 @@ public final class Planning implements AutoCloseable {
   }
 
   public Snapshot snapshot() {
-    return Waiter.result(requireNonNull(snapshot));
+    return ClientFutures.result(requireNonNull(snapshot));
   }
 
   /** Keeps the statement's epoch readable until this is closed. */
@@ -194,7 +195,7 @@ public final class Planning implements AutoCloseable {
   private @Nullable CompletableFuture<Plan> startPlanning(Template template) {
     CompletableFuture<Plan> local = template.localPlan();
     if (session.status() == Session.Status.FAILED
-        && (local == null || !Waiter.result(local).endsTransaction())) {
+        && (local == null || !ClientFutures.result(local).endsTransaction())) {
       throw new SqlException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
@@ -226,7 +227,7 @@ public final class Planning implements AutoCloseable {
     if (!session.waiter().isReady(turn)) {
       return false;
     }
-    var _ = Waiter.result(turn);
+    var _ = ClientFutures.result(turn);
     return true;
   }
 

@@ -2,7 +2,7 @@ package io.tidemark.gateway.session;
 
 import io.tidemark.client.Cluster;
 import io.tidemark.gateway.admission.Capacity;
-import io.tidemark.gateway.admission.Turns;
+import io.tidemark.gateway.admission.LongStatementQueue;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.plan.Relation;
@@ -18,9 +18,9 @@ import java.util.function.Function;
  */
 public record Services(
     Cluster cluster,
-    Rounds rounds,
+    QueryBatcher rounds,
     PlanCache plans,
-    Turns turns,
+    LongStatementQueue turns,
     Capacity capacity,
     Subscriptions subscriptions,
     Executor background,

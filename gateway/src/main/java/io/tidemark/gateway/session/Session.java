@@ -7,7 +7,7 @@ import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.plan.User;
-import io.tidemark.query.Transaction;
+import io.tidemark.query.write.Transaction;
 import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.OptionalLong;
@@ -36,7 +36,7 @@ public final class Session implements AutoCloseable {
   private final Waiter waiter;
   private final String user;
   private final Confirmations confirmations;
-  private final Changes changes;
+  private final ChangeSender changes;
   private final Variables variables;
   private final PreparedStatements statements;
   private final OpenTransaction transaction;
@@ -51,7 +51,7 @@ public final class Session implements AutoCloseable {
     this.services = services;
     this.waiter = waiter;
     confirmations = new Confirmations(services.rounds(), waiter);
-    changes = new Changes(services);
+    changes = new ChangeSender(services);
     variables = new Variables(settings);
     statements = new PreparedStatements(services.capacity());
     transaction = new OpenTransaction(services);
@@ -78,7 +78,7 @@ public final class Session implements AutoCloseable {
     return confirmations;
   }
 
-  public Changes changes() {
+  public ChangeSender changes() {
     return changes;
   }
 

@@ -1,57 +1,24 @@
 package io.tidemark.gateway.session;
 
 import io.netty.channel.EventLoop;
-import io.tidemark.gateway.admission.Turns;
-import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlState;
+import io.tidemark.gateway.admission.LongStatementQueue;
+import io.tidemark.gateway.futures.ClientFutures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The one thing that a session waits for. Its connection goes on when that is there. */
 public final class Waiter {
-  private static final Logger LOG = LoggerFactory.getLogger(Waiter.class);
-
-  public static final CompletableFuture<?> NOW = CompletableFuture.completedFuture(true);
-
   private final EventLoop loop;
-  private final Rounds rounds;
+  private final QueryBatcher rounds;
   private final Runnable resume;
   private @Nullable CompletableFuture<?> awaited;
 
-  public Waiter(EventLoop loop, Rounds rounds, Runnable resume) {
+  public Waiter(EventLoop loop, QueryBatcher rounds, Runnable resume) {
     this.loop = loop;
     this.rounds = rounds;
     this.resume = resume;
-  }
-
-  /** Returns the result of a completed future, or throws its failure as clients should see it. */
-  public static <T extends @Nullable Object> T result(CompletableFuture<T> future) {
-    // A join would fill in a stack trace for each refusal.
-    if (future.state() == Future.State.FAILED) {
-      throw forClient(future.exceptionNow());
-    }
-    return future.join();
-  }
-
-  /** Returns the error that a client gets for a failure. */
-  public static SqlException forClient(Throwable failure) {
-    return switch (failure) {
-      case SqlException expected -> expected;
-      case CompletionException wrapper when wrapper.getCause() != null ->
-          forClient(wrapper.getCause());
-      case StackOverflowError _ ->
-          new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
-      default -> {
-        LOG.error("A statement failed unexpectedly", failure);
-        yield new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + failure);
-      }
-    };
   }
 
   public boolean isWaiting() {
@@ -83,7 +50,7 @@ public final class Waiter {
 
   /** Waits for a future, and then for a turn among the loop's long statements. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  public void awaitTurn(CompletableFuture<?> future, Turns turns) {
+  public void awaitTurn(CompletableFuture<?> future, LongStatementQueue turns) {
     // The same future may be awaited again before the turn of an abandoned wait has come.
     CompletableFuture<?> turn = new CompletableFuture<>();
     awaited = turn;
@@ -97,7 +64,7 @@ public final class Waiter {
   }
 
   public void yieldToOthers() {
-    await(NOW);
+    await(ClientFutures.NOW);
   }
 
   public void stopWaiting() {

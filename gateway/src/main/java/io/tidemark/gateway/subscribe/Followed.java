@@ -1,7 +1,7 @@
 package io.tidemark.gateway.subscribe;
 
 import io.tidemark.client.Snapshot;
-import io.tidemark.expression.Functions;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
@@ -10,9 +10,9 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.Cursor;
-import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.ShardAccess;
+import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;

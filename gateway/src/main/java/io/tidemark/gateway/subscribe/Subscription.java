@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.Cluster;
 import io.tidemark.client.Snapshot;
-import io.tidemark.gateway.session.Waiter;
+import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
@@ -22,10 +22,10 @@ public final class Subscription implements AutoCloseable {
 
   private final Mailbox mailbox = new Mailbox();
   private final Cluster cluster;
-  private final Request request;
+  private final SubscriptionRequest request;
   private final @Nullable Duration pinEvery;
   private final @Nullable Consumer<Snapshot> checkStaleness;
-  private CompletableFuture<?> awaited = Waiter.NOW;
+  private CompletableFuture<?> awaited = ClientFutures.NOW;
   private @Nullable Cursor scan;
   private boolean scanned;
   private int chunksSent;
@@ -40,7 +40,7 @@ public final class Subscription implements AutoCloseable {
    */
   public Subscription(
       Cluster cluster,
-      Request request,
+      SubscriptionRequest request,
       @Nullable Duration pinEvery,
       @Nullable Consumer<Snapshot> checkStaleness) {
     this.cluster = cluster;
@@ -51,7 +51,7 @@ public final class Subscription implements AutoCloseable {
 
   /** Starts with the result at this epoch or a later one. */
   public void start(Subscriptions feeds, Snapshot epoch) {
-    feeds.join(request, new Feed.Joiner(mailbox, epoch, false, true));
+    feeds.join(request, new SubscriptionFeed.Joiner(mailbox, epoch, false, true));
   }
 
   /** Starts with the changes after a pinned epoch, or before those with the result at it. */
@@ -59,9 +59,9 @@ public final class Subscription implements AutoCloseable {
     var _ =
         pinned.whenComplete((epoch, failure) -> {
           if (failure == null) {
-            feeds.join(request, new Feed.Joiner(mailbox, epoch, true, withResult));
+            feeds.join(request, new SubscriptionFeed.Joiner(mailbox, epoch, true, withResult));
           } else {
-            mailbox.fail(Waiter.forClient(failure));
+            mailbox.fail(ClientFutures.forClient(failure));
           }
         });
   }

@@ -52,8 +52,8 @@ public final class Subscriptions implements AutoCloseable {
   private final Cluster cluster;
   private final long memoryBytes;
   private final ScheduledExecutorService thread;
-  private final Map<Request, Feed> feeds = new LinkedHashMap<>();
-  private final Deque<Feed> waitingToScan = new ArrayDeque<>();
+  private final Map<SubscriptionRequest, SubscriptionFeed> feeds = new LinkedHashMap<>();
+  private final Deque<SubscriptionFeed> waitingToScan = new ArrayDeque<>();
   private final LinkedHashMap<PlanKey, Followed.Planned> plans = new LinkedHashMap<>();
   private @Nullable Snapshot confirmed;
   private boolean confirming;
@@ -88,12 +88,13 @@ public final class Subscriptions implements AutoCloseable {
   }
 
   /** Safe from any thread. */
-  void join(Request request, Feed.Joiner joiner) {
+  void join(SubscriptionRequest request, SubscriptionFeed.Joiner joiner) {
     thread.execute(() -> {
       feeds
           .compute(
               request,
-              (_, feed) -> feed == null || feed.isClosed() ? new Feed(this, request) : feed)
+              (_, feed) ->
+                  feed == null || feed.isClosed() ? new SubscriptionFeed(this, request) : feed)
           .add(joiner, roundsBegun);
       joined = true;
       if (!ticking) {
@@ -103,7 +104,7 @@ public final class Subscriptions implements AutoCloseable {
     });
   }
 
-  Followed.Planned plan(Request request, Catalog catalog) {
+  Followed.Planned plan(SubscriptionRequest request, Catalog catalog) {
     if (plans.size() > MAX_PLANS) {
       plans.pollFirstEntry();
     }
@@ -134,7 +135,7 @@ public final class Subscriptions implements AutoCloseable {
       return;
     }
     TreeMap<Long, List<Mailbox>> byEpoch = new TreeMap<>();
-    for (Feed feed : feeds.values()) {
+    for (SubscriptionFeed feed : feeds.values()) {
       for (Mailbox subscriber : feed.subscribers()) {
         subscriber
             .backlog()
@@ -169,7 +170,7 @@ public final class Subscriptions implements AutoCloseable {
 
   private void startScans() {
     while (scans < SCANS_AT_ONCE && !waitingToScan.isEmpty()) {
-      Feed feed = waitingToScan.remove();
+      SubscriptionFeed feed = waitingToScan.remove();
       scans++;
       var _ =
           feed.step(requireNonNull(confirmed), confirmedRound)
@@ -189,7 +190,7 @@ public final class Subscriptions implements AutoCloseable {
       confirming = false;
       confirmed = epoch;
       confirmedRound = roundsBegun;
-      for (Feed feed : feeds.values()) {
+      for (SubscriptionFeed feed : feeds.values()) {
         if (feed.busy) {
           continue;
         }

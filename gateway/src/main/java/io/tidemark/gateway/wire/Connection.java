@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.auth.Security;
+import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.session.Services;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Waiter;
@@ -50,13 +51,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final LoopState shared;
   private final Services services;
   private final OpenSessions sessions;
-  private final Inbox in = new Inbox();
-  private final Outbox out;
+  private final ClientInput in = new ClientInput();
+  private final ClientOutput out;
   private final Waiter waiter;
   private @Nullable Login login;
   private int fixedBytes = CONNECTION_BYTES;
   private @Nullable Future<?> startupTimeout;
-  private @Nullable Conversation conversation;
+  private @Nullable MessageHandler conversation;
   private @Nullable ShortPath shortPath;
   private @Nullable Session session;
   private @Nullable IdleWatch idleWatch;
@@ -73,7 +74,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     this.shared = shared;
     services = shared.services;
     this.sessions = sessions;
-    out = new Outbox(channel, services.rounds());
+    out = new ClientOutput(channel, services.rounds());
     memory = services.capacity().newAccount();
     waiter = new Waiter(channel.eventLoop(), services.rounds(), this::drive);
     login = new Login(channel, in, out, services.cluster(), waiter, security);
@@ -216,7 +217,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     } catch (Fatal fatal) {
       refuse(fatal.error());
     } catch (RuntimeException | Error e) {
-      refuse(Waiter.forClient(e));
+      refuse(ClientFutures.forClient(e));
     } finally {
       driving = false;
     }
@@ -306,7 +307,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     session = new Session(services, waiter, request.user(), request.settings());
     session.activity().setPid(OpenSessions.pidOf(cancelKey));
     idleWatch = new IdleWatch(session, channel.eventLoop(), this::refuse);
-    conversation = new Conversation(new Client(session, in, out), channel.eventLoop());
+    conversation = new MessageHandler(new Client(session, in, out), channel.eventLoop());
     shortPath = new ShortPath(shared, this, channel, session);
     out.authenticated();
     out.cancelKey(cancelKey);

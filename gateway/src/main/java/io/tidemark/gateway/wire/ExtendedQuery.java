@@ -53,7 +53,7 @@ final class ExtendedQuery {
     Prepared statement = session.statements().get(message.string());
     Vector[] parameters =
         readParameters(message, statement.parameterTypes(), session.variables().current().zone());
-    Formats results = Formats.read(message);
+    FormatCodes results = FormatCodes.read(message);
     message.end();
     if (statement.columns() != null) {
       results.checkCovers(statement.columns().size(), "columns");
@@ -72,7 +72,7 @@ final class ExtendedQuery {
     } else {
       Prepared statement = session.statements().get(message.string());
       client.out().parameterDescription(statement.parameterTypes());
-      client.out().rowDescription(statement.columns(), Formats.TEXT);
+      client.out().rowDescription(statement.columns(), FormatCodes.TEXT);
     }
   }
 
@@ -107,7 +107,7 @@ final class ExtendedQuery {
   }
 
   static Vector[] readParameters(Message message, List<SqlType> types, Zone zone) {
-    Formats formats = Formats.read(message);
+    FormatCodes formats = FormatCodes.read(message);
     int count = message.uint16();
     if (count != types.size()) {
       throw Message.violation(

@@ -29,7 +29,7 @@ final class IdleWatch implements AutoCloseable {
   }
 
   /** Takes note of where a conversation has stopped for now. */
-  void observe(Conversation conversation) {
+  void observe(MessageHandler conversation) {
     session.activity().enter(stateOf(conversation));
     Duration limit = session.variables().current().idleInTransactionTimeout();
     // A timer that is under way looks again when it is due, so statements need not set one each.
@@ -39,7 +39,7 @@ final class IdleWatch implements AutoCloseable {
     }
   }
 
-  private Activity.State stateOf(Conversation conversation) {
+  private Activity.State stateOf(MessageHandler conversation) {
     if (conversation.isBusy()) {
       return Activity.State.ACTIVE;
     }

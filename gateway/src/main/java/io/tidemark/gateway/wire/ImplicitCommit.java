@@ -1,7 +1,7 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.session.Session;
-import io.tidemark.gateway.session.Waiter;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ final class ImplicitCommit implements Task {
     if (!session.waiter().isReady(commit)) {
       return false;
     }
-    var _ = Waiter.result(commit);
+    var _ = ClientFutures.result(commit);
     session.committed();
     session.changes().setPartlyCommitted(false);
     return true;

@@ -1,9 +1,9 @@
 package io.tidemark.gateway.wire;
 
 import io.tidemark.client.Snapshot;
-import io.tidemark.gateway.session.Rounds;
+import io.tidemark.gateway.session.QueryBatcher;
 import io.tidemark.query.JointRun;
-import io.tidemark.query.PreparedQuery;
+import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Vector;
 import java.util.ArrayList;
@@ -20,14 +20,14 @@ final class JointQueries {
   private static final Logger LOG = LoggerFactory.getLogger(JointQueries.class);
   private static final int MAX_WAITING = 48;
 
-  private final Rounds rounds;
+  private final QueryBatcher rounds;
   private final Runnable running = this::run;
   private final List<ShortQuery> waiting = new ArrayList<>();
   private final List<ShortQuery> alike = new ArrayList<>();
   private final List<Vector[]> parameters = new ArrayList<>();
   private @Nullable Snapshot epoch;
 
-  JointQueries(Rounds rounds) {
+  JointQueries(QueryBatcher rounds) {
     this.rounds = rounds;
   }
 

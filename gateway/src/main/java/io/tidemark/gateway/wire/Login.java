@@ -9,6 +9,7 @@ import io.tidemark.client.Cluster;
 import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.auth.Scram;
 import io.tidemark.gateway.auth.Security;
+import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Waiter;
 import io.tidemark.plan.User;
@@ -26,8 +27,8 @@ final class Login {
   private static final Logger LOG = LoggerFactory.getLogger(Login.class);
 
   private final Channel channel;
-  private final Inbox in;
-  private final Outbox out;
+  private final ClientInput in;
+  private final ClientOutput out;
   private final Cluster cluster;
   private final Waiter waiter;
   private final @Nullable Security security;
@@ -38,8 +39,8 @@ final class Login {
   /** Without {@code security}, a client is who it says it is. */
   Login(
       Channel channel,
-      Inbox in,
-      Outbox out,
+      ClientInput in,
+      ClientOutput out,
       Cluster cluster,
       Waiter waiter,
       @Nullable Security security) {
@@ -75,7 +76,7 @@ final class Login {
     if (!waiter.isReady(requireNonNull(user))) {
       return null;
     }
-    Optional<User> known = Waiter.result(user);
+    Optional<User> known = ClientFutures.result(user);
     if (security != null) {
       if (scram == null) {
         scram =

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import io.tidemark.types.text.Utf8;
+import io.tidemark.types.Utf8;
 import java.nio.charset.StandardCharsets;
 
 /** The fields of one message from a client. It is valid until more input arrives. */

@@ -130,7 +130,7 @@ abstract class MessageWriter {
     end();
   }
 
-  void rowDescription(@Nullable List<Column> columns, Formats formats) {
+  void rowDescription(@Nullable List<Column> columns, FormatCodes formats) {
     if (columns == null) {
       signal(Signal.NO_DATA);
       return;
@@ -146,7 +146,7 @@ abstract class MessageWriter {
     end();
   }
 
-  void dataRow(List<Column> columns, Formats formats, Zone zone, Batch batch, int row) {
+  void dataRow(List<Column> columns, FormatCodes formats, Zone zone, Batch batch, int row) {
     begin('D').writeShort(columns.size());
     for (int i = 0; i < columns.size(); i++) {
       SqlType type = columns.get(i).type();
@@ -193,7 +193,7 @@ abstract class MessageWriter {
   }
 
   void error(String severity, SqlException error) {
-    Metrics.ERRORS.labelValues(error.state().code()).inc();
+    GatewayMetrics.ERRORS.labelValues(error.state().code()).inc();
     begin('E');
     field('S', severity);
     field('V', severity);

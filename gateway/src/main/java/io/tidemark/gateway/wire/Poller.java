@@ -16,7 +16,7 @@ import io.netty.channel.epoll.Native;
 import io.netty.channel.unix.Buffer;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
-import io.tidemark.gateway.session.Pace;
+import io.tidemark.gateway.session.PollInterval;
 import io.tidemark.runtime.Linux;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -61,7 +61,7 @@ final class Poller implements EpollIoHandle {
   }
 
   private final IoEventLoop loop;
-  private final Pace pace;
+  private final PollInterval pace;
   private final FileDescriptor epoll = Native.newEpollCreate();
   private final MemorySegment events = Arena.ofAuto().allocate((long) MAX_EVENTS * EVENT_BYTES, 8);
   private final ByteBuffer memory = ByteBuffer.allocateDirect(BUFFER_BYTES);
@@ -80,7 +80,7 @@ final class Poller implements EpollIoHandle {
   /** Whether input wakes the loop. Otherwise a timer does. */
   private boolean watching;
 
-  Poller(IoEventLoop loop, Pace pace) {
+  Poller(IoEventLoop loop, PollInterval pace) {
     this.loop = loop;
     this.pace = pace;
     loop.register(this)

@@ -17,16 +17,20 @@ final class Portal implements Task {
   private final Client client;
   private final Prepared statement;
   private final Vector[] parameters;
-  private final Formats formats;
+  private final FormatCodes formats;
   private final long chargedBytes;
   private Planning planning;
-  private @Nullable Running running;
+  private @Nullable ResultSender running;
   private long limit;
   private boolean finished;
   private boolean replanned;
 
   Portal(
-      Client client, Prepared statement, Vector[] parameters, Formats formats, long chargedBytes) {
+      Client client,
+      Prepared statement,
+      Vector[] parameters,
+      FormatCodes formats,
+      long chargedBytes) {
     this.chargedBytes = chargedBytes;
     this.client = client;
     this.statement = statement;
@@ -76,11 +80,11 @@ final class Portal implements Task {
       boolean changes =
           plan.statement() instanceof Statement.Write || plan.statement() instanceof Statement.Ddl;
       int next = changes ? client.in().nextCommandType() : 0;
-      if (next == Inbox.NONE) {
+      if (next == ClientInput.NONE) {
         planning.holdEpoch();
         return false;
       }
-      running = new Running(client, planning, parameters, formats, next == Message.SYNC);
+      running = new ResultSender(client, planning, parameters, formats, next == Message.SYNC);
     }
     switch (running.advance(limit)) {
       case BLOCKED -> {

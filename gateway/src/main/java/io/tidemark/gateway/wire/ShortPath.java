@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Among thousands of connections, each of a session's objects is a cache miss, so this keeps the
  * little that such a request needs and leaves the rest untouched.
  *
- * <p>The {@link Conversation} remains the whole protocol. A short query changes nothing, so
+ * <p>The {@link MessageHandler} remains the whole protocol. A short query changes nothing, so
  * whenever anything else happens, the query is given up and its input goes there instead.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.

@@ -8,12 +8,12 @@ import io.tidemark.client.Snapshot;
 import io.tidemark.gateway.execution.Execution;
 import io.tidemark.gateway.execution.Executions;
 import io.tidemark.gateway.execution.Restriction;
+import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.TableWaits;
-import io.tidemark.gateway.session.Waiter;
-import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.SharedResult;
 import io.tidemark.query.Step;
+import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
@@ -46,7 +46,7 @@ final class ShortQuery implements Cluster.Confirmation {
   private boolean over;
 
   /** What decides the bytes of a result's rows. */
-  private record Encoding(Zone zone, Formats formats) {}
+  private record Encoding(Zone zone, FormatCodes formats) {}
 
   ShortQuery(
       LoopState shared,
@@ -95,7 +95,7 @@ final class ShortQuery implements Cluster.Confirmation {
               request.plan(),
               snapshot);
     } catch (RuntimeException e) {
-      failed(Waiter.forClient(e));
+      failed(ClientFutures.forClient(e));
       return;
     }
     if (prepared().isJoinable() && snapshot.errors().isEmpty()) {
@@ -122,7 +122,7 @@ final class ShortQuery implements Cluster.Confirmation {
       execution =
           Executions.startShortQuery(prepared(), requireNonNull(epoch), parameters(), restriction);
     } catch (RuntimeException | StackOverflowError e) {
-      fail(Waiter.forClient(e));
+      fail(ClientFutures.forClient(e));
       return;
     }
     advance(execution, request.described());
@@ -275,7 +275,7 @@ final class ShortQuery implements Cluster.Confirmation {
 
   private void finish() {
     end();
-    Metrics.REQUESTS.observe(Unit.nanosToSeconds(System.nanoTime() - beganNanos));
+    GatewayMetrics.REQUESTS.observe(Unit.nanosToSeconds(System.nanoTime() - beganNanos));
     shared.replies.readyForQuery(Session.Status.IMPLICIT);
     path.answered(request.parsed());
     shared.replies.finish(path);

@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.unix.Buffer;
-import io.tidemark.gateway.session.Rounds;
+import io.tidemark.gateway.session.QueryBatcher;
 import io.tidemark.types.Column;
 import io.tidemark.types.InvariantViolation;
 import java.nio.ByteBuffer;
@@ -16,26 +16,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The replies to one event loop's short queries. They share a buffer until the round's end. */
 final class ShortReplies extends MessageWriter {
-  /** A longer reply needs flow control, which only a connection's own {@link Outbox} has. */
+  /** A longer reply needs flow control, which only a connection's own {@link ClientOutput} has. */
   static final int MAX_REPLY_BYTES = 32 << 10;
 
   private static final int MAX_REPLIES = 64;
   private static final int BUFFER_BYTES = 4 * MAX_REPLY_BYTES;
 
-  private final Rounds rounds;
+  private final QueryBatcher rounds;
   private final Runnable sending = this::send;
   private final ByteBuffer memory = ByteBuffer.allocateDirect(BUFFER_BYTES);
   private final long address;
   private final @Nullable ShortPath[] recipients = new ShortPath[MAX_REPLIES];
   private final int[] ends = new int[MAX_REPLIES];
   private @Nullable List<Column> describedColumns;
-  private @Nullable Formats describedFormats;
+  private @Nullable FormatCodes describedFormats;
   private byte[] description = {};
   private int count;
   private int start;
 
   /** Takes whether replies may go to sockets directly, which needs Netty's native library. */
-  ShortReplies(Rounds rounds, boolean direct) {
+  ShortReplies(QueryBatcher rounds, boolean direct) {
     this.rounds = rounds;
     address = direct ? Buffer.memoryAddress(memory) : 0;
     out = Unpooled.wrappedBuffer(memory).clear();
@@ -57,7 +57,7 @@ final class ShortReplies extends MessageWriter {
   /** Most clients ask for it with each query, and a joint run's queries have the same. */
   @Override
   @SuppressWarnings("ReferenceEquality")
-  void rowDescription(@Nullable List<Column> columns, Formats formats) {
+  void rowDescription(@Nullable List<Column> columns, FormatCodes formats) {
     if (columns == describedColumns && formats.equals(describedFormats)) {
       repeat(description);
     } else {

@@ -30,7 +30,7 @@ record ShortRequest(
     Plan plan,
     long catalogVersion,
     Vector[] parameters,
-    Formats formats,
+    FormatCodes formats,
     @Nullable Prepared parsed,
     boolean bound,
     boolean described,
@@ -52,7 +52,7 @@ record ShortRequest(
    * plan is not ready. It may throw what is wrong with the input.
    */
   static @Nullable ShortRequest read(ByteBuf bytes, Context context) {
-    Inbox in = new Inbox(bytes);
+    ClientInput in = new ClientInput(bytes);
     ShortRequest request =
         switch (in.nextType()) {
           case Message.BIND -> readBound(in, null, context);
@@ -78,10 +78,10 @@ record ShortRequest(
     Vector[] constants =
         plan.readConstants(Objects.requireNonNullElse(text.constants(), List.of()), context.zone());
     return new ShortRequest(
-        plan, catalog.version(), constants, Formats.TEXT, null, false, true, Long.MAX_VALUE);
+        plan, catalog.version(), constants, FormatCodes.TEXT, null, false, true, Long.MAX_VALUE);
   }
 
-  private static @Nullable ShortRequest readParsed(Inbox in, Context context) {
+  private static @Nullable ShortRequest readParsed(ClientInput in, Context context) {
     Message parse = in.take();
     String name = parse.string();
     String sql = parse.string();
@@ -94,7 +94,7 @@ record ShortRequest(
   }
 
   private static @Nullable ShortRequest readBound(
-      Inbox in, @Nullable Prepared parsed, Context context) {
+      ClientInput in, @Nullable Prepared parsed, Context context) {
     Message bind = in.take();
     if (!bind.string().isEmpty()) {
       return null;
@@ -111,7 +111,7 @@ record ShortRequest(
     statement.checkResultOf(plan);
     Vector[] parameters =
         ExtendedQuery.readParameters(bind, statement.parameterTypes(), context.zone());
-    Formats formats = Formats.read(bind);
+    FormatCodes formats = FormatCodes.read(bind);
     bind.end();
     formats.checkCovers(requireNonNull(plan.columns()).size(), "columns");
     boolean described = in.nextType() == Message.DESCRIBE;

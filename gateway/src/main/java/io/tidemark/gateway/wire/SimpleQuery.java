@@ -17,7 +17,7 @@ final class SimpleQuery implements Task {
   private final Client client;
   private int index;
   private Planning planning;
-  private @Nullable Running running;
+  private @Nullable ResultSender running;
   private @Nullable ImplicitCommit commit;
   private @Nullable String lastTag;
 
@@ -72,18 +72,19 @@ final class SimpleQuery implements Task {
       }
       running = start(planning.plan());
     }
-    if (running.advance(Long.MAX_VALUE) != Running.Progress.DONE) {
+    if (running.advance(Long.MAX_VALUE) != ResultSender.Progress.DONE) {
       return false;
     }
     lastTag = running.tag();
     return true;
   }
 
-  private Running start(Plan plan) {
+  private ResultSender start(Plan plan) {
     if (planning.constants() == null && !plan.parameterTypes().isEmpty()) {
       throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
     }
-    Running started = new Running(client, planning, NO_PARAMETERS, Formats.TEXT, isLast());
+    ResultSender started =
+        new ResultSender(client, planning, NO_PARAMETERS, FormatCodes.TEXT, isLast());
     started.describe();
     return started;
   }

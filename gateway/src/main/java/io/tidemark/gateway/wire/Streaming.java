@@ -25,7 +25,7 @@ final class Streaming {
   private final Runnable checkAccess;
   private final UnaryOperator<SqlException> asShown;
   private final List<Column> columns;
-  private final Formats formats;
+  private final FormatCodes formats;
   private final Zone zone;
   private final @Nullable CopyWriter writer;
 
@@ -37,7 +37,10 @@ final class Streaming {
   private long rowsSent;
 
   Streaming(
-      Client client, Subscribing execution, Formats formats, @Nullable Map<String, String> copy) {
+      Client client,
+      Subscribing execution,
+      FormatCodes formats,
+      @Nullable Map<String, String> copy) {
     this.client = client;
     this.formats = formats;
     subscription = execution.subscription();
@@ -57,7 +60,7 @@ final class Streaming {
   }
 
   /** A client that fetches {@code limit} rows at a time gets fewer rather than wait for more. */
-  Running.Progress advance(long limit) {
+  ResultSender.Progress advance(long limit) {
     checkAccess.run();
     long most = isCopy() ? Long.MAX_VALUE : limit;
     Waiter waiter = client.session().waiter();
@@ -83,7 +86,7 @@ final class Streaming {
       }
     }
     client.out().flushSoon();
-    return Running.Progress.BLOCKED;
+    return ResultSender.Progress.BLOCKED;
   }
 
   private @Nullable Chunk nextChunk() {
@@ -100,9 +103,9 @@ final class Streaming {
     return next;
   }
 
-  private Running.Progress suspend() {
+  private ResultSender.Progress suspend() {
     rowsSent = 0;
-    return Running.Progress.SUSPENDED;
+    return ResultSender.Progress.SUSPENDED;
   }
 
   private void send(Chunk from, long wanted) {

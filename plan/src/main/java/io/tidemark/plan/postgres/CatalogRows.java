@@ -3,6 +3,7 @@ package io.tidemark.plan.postgres;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogSchema;
 import io.tidemark.plan.Grants;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;

@@ -1,6 +1,7 @@
 package io.tidemark.plan.postgres;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogSchema;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.SystemRelations;

@@ -11,7 +11,7 @@ public final class Escalation implements RowSource {
   /** This is a few milliseconds, which is about what the other plan takes to start. */
   private static final long MAX_WORK = 50_000;
 
-  private final Execution execution;
+  private final OperatorContext execution;
   private final RowSource forFew;
   private final Factory factory;
   private @Nullable RowSource forMany;
@@ -19,7 +19,7 @@ public final class Escalation implements RowSource {
   private boolean decided;
   private long work;
 
-  public Escalation(Execution execution, RowSource forFew, Factory forMany) {
+  public Escalation(OperatorContext execution, RowSource forFew, Factory forMany) {
     this.execution = execution;
     this.forFew = forFew;
     this.factory = forMany;
@@ -47,6 +47,6 @@ public final class Escalation implements RowSource {
     forMany = forMany == null ? factory.create(execution) : forMany;
     chosen = forMany;
     chosen.open();
-    return Execution.YIELD;
+    return OperatorContext.YIELD;
   }
 }

@@ -10,7 +10,7 @@ public final class Filter implements RowSource {
   private final RowTest condition;
   private final RowBuffer output;
 
-  public Filter(Execution execution, RowSource input, Expr condition, Shape shape) {
+  public Filter(OperatorContext execution, RowSource input, Expr condition, Shape shape) {
     this.input = input;
     this.condition = new RowTest(execution, condition);
     this.output = new RowBuffer(shape);

@@ -10,13 +10,14 @@ import java.util.List;
 public final class Formula {
   private static final Batch ONE_ROW = new Batch(new Vector[0], 1);
 
-  private final Execution execution;
+  private final OperatorContext execution;
   private final Evaluator evaluator;
   private long boundRun;
 
-  public Formula(Execution execution, List<Expr> expressions) {
+  public Formula(OperatorContext execution, List<Expr> expressions) {
     this.execution = execution;
-    this.evaluator = Evaluator.strict(expressions.stream().map(Execution::overInputs).toList());
+    this.evaluator =
+        Evaluator.strict(expressions.stream().map(OperatorContext::overInputs).toList());
   }
 
   /** Returns one column for each expression, valid until the next call. */

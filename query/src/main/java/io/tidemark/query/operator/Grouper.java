@@ -31,12 +31,12 @@ public final class Grouper implements RowSource {
     FINAL
   }
 
-  private final Execution execution;
+  private final OperatorContext execution;
   private final RowSource input;
   private final Rel.Aggregate plan;
   private final Role role;
   private final boolean hasSets;
-  private final Execution.Reservation memory;
+  private final OperatorContext.Reservation memory;
   private final RowBuffer output;
   private Aggregation groups;
   private boolean hasGroups;
@@ -45,7 +45,7 @@ public final class Grouper implements RowSource {
   private @Nullable Batch result;
   private int emitted;
 
-  public Grouper(Execution execution, RowSource input, Rel.Aggregate plan, Role role) {
+  public Grouper(OperatorContext execution, RowSource input, Rel.Aggregate plan, Role role) {
     this.execution = execution;
     this.input = input;
     this.plan = plan;
@@ -86,7 +86,7 @@ public final class Grouper implements RowSource {
       return Step.DONE;
     }
     if (execution.shouldYield()) {
-      return Execution.YIELD;
+      return OperatorContext.YIELD;
     }
     output.clear();
     output.addRange(result, emitted, emitted + count);

@@ -17,7 +17,8 @@ public final class HashJoin implements RowSource {
   /**
    * A join and the columns that it handles. Sets of pairs count the left's and then the right's.
    *
-   * @param looksUp whether the right input reads {@link Execution#outerRows}; never for a full join
+   * @param looksUp whether the right input reads {@link OperatorContext#outerRows}; never for a
+   *     full join
    */
   public record Plan(
       Rel.Join join,
@@ -26,18 +27,18 @@ public final class HashJoin implements RowSource {
       BitSet conditionColumns,
       BitSet rightColumns) {}
 
-  private final Execution execution;
+  private final OperatorContext execution;
   private final Plan plan;
   private final RowSource left;
   private final RowSource right;
   private final JoinTable table;
   private final JoinProbe probe;
-  private final Execution.Reservation memory;
+  private final OperatorContext.Reservation memory;
   private boolean filling;
   private boolean leftIsDone;
   private @Nullable Batch current;
 
-  public HashJoin(Execution execution, Plan plan, RowSource left, RowSource right) {
+  public HashJoin(OperatorContext execution, Plan plan, RowSource left, RowSource right) {
     this.execution = execution;
     this.plan = plan;
     this.left = left;
@@ -72,7 +73,7 @@ public final class HashJoin implements RowSource {
         return Step.DONE;
       }
       if (execution.shouldYield()) {
-        return Execution.YIELD;
+        return OperatorContext.YIELD;
       }
       if (current == null) {
         Batch rows = probe.nextUnmatchedRight();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Matches one batch of left rows after another against a {@link JoinTable}, in bounded steps. */
 final class JoinProbe {
-  private final Execution execution;
+  private final OperatorContext execution;
   private final JoinTable table;
   private final Rel.JoinKind kind;
   private final boolean emitsPairs;
@@ -30,7 +30,7 @@ final class JoinProbe {
   private int candidate;
   private int nextUnmatchedRight;
 
-  JoinProbe(Execution execution, HashJoin.Plan plan, JoinTable table) {
+  JoinProbe(OperatorContext execution, HashJoin.Plan plan, JoinTable table) {
     Rel.Join join = plan.join();
     this.execution = execution;
     this.table = table;

@@ -10,7 +10,7 @@ import io.tidemark.types.codec.RowOrder;
 final class MergeSort {
   private static final int ROWS_BETWEEN_PAUSES = 4096;
 
-  private final Execution execution;
+  private final OperatorContext execution;
   private final RowOrder order;
   private Vector[] columns = new Vector[0];
   private int[] source = new int[0];
@@ -26,7 +26,7 @@ final class MergeSort {
   private int end;
   private int written;
 
-  MergeSort(Execution execution, RowOrder order) {
+  MergeSort(OperatorContext execution, RowOrder order) {
     this.execution = execution;
     this.order = order;
   }

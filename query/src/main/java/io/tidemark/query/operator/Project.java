@@ -13,7 +13,7 @@ public final class Project implements RowSource {
   private final Formula formula;
   private final Vector[] output;
 
-  public Project(Execution execution, RowSource input, List<Expr> expressions, Shape shape) {
+  public Project(OperatorContext execution, RowSource input, List<Expr> expressions, Shape shape) {
     this.input = input;
     this.needed = shape.needed().stream().toArray();
     this.formula =

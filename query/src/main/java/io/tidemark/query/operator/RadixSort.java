@@ -23,7 +23,7 @@ final class RadixSort {
   private static final int DIGIT_BITS = 11;
   private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
 
-  private final Execution execution;
+  private final OperatorContext execution;
 
   /** What to sort by, the last key first. */
   private final List<IntToLongFunction> stages;
@@ -37,7 +37,7 @@ final class RadixSort {
   /** The bits of the present keys that are left to sort by. */
   private long unsorted;
 
-  private RadixSort(Execution execution, List<IntToLongFunction> stages, int size) {
+  private RadixSort(OperatorContext execution, List<IntToLongFunction> stages, int size) {
     this.execution = execution;
     this.stages = stages;
     rows = IntStream.range(0, size).toArray();
@@ -48,7 +48,7 @@ final class RadixSort {
 
   /** Returns null unless each key fits a long. */
   static @Nullable RadixSort of(
-      Execution execution, List<Field> order, Vector[] columns, int size) {
+      OperatorContext execution, List<Field> order, Vector[] columns, int size) {
     List<IntToLongFunction> stages = new ArrayList<>();
     for (Field field : order.reversed()) {
       Vector column = columns[field.column()];

@@ -21,6 +21,6 @@ public interface RowSource {
 
   /** Makes an operator with its inputs. It is immutable, so executions share it. */
   interface Factory {
-    RowSource create(Execution execution);
+    RowSource create(OperatorContext execution);
   }
 }

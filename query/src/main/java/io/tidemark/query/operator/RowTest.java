@@ -6,13 +6,13 @@ import io.tidemark.types.Batch;
 
 /** A condition that sees the parameters, time and epoch of an execution's current run. */
 public final class RowTest {
-  private final Execution execution;
+  private final OperatorContext execution;
   private final Condition condition;
   private long boundRun;
 
-  public RowTest(Execution execution, Expr condition) {
+  public RowTest(OperatorContext execution, Expr condition) {
     this.execution = execution;
-    this.condition = Condition.strict(Execution.overInputs(condition));
+    this.condition = Condition.strict(OperatorContext.overInputs(condition));
   }
 
   /** Puts the rows that pass into {@link #rows}, and returns how many. */

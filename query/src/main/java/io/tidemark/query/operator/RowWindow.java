@@ -16,7 +16,7 @@ public record RowWindow(long offset, long limit) {
   public static final RowWindow ALL = new RowWindow(0, Long.MAX_VALUE);
 
   /** Returns what gives a sort's window in each run. */
-  public static Supplier<RowWindow> of(Execution execution, Rel.Sort sort) {
+  public static Supplier<RowWindow> of(OperatorContext execution, Rel.Sort sort) {
     if (sort.offset() == null && sort.limit() == null) {
       return () -> ALL;
     }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes a window of its input. Its output has no weights: a repeated row is written out. */
 public final class Slice implements RowSource {
-  private final Execution execution;
+  private final OperatorContext execution;
   private final RowSource input;
   private final Supplier<RowWindow> window;
   private final RowBuffer output;
@@ -17,7 +17,8 @@ public final class Slice implements RowSource {
   private int row;
   private long copiesTaken;
 
-  public Slice(Execution execution, RowSource input, Supplier<RowWindow> window, Shape shape) {
+  public Slice(
+      OperatorContext execution, RowSource input, Supplier<RowWindow> window, Shape shape) {
     this.execution = execution;
     this.input = input;
     this.window = window;
@@ -49,7 +50,7 @@ public final class Slice implements RowSource {
         row = 0;
         copiesTaken = 0;
       } else if (execution.shouldYield()) {
-        return Execution.YIELD;
+        return OperatorContext.YIELD;
       }
       copyFrom(current);
       if (output.size() > 0) {

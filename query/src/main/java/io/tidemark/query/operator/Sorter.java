@@ -25,13 +25,13 @@ public final class Sorter implements RowSource {
     EMITTING
   }
 
-  private final Execution execution;
+  private final OperatorContext execution;
   private final RowSource input;
   private final RowOrder order;
   private final @Nullable Field leading;
   private final Supplier<RowWindow> window;
   private final MergeSort sort;
-  private final Execution.Reservation memory;
+  private final OperatorContext.Reservation memory;
   private RowBuffer held;
   private RowBuffer spare;
   private int[] chosen = new int[0];
@@ -47,7 +47,7 @@ public final class Sorter implements RowSource {
    * Makes a sorter that yields the rows up to the window's end, counting each weighted row once.
    */
   public Sorter(
-      Execution execution,
+      OperatorContext execution,
       RowSource input,
       List<Field> order,
       Supplier<RowWindow> window,
@@ -86,7 +86,7 @@ public final class Sorter implements RowSource {
           case Step.Done _ -> beginSort(State.SORTING);
         }
       } else if (!sort.advance()) {
-        return Execution.YIELD;
+        return OperatorContext.YIELD;
       } else if (state == State.TRIMMING) {
         trim();
       } else {
@@ -155,7 +155,7 @@ public final class Sorter implements RowSource {
       return Step.DONE;
     }
     if (execution.shouldYield()) {
-      return Execution.YIELD;
+      return OperatorContext.YIELD;
     }
     chosen = Scratch.atLeast(chosen, count);
     System.arraycopy(sort.sorted(), emitted, chosen, 0, count);

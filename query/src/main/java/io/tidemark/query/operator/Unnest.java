@@ -8,11 +8,11 @@ import io.tidemark.types.Vector;
 
 /** Repeats each row for the elements of its arrays. */
 public final class Unnest implements RowSource {
-  private final Execution execution;
+  private final OperatorContext execution;
   private final RowSource input;
   private final Unnester unnester;
 
-  public Unnest(Execution execution, RowSource input, Rel.Unnest plan, Shape shape) {
+  public Unnest(OperatorContext execution, RowSource input, Rel.Unnest plan, Shape shape) {
     this.execution = execution;
     this.input = input;
     unnester = new Unnester(plan, shape.needed());
@@ -39,6 +39,6 @@ public final class Unnest implements RowSource {
       unnester.begin(more);
       execution.spend(more.size());
     }
-    return Execution.YIELD;
+    return OperatorContext.YIELD;
   }
 }

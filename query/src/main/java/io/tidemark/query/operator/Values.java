@@ -11,7 +11,7 @@ import java.util.Map;
 
 /** Evaluates rows of expressions that read no columns. */
 public final class Values implements RowSource {
-  private final Execution execution;
+  private final OperatorContext execution;
   private final List<List<Expr>> rows;
   private final int[] needed;
   private final Vector[] output;
@@ -21,7 +21,7 @@ public final class Values implements RowSource {
 
   private int position;
 
-  public Values(Execution execution, List<List<Expr>> rows, Shape shape) {
+  public Values(OperatorContext execution, List<List<Expr>> rows, Shape shape) {
     this.execution = execution;
     this.rows = rows;
     this.needed = shape.needed().stream().toArray();
@@ -40,7 +40,7 @@ public final class Values implements RowSource {
       return Step.DONE;
     }
     if (execution.shouldYield()) {
-      return Execution.YIELD;
+      return OperatorContext.YIELD;
     }
     for (int column : needed) {
       output[column].clear();

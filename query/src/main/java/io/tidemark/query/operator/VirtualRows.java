@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a system table, which the gateway supplies. */
 public final class VirtualRows implements RowSource {
-  private final Execution execution;
+  private final OperatorContext execution;
   private final Relation.Virtual table;
   private @Nullable CompletableFuture<Batch> rows;
 
-  public VirtualRows(Execution execution, Relation.Virtual table) {
+  public VirtualRows(OperatorContext execution, Relation.Virtual table) {
     this.execution = execution;
     this.table = table;
   }

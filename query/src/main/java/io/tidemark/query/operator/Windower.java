@@ -5,9 +5,9 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
 import io.tidemark.query.Step;
-import io.tidemark.query.window.Operand;
-import io.tidemark.query.window.SortedRows;
 import io.tidemark.query.window.WindowFunction;
+import io.tidemark.query.window.WindowOperand;
+import io.tidemark.query.window.WindowRows;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
@@ -25,24 +25,24 @@ public final class Windower implements RowSource {
 
   private static final int MIN_RADIX_ROWS = 2048;
 
-  private final Execution execution;
+  private final OperatorContext execution;
   private final RowSource input;
   private final Rel.Window plan;
   private final List<Field> order;
   private final List<Field> peers;
   private final MergeSort sort;
-  private final Execution.Reservation rowMemory;
-  private final Execution.Reservation functionMemory;
+  private final OperatorContext.Reservation rowMemory;
+  private final OperatorContext.Reservation functionMemory;
   private final RowBuffer held;
   private final RowBuffer output;
   private final Vector[] columns;
   private int[] chosen = {};
   private boolean reading;
   private @Nullable RadixSort radix;
-  private @Nullable SortedRows rows;
+  private @Nullable WindowRows rows;
   private List<WindowFunction> functions = List.of();
 
-  public Windower(Execution execution, RowSource input, Rel.Window plan) {
+  public Windower(OperatorContext execution, RowSource input, Rel.Window plan) {
     this.execution = execution;
     this.input = input;
     this.plan = plan;
@@ -89,7 +89,7 @@ public final class Windower implements RowSource {
     }
     if (rows == null) {
       if (!(radix == null ? sort.advance() : radix.advance())) {
-        return Execution.YIELD;
+        return OperatorContext.YIELD;
       }
       rows = start(radix == null ? sort.sorted() : radix.sorted());
       radix = null;
@@ -101,7 +101,7 @@ public final class Windower implements RowSource {
       }
       execution.spend(BATCH_ROWS);
     }
-    return Execution.YIELD;
+    return OperatorContext.YIELD;
   }
 
   private void take(Batch batch) {
@@ -123,9 +123,9 @@ public final class Windower implements RowSource {
     }
   }
 
-  private SortedRows start(int[] positions) {
-    SortedRows sorted =
-        new SortedRows(
+  private WindowRows start(int[] positions) {
+    WindowRows sorted =
+        new WindowRows(
             held.columns(),
             positions,
             held.size(),
@@ -138,13 +138,13 @@ public final class Windower implements RowSource {
     return sorted;
   }
 
-  private Operand operand(Expr expr, SortedRows sorted) {
+  private WindowOperand operand(Expr expr, WindowRows sorted) {
     return expr instanceof Expr.ColumnRef column
-        ? new Operand(held.columns()[column.index()], sorted.order())
-        : new Operand(new Formula(execution, List.of(expr)).evaluateOnce()[0], null);
+        ? new WindowOperand(held.columns()[column.index()], sorted.order())
+        : new WindowOperand(new Formula(execution, List.of(expr)).evaluateOnce()[0], null);
   }
 
-  private Step emit(SortedRows sorted) {
+  private Step emit(WindowRows sorted) {
     int first = columns.length - functions.size();
     for (int i = first; i < columns.length; i++) {
       columns[i].clear();

@@ -42,7 +42,7 @@ public final class FragmentPlan {
 
   /** Returns the conditions that filter the stored rows directly. */
   public List<Expr> storedConditions() {
-    return Chain.storedConditions(plan);
+    return ScanChain.storedConditions(plan);
   }
 
   /** Plans the operators above the one that reads a page's stored rows. */

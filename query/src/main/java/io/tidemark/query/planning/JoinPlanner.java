@@ -66,7 +66,7 @@ final class JoinPlanner {
     if (join.kind() == Rel.JoinKind.FULL || join.nullsMatch()) {
       return Optional.empty();
     }
-    return Chain.of(join.right(), layouts)
+    return ScanChain.of(join.right(), layouts)
         .flatMap(chain -> KeyAccess.find(chain, join.rightKeys(), join.leftKeys()));
   }
 

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param remaining the chain's other conditions
  */
 record KeyAccess(
-    Chain chain,
+    ScanChain chain,
     List<KeyPart> parts,
     KeySpan span,
     List<Expr> keyConditions,
@@ -39,12 +39,12 @@ record KeyAccess(
   private record Match(int column, KeyPart part) {}
 
   /** Finds the keys that the chain's own conditions give. */
-  static Optional<KeyAccess> find(Chain chain) {
+  static Optional<KeyAccess> find(ScanChain chain) {
     return find(chain, null);
   }
 
   /** Also finds out whether the rows come in the order of a sort that is right above the chain. */
-  static Optional<KeyAccess> find(Chain chain, Rel.@Nullable Sort sort) {
+  static Optional<KeyAccess> find(ScanChain chain, Rel.@Nullable Sort sort) {
     return best(chain, List.of(), List.of(), sort);
   }
 
@@ -53,7 +53,7 @@ record KeyAccess(
    *
    * @param joined the chain's output columns that must equal the outer rows' {@code outer} columns
    */
-  static Optional<KeyAccess> find(Chain chain, List<Integer> joined, List<Integer> outer) {
+  static Optional<KeyAccess> find(ScanChain chain, List<Integer> joined, List<Integer> outer) {
     // A constant that the relation's own key starts with is taken to pick few rows. One in an index
     // may pick most.
     Optional<KeyAccess> alone = find(chain);
@@ -64,7 +64,7 @@ record KeyAccess(
   }
 
   private static Optional<KeyAccess> best(
-      Chain chain, List<Integer> joined, List<Integer> outer, Rel.@Nullable Sort sort) {
+      ScanChain chain, List<Integer> joined, List<Integer> outer, Rel.@Nullable Sort sort) {
     return chain
         .variants()
         .flatMap(variant -> inLayout(variant, joined, outer, sort).stream())
@@ -72,7 +72,7 @@ record KeyAccess(
   }
 
   private static Optional<KeyAccess> inLayout(
-      Chain chain, List<Integer> joined, List<Integer> outer, Rel.@Nullable Sort sort) {
+      ScanChain chain, List<Integer> joined, List<Integer> outer, Rel.@Nullable Sort sort) {
     StoredLayout layout = chain.layout();
     List<Expr> remaining = new ArrayList<>(chain.storedConditions());
     List<Expr> used = new ArrayList<>();
@@ -168,7 +168,7 @@ record KeyAccess(
   }
 
   private static Optional<KeyPart> fromJoin(
-      int column, Chain chain, List<Integer> joined, List<Integer> outer) {
+      int column, ScanChain chain, List<Integer> joined, List<Integer> outer) {
     return IntStream.range(0, joined.size())
         .filter(i -> storedColumn(chain.origin(joined.get(i))).equals(Optional.of(column)))
         .<KeyPart>mapToObj(i -> new KeyPart.Outer(outer.get(i)))

@@ -26,7 +26,7 @@ final class KeySpans {
   private KeySpans() {}
 
   /** Returns the span of the keys that share their first {@code fixed} columns. */
-  static KeySpan of(Chain chain, int fixed, Rel.@Nullable Sort sort) {
+  static KeySpan of(ScanChain chain, int fixed, Rel.@Nullable Sort sort) {
     if (!chain.layout().table().ordered()) {
       return KeySpan.ALL;
     }
@@ -38,7 +38,7 @@ final class KeySpans {
   }
 
   /** Returns the span that the first bounded key column gives, whatever those before it are. */
-  static KeySpan skipping(Chain chain) {
+  static KeySpan skipping(ScanChain chain) {
     List<Field> key = SortKey.fields(chain.layout().keyOrder(), chain.scan().types());
     for (int position = 0; position < key.size() && chain.layout().table().ordered(); position++) {
       KeySpan.Bounds bounds = bounds(chain, position);
@@ -54,7 +54,7 @@ final class KeySpans {
   }
 
   /** Returns the range of a table without order, if its whole key is a whole number or a date. */
-  static Optional<KeyPart.Between> countable(Chain chain) {
+  static Optional<KeyPart.Between> countable(ScanChain chain) {
     StoredLayout layout = chain.layout();
     if (layout.table().ordered() || !layout.hasWholeKey() || layout.keyColumns().size() != 1) {
       return Optional.empty();
@@ -91,7 +91,7 @@ final class KeySpans {
     };
   }
 
-  private static KeySpan.@Nullable Bounds bounds(Chain chain, int position) {
+  private static KeySpan.@Nullable Bounds bounds(ScanChain chain, int position) {
     List<Field> key = SortKey.fields(chain.layout().keyOrder(), chain.scan().types());
     if (position == key.size()) {
       return null;
@@ -145,7 +145,7 @@ final class KeySpans {
   }
 
   /** Returns whether rows in the order of their keys are in the order that a sort wants. */
-  private static boolean follows(Chain chain, int fixed, Rel.Sort sort, boolean backward) {
+  private static boolean follows(ScanChain chain, int fixed, Rel.Sort sort, boolean backward) {
     List<SortKey> key = chain.layout().keyOrder();
     List<Integer> constant = chain.layout().keyColumns().subList(0, fixed);
     int position = fixed;

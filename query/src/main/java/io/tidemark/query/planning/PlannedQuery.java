@@ -8,12 +8,11 @@ import io.tidemark.plan.Rels;
 import io.tidemark.plan.ViewError;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.JointRun;
-import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
-import io.tidemark.query.operator.Execution;
+import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.query.operator.Spares;
@@ -49,7 +48,7 @@ public final class PlannedQuery implements PreparedQuery {
     LARGE_SCAN
   }
 
-  private record Tree(Execution execution, RowSource root) {}
+  private record Tree(OperatorContext execution, RowSource root) {}
 
   public PlannedQuery(Rel plan, Catalog catalog, QueryMemory memory) {
     Trace trace = new Trace();
@@ -60,12 +59,12 @@ public final class PlannedQuery implements PreparedQuery {
     lastRun = mayScan ? Extent.SCAN : Extent.FEW_ROWS;
     sharing = trace.isWorthSharing() ? new Sharing(plan, trace.layouts(), mayScan) : null;
     reads = List.copyOf(Rels.scanned(plan));
-    Lineage.all(plan, catalog).forEach(id -> lineage.put(id, catalog.get(id).name()));
+    RelationsRead.all(plan, catalog).forEach(id -> lineage.put(id, catalog.get(id).name()));
     indexes = trace.indexes();
-    replanner = () -> new PlannedQuery(plan, Lineage.catalogFor(plan, catalog), memory);
+    replanner = () -> new PlannedQuery(plan, RelationsRead.catalogFor(plan, catalog), memory);
     trees =
         new Spares<>(() -> {
-          Execution execution = new Execution(memory);
+          OperatorContext execution = new OperatorContext(memory);
           return new Tree(execution, root.create(execution));
         });
     // Making a tree compiles the expressions, which may refuse the query.

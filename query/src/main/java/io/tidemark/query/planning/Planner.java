@@ -5,13 +5,13 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.query.JointRun;
-import io.tidemark.query.operator.Concatenation;
 import io.tidemark.query.operator.Escalation;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.operator.Grouper;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.RowWindow;
 import io.tidemark.query.operator.Shape;
+import io.tidemark.query.operator.UnionAll;
 import io.tidemark.query.operator.Values;
 import io.tidemark.query.operator.VirtualRows;
 import io.tidemark.query.read.AdaptiveScan;
@@ -44,7 +44,7 @@ final class Planner {
   }
 
   RowSource.Factory plan(Rel rel, BitSet needed) {
-    Optional<Chain> chain = Chain.of(rel, layouts);
+    Optional<ScanChain> chain = ScanChain.of(rel, layouts);
     if (chain.isPresent()) {
       return KeyAccess.find(chain.get())
           .map(access -> access.plan(needed, trace))
@@ -69,7 +69,7 @@ final class Planner {
 
   /** Returns what makes joint runs of a whole query, if it can have any. */
   @Nullable Supplier<JointRun> joint(Rel rel) {
-    return Chain.of(rel, layouts)
+    return ScanChain.of(rel, layouts)
         .flatMap(KeyAccess::find)
         .filter(access -> access.joint().isPresent())
         .<Supplier<JointRun>>map(access -> () -> access.joint().orElseThrow())
@@ -80,12 +80,12 @@ final class Planner {
     List<RowSource.Factory> inputs =
         union.inputs().stream().map(input -> plan(input, needed)).toList();
     return execution ->
-        new Concatenation(inputs.stream().map(input -> input.create(execution)).toList());
+        new UnionAll(inputs.stream().map(input -> input.create(execution)).toList());
   }
 
   private RowSource.Factory unary(Rel.Unary rel, BitSet needed) {
     BitSet read = Steps.inputColumns(rel, needed);
-    Chain chain = Chain.of(rel.input(), layouts).orElse(null);
+    ScanChain chain = ScanChain.of(rel.input(), layouts).orElse(null);
     if (chain == null) {
       return trace.operator(label(rel), () -> Steps.over(rel, needed, plan(rel.input(), read)));
     }
@@ -119,7 +119,7 @@ final class Planner {
     if (inOrder || !isSplit(rel) || !lookUp.isOneValueOfFirstColumn()) {
       return here;
     }
-    Chain chain = lookUp.chain();
+    ScanChain chain = lookUp.chain();
     ScanAccess access = new ScanAccess(chain, KeySpans.of(chain, 0, null));
     RowSource.Factory forMany = execution -> atShards(access, rel, needed).create(execution);
     return execution -> new Escalation(execution, here.create(execution), forMany);
@@ -144,7 +144,7 @@ final class Planner {
   }
 
   private RowSource.Factory inKeyOrder(ScanAccess access, BitSet needed) {
-    Chain chain = access.chain();
+    ScanChain chain = access.chain();
     trace.scan(chain, access.span());
     return new KeyAccess(chain, List.of(), access.span(), List.of(), chain.storedConditions())
         .read(needed);
@@ -156,7 +156,7 @@ final class Planner {
       BitSet read,
       UnaryOperator<RowSource.Factory> above,
       RowSource.Factory atShards) {
-    Chain chain = access.chain();
+    ScanChain chain = access.chain();
     trace.scan(chain, access.span());
     AdaptiveScan.Plan plan =
         new AdaptiveScan.Plan(
@@ -172,7 +172,7 @@ final class Planner {
 
   private static RowSource.Factory unlessNarrow(
       RowSource.Factory scan,
-      Chain chain,
+      ScanChain chain,
       KeyPart.Between range,
       BitSet read,
       UnaryOperator<RowSource.Factory> above) {
@@ -210,11 +210,11 @@ final class Planner {
   }
 
   private RowSource.Factory scan(ScanAccess access, Rel wanted, BitSet needed) {
-    Chain chain = access.chain();
+    ScanChain chain = access.chain();
     Rel pushed = Rels.rescanned(wanted, _ -> chain.scan().relation());
     Fragment fragment =
         new Fragment(
-            Lineage.catalogFor(pushed, catalog),
+            RelationsRead.catalogFor(pushed, catalog),
             pushed,
             needed.stream().boxed().toList(),
             Expressions.parameters(Rels.expressions(pushed).stream()));

@@ -29,7 +29,7 @@ final class RowEstimates {
   }
 
   double of(Rel rel) {
-    if (Chain.of(rel, layouts).flatMap(KeyAccess::find).isPresent()) {
+    if (ScanChain.of(rel, layouts).flatMap(KeyAccess::find).isPresent()) {
       return LOOKUP_ROWS;
     }
     return switch (rel) {

@@ -5,9 +5,9 @@ import io.tidemark.query.read.KeySpan;
 import org.jspecify.annotations.Nullable;
 
 /** A way to read a chain from every shard that has rows of it. */
-record ScanAccess(Chain chain, KeySpan span) {
+record ScanAccess(ScanChain chain, KeySpan span) {
   /** Chooses between the relation and its indexes. The sort is the one right above the chain. */
-  static ScanAccess best(Chain chain, Rel.@Nullable Sort sort) {
+  static ScanAccess best(ScanChain chain, Rel.@Nullable Sort sort) {
     // Merging shards' rows pays only if it stops early.
     Rel.Sort limited = sort == null || sort.limit() == null ? null : sort;
     ScanAccess chosen =

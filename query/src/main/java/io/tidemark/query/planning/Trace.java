@@ -35,7 +35,7 @@ final class Trace {
     lines.add("  ".repeat(depth) + label);
   }
 
-  void lookUp(Chain chain, List<KeyPart> parts, boolean whole, KeySpan span, boolean filtered) {
+  void lookUp(ScanChain chain, List<KeyPart> parts, boolean whole, KeySpan span, boolean filtered) {
     readsPrefix |= !whole || parts.isEmpty();
     List<String> key =
         chain.layout().keyColumns().stream().limit(parts.size()).map(chain::columnName).toList();
@@ -43,7 +43,7 @@ final class Trace {
     read("Look up %s%s".formatted(nameOf(chain), by), chain, span, filtered);
   }
 
-  void scan(Chain chain, KeySpan span) {
+  void scan(ScanChain chain, KeySpan span) {
     scans = true;
     read(
         "Scan %s in %s".formatted(nameOf(chain), shardsOf(chain.layout())),
@@ -82,7 +82,7 @@ final class Trace {
     return scans;
   }
 
-  private void read(String what, Chain chain, KeySpan span, boolean filtered) {
+  private void read(String what, ScanChain chain, KeySpan span, boolean filtered) {
     layouts.add(chain.layout());
     if (chain.readsIndex()) {
       indexes.add(chain.scan().relation());
@@ -104,7 +104,7 @@ final class Trace {
     return layout.isSingleton() ? "one shard" : "one band";
   }
 
-  private static String nameOf(Chain chain) {
+  private static String nameOf(ScanChain chain) {
     return (chain.readsIndex() ? "index " : "") + chain.layout().relation().name();
   }
 }

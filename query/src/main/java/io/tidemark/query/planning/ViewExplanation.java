@@ -1,10 +1,10 @@
 package io.tidemark.query.planning;
 
+import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.Edge;
-import io.tidemark.dataflow.graph.Node;
-import io.tidemark.dataflow.graph.Placement;
+import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.Route;
-import io.tidemark.dataflow.graph.Schedule;
+import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Catalog;
@@ -21,9 +21,9 @@ public final class ViewExplanation {
   public static List<String> of(Relation.View view, Catalog catalog) {
     Catalog with = catalog.adding(view);
     RelationId id = with.userRelations().getLast().id();
-    Schedule schedule = new Schedule(with, 1);
+    StageSchedule schedule = new StageSchedule(with, 1);
     List<String> lines = new ArrayList<>();
-    for (Schedule.Task task : schedule.tasks()) {
+    for (StageSchedule.Task task : schedule.tasks()) {
       if (task.view().equals(id)) {
         lines.add("Stage %d: %s".formatted(task.stage(), nameOf(task.graph(), task.index())));
         schedule.routes().stream()
@@ -56,14 +56,14 @@ public final class ViewExplanation {
     }
     String how =
         switch (route.input().placement()) {
-          case Placement.ByColumns(List<Integer> columns) ->
+          case Distribution.ByColumns(List<Integer> columns) ->
               columns.isEmpty() ? "sent to one shard" : "exchanged by key";
-          case Placement.Scattered _, Placement.Unmoved _ -> "spread over all shards";
-          case Placement.Everywhere _ -> "sent to all shards";
-          case Placement.Banded _ -> "exchanged by key";
-          case Placement.Funnelled _ -> "spread over a few shards";
+          case Distribution.Scattered _, Distribution.Unmoved _ -> "spread over all shards";
+          case Distribution.Everywhere _ -> "sent to all shards";
+          case Distribution.Banded _ -> "exchanged by key";
+          case Distribution.Funnelled _ -> "spread over a few shards";
         };
-    return route.task().node() instanceof Node.Grouping ? "combined and " + how : how;
+    return route.task().node() instanceof OperatorNode.Grouping ? "combined and " + how : how;
   }
 
   private static String shardsOf(StoredLayout layout, List<String> key) {

@@ -7,8 +7,8 @@ import io.tidemark.plan.Expr;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.ReadCache;
 import io.tidemark.query.Step;
-import io.tidemark.query.operator.Execution;
 import io.tidemark.query.operator.Futures;
+import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.types.Batch;
@@ -37,7 +37,7 @@ public final class AdaptiveScan implements RowSource {
       Function<Function<Shape, Factory>, Factory> here,
       Factory atShards) {}
 
-  private final Execution execution;
+  private final OperatorContext execution;
   private final Plan plan;
   private final SpanValues span;
   private final RowSource here;
@@ -46,7 +46,7 @@ public final class AdaptiveScan implements RowSource {
   private @Nullable RowSource chosen;
   private SweptRows swept = SweptRows.TOO_MANY;
 
-  public AdaptiveScan(Execution execution, Plan plan) {
+  public AdaptiveScan(OperatorContext execution, Plan plan) {
     this.execution = execution;
     this.plan = plan;
     span = new SpanValues(execution, plan.span);
@@ -124,7 +124,7 @@ public final class AdaptiveScan implements RowSource {
     public Step next() {
       while (chunk < swept.chunkCount()) {
         if (execution.shouldYield()) {
-          return Execution.YIELD;
+          return OperatorContext.YIELD;
         }
         Batch rows = swept.decode(chunk++, shape, decoder);
         execution.spend(rows.size());

@@ -6,8 +6,8 @@ import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.PartialPipeline;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
-import io.tidemark.query.operator.Execution;
 import io.tidemark.query.operator.Expressions;
+import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowTest;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -23,14 +23,14 @@ import java.util.stream.Stream;
  * show that the read's conditions would drop it.
  */
 public final class FilteredDecoder implements RowDecoder {
-  private final Execution execution;
+  private final OperatorContext execution;
   private final Relation relation;
   private final RowReader reader;
   private final List<Expr> conditions;
   private final Map<Expr, RowTest> tests = new HashMap<>();
 
   public FilteredDecoder(
-      Execution execution, StoredLayout layout, BitSet wanted, List<Expr> conditions) {
+      OperatorContext execution, StoredLayout layout, BitSet wanted, List<Expr> conditions) {
     this.execution = execution;
     this.relation = layout.relation();
     this.reader = layout.newReader(wanted);

@@ -12,6 +12,7 @@ import io.tidemark.query.JointRun;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.shard.ScatteredReads;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.ObjectVector;
@@ -251,7 +252,7 @@ public final class JointLookup implements JointRun {
   private void fetch(@Nullable ShardReader[] readers) {
     values.clear();
     if (keys.size > 1) {
-      ShardReader.prefetch(readers, layout.table(), keys);
+      ScatteredReads.prefetch(readers, layout.table(), keys);
     }
     for (int i = 0; i < keys.size; i++) {
       ShardReader local = readers[i];

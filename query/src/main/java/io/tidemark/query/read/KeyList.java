@@ -4,7 +4,7 @@ import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.layout.KeyEncoder;
 import io.tidemark.dataflow.layout.StoredLayout;
-import io.tidemark.query.operator.Execution;
+import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
@@ -21,7 +21,7 @@ final class KeyList {
   private static final int MAX_KEYS = 1 << 20;
   private static final int MAX_GROUP_KEYS = 256;
 
-  private final Execution execution;
+  private final OperatorContext execution;
   private final StoredLayout layout;
   private final KeyValues[] parts;
   private final Vector[] combinations;
@@ -37,7 +37,7 @@ final class KeyList {
   private int size;
   private int position;
 
-  KeyList(Execution execution, StoredLayout layout, List<KeyPart> parts) {
+  KeyList(OperatorContext execution, StoredLayout layout, List<KeyPart> parts) {
     List<SqlType> types =
         layout.keyColumns().stream()
             .limit(parts.size())

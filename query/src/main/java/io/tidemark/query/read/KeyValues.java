@@ -1,8 +1,8 @@
 package io.tidemark.query.read;
 
 import io.tidemark.plan.Expr;
-import io.tidemark.query.operator.Execution;
 import io.tidemark.query.operator.Formula;
+import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.LongVector;
@@ -18,14 +18,14 @@ public final class KeyValues {
   private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
   private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
 
-  private final Execution execution;
+  private final OperatorContext execution;
   private final KeyPart part;
   private final Formula formula;
   private final Vector scratch;
   private Vector values;
   private int count;
 
-  KeyValues(Execution execution, KeyPart part, SqlType columnType) {
+  KeyValues(OperatorContext execution, KeyPart part, SqlType columnType) {
     this.execution = execution;
     this.part = part;
     this.formula =

@@ -4,8 +4,8 @@ import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Expr;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
-import io.tidemark.query.operator.Execution;
 import io.tidemark.query.operator.Futures;
+import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.query.wire.RequestKind;
@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class Lookup implements RowSource {
   private static final int MAX_IN_FLIGHT = 128;
 
-  private final Execution execution;
+  private final OperatorContext execution;
   private final TableId table;
   private final boolean whole;
   private final KeyList wanted;
   private final SpanValues span;
-  private final StoredRows rows;
+  private final FetchedRows rows;
   private final BytesVector group = new BytesVector();
   private final Deque<Unfinished> unfinished = new ArrayDeque<>();
   private final Deque<PendingRead> inFlight = new ArrayDeque<>();
@@ -41,7 +41,7 @@ public final class Lookup implements RowSource {
    * prefix in one shard come in the order of their keys.
    */
   public Lookup(
-      Execution execution,
+      OperatorContext execution,
       StoredLayout layout,
       List<KeyPart> parts,
       KeySpan span,
@@ -52,7 +52,7 @@ public final class Lookup implements RowSource {
     this.whole = layout.hasWholeKey() && parts.size() == layout.keyColumns().size();
     this.wanted = new KeyList(execution, layout, parts);
     this.span = new SpanValues(execution, span);
-    this.rows = new StoredRows(execution, layout, shape, conditions);
+    this.rows = new FetchedRows(execution, layout, shape, conditions);
   }
 
   @Override
@@ -68,7 +68,7 @@ public final class Lookup implements RowSource {
   public Step next() {
     while (wanted.hasMore() || !unfinished.isEmpty() || !inFlight.isEmpty()) {
       if (execution.shouldYield()) {
-        return Execution.YIELD;
+        return OperatorContext.YIELD;
       }
       rows.clear();
       collect();

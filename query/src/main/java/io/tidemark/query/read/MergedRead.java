@@ -4,8 +4,8 @@ import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Expr;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
-import io.tidemark.query.operator.Execution;
 import io.tidemark.query.operator.Futures;
+import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.storage.KeyRange;
@@ -35,12 +35,12 @@ public final class MergedRead implements RowSource {
 
   private static final int WORK_PER_READ = 8;
 
-  private final Execution execution;
+  private final OperatorContext execution;
   private final StoredLayout layout;
   private final KeyList wanted;
   private final SpanValues span;
-  private final StoredRows rows;
-  private final Execution.Reservation memory;
+  private final FetchedRows rows;
+  private final OperatorContext.Reservation memory;
   private final BytesVector prefix = new BytesVector();
   private final List<Stream> streams = new ArrayList<>();
 
@@ -67,7 +67,7 @@ public final class MergedRead implements RowSource {
 
   /** Makes a read whose parts give one value for each of the layout's leading key columns. */
   public MergedRead(
-      Execution execution,
+      OperatorContext execution,
       StoredLayout layout,
       List<KeyPart> parts,
       KeySpan span,
@@ -80,7 +80,7 @@ public final class MergedRead implements RowSource {
     this.ready = new PriorityQueue<>(backward ? order.reversed() : order);
     this.wanted = new KeyList(execution, layout, parts);
     this.span = new SpanValues(execution, span);
-    this.rows = new StoredRows(execution, layout, shape, conditions);
+    this.rows = new FetchedRows(execution, layout, shape, conditions);
     this.memory = execution.newReservation();
   }
 
@@ -150,7 +150,7 @@ public final class MergedRead implements RowSource {
   private @Nullable Step refill() {
     while (!empty.isEmpty()) {
       if (execution.shouldYield()) {
-        return Execution.YIELD;
+        return OperatorContext.YIELD;
       }
       read(empty.removeFirst());
     }

@@ -3,8 +3,8 @@ package io.tidemark.query.read;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.query.Step;
-import io.tidemark.query.operator.Execution;
 import io.tidemark.query.operator.Formula;
+import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
@@ -19,14 +19,15 @@ public final class NarrowRange implements RowSource {
   /** These take a few milliseconds, which is about what a scan takes to start. */
   private static final int MAX_KEYS = 10_000;
 
-  private final Execution execution;
+  private final OperatorContext execution;
   private final Formula ends;
   private final RowSource lookUp;
   private final Factory scanning;
   private @Nullable RowSource scan;
   private @Nullable RowSource chosen;
 
-  public NarrowRange(Execution execution, KeyPart.Between range, Factory lookUp, Factory scan) {
+  public NarrowRange(
+      OperatorContext execution, KeyPart.Between range, Factory lookUp, Factory scan) {
     this.execution = execution;
     this.ends = new Formula(execution, List.of(range.least(), range.greatest()));
     this.lookUp = lookUp.create(execution);

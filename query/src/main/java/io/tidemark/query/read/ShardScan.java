@@ -3,13 +3,13 @@ package io.tidemark.query.read;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
-import io.tidemark.query.operator.Execution;
+import io.tidemark.query.operator.Bindings;
 import io.tidemark.query.operator.Futures;
+import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
-import io.tidemark.query.wire.Bindings;
 import io.tidemark.query.wire.WireReader;
-import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.codec.Codec;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Vector;
@@ -35,7 +35,7 @@ public final class ShardScan implements RowSource {
   private static final int WORK_PER_PAGE = 256;
   private static final int BYTES_PER_WORK_UNIT = 8;
 
-  private final Execution execution;
+  private final OperatorContext execution;
   private final Fragment fragment;
   private final byte[] encodedFragment;
   private final StoredLayout layout;
@@ -55,7 +55,11 @@ public final class ShardScan implements RowSource {
   private record Page(int[] shards, CompletableFuture<byte[]> answer) {}
 
   private ShardScan(
-      Execution execution, Fragment fragment, byte[] encoded, StoredLayout layout, KeySpan span) {
+      OperatorContext execution,
+      Fragment fragment,
+      byte[] encoded,
+      StoredLayout layout,
+      KeySpan span) {
     Shape shape = fragment.shape();
     this.execution = execution;
     this.fragment = fragment;
@@ -98,7 +102,7 @@ public final class ShardScan implements RowSource {
         return new Step.Wait(inFlight.getFirst().answer());
       }
       if (execution.shouldYield()) {
-        return Execution.YIELD;
+        return OperatorContext.YIELD;
       }
       Batch page = take(inFlight.removeFirst());
       if (page.size() > 0) {

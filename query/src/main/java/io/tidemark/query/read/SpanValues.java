@@ -1,6 +1,6 @@
 package io.tidemark.query.read;
 
-import io.tidemark.query.operator.Execution;
+import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowWindow;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.types.BytesVector;
@@ -19,7 +19,7 @@ final class SpanValues {
   private final @Nullable End last;
   private final Supplier<RowWindow> window;
 
-  SpanValues(Execution execution, KeySpan span) {
+  SpanValues(OperatorContext execution, KeySpan span) {
     KeySpan.Bounds bounds = span.bounds();
     End least = bounds == null ? null : End.of(execution, bounds.column(), bounds.least());
     End greatest = bounds == null ? null : End.of(execution, bounds.column(), bounds.greatest());
@@ -46,7 +46,8 @@ final class SpanValues {
   }
 
   private record End(KeyValues value, KeyCodec codec, boolean inclusive) {
-    static @Nullable End of(Execution execution, Field column, KeySpan.@Nullable Bound bound) {
+    static @Nullable End of(
+        OperatorContext execution, Field column, KeySpan.@Nullable Bound bound) {
       return bound == null
           ? null
           : new End(

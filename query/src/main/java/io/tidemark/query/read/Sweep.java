@@ -4,7 +4,7 @@ import io.tidemark.query.ShardAccess;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
-import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.codec.Codec;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class FrameAggregate<T> implements WindowFunction {
   private static final int BYTES_PER_PARTIAL = 48;
 
-  private final Operand argument;
+  private final WindowOperand argument;
   private final FrameCursor frame;
   private final IntFunction<T> ofRow;
   private final BinaryOperator<T> combine;
@@ -39,7 +39,7 @@ final class FrameAggregate<T> implements WindowFunction {
   private final List<Run> runs;
 
   private FrameAggregate(
-      Operand argument,
+      WindowOperand argument,
       FrameCursor frame,
       IntFunction<T> ofRow,
       BinaryOperator<T> combine,
@@ -54,7 +54,7 @@ final class FrameAggregate<T> implements WindowFunction {
     runs = Stream.generate(() -> new Run()).limit(frame.from.length).toList();
   }
 
-  static WindowFunction of(WindowCall call, Operand value, FrameCursor frame) {
+  static WindowFunction of(WindowCall call, WindowOperand value, FrameCursor frame) {
     BiConsumer<Long, Vector> asLong = (total, out) -> ((LongVector) out).add(total);
     if (call.function() == WindowCall.Function.COUNT) {
       return new FrameAggregate<>(value, frame, _ -> 1L, Long::sum, asLong, 0L);

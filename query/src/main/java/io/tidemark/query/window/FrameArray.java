@@ -13,12 +13,12 @@ final class FrameArray implements WindowFunction {
   private static final int BYTES_PER_ELEMENT = 16;
 
   private final SqlType element;
-  private final Operand value;
-  private final Operand counts;
+  private final WindowOperand value;
+  private final WindowOperand counts;
   private final FrameCursor frame;
   private long batchBytes;
 
-  FrameArray(SqlType type, List<Operand> arguments, FrameCursor frame) {
+  FrameArray(SqlType type, List<WindowOperand> arguments, FrameCursor frame) {
     element = requireNonNull(type.element());
     value = arguments.getFirst();
     counts = arguments.getLast();

@@ -17,14 +17,14 @@ final class FrameCursor {
   final int[] from;
   final int[] to;
 
-  private final SortedRows rows;
+  private final WindowRows rows;
   private final WindowCall.Frame frame;
-  private final List<Operand> startValues;
-  private final List<Operand> endValues;
+  private final List<WindowOperand> startValues;
+  private final List<WindowOperand> endValues;
   private int start;
   private int end;
 
-  FrameCursor(WindowCall.Frame frame, SortedRows rows, Function<Expr, Operand> operands) {
+  FrameCursor(WindowCall.Frame frame, WindowRows rows, Function<Expr, WindowOperand> operands) {
     this.rows = rows;
     this.frame = frame;
     startValues = frame.start().values().stream().map(operands).toList();
@@ -71,7 +71,7 @@ final class FrameCursor {
   }
 
   /** {@code past} is 1 for the end, which lies after the rows that its bound names. */
-  private int locate(Side side, List<Operand> values, int previous, int past) {
+  private int locate(Side side, List<WindowOperand> values, int previous, int past) {
     if (side == Side.UNBOUNDED_PRECEDING || side == Side.UNBOUNDED_FOLLOWING) {
       return side == Side.UNBOUNDED_PRECEDING ? rows.start() : rows.end();
     }
@@ -88,7 +88,7 @@ final class FrameCursor {
         : rows.startOf(Math.clamp(rows.group + shift, rows.firstGroup, rows.endGroup));
   }
 
-  private int seek(Operand limit, Operand key, int previous, int past) {
+  private int seek(WindowOperand limit, WindowOperand key, int previous, int past) {
     Field order = rows.peerKeys.getFirst();
     int row = rows.position();
     int position = previous;

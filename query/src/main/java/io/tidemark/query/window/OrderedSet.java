@@ -3,7 +3,7 @@ package io.tidemark.query.window;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.expression.Evaluator;
-import io.tidemark.expression.Functions;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.WindowCall;
 import io.tidemark.types.DoubleVector;
@@ -21,11 +21,11 @@ import java.util.List;
  */
 final class OrderedSet implements WindowFunction {
   private final WindowCall call;
-  private final Operand value;
-  private final Operand fractions;
-  private final SortedRows rows;
+  private final WindowOperand value;
+  private final WindowOperand fractions;
+  private final WindowRows rows;
 
-  OrderedSet(WindowCall call, List<Operand> arguments, SortedRows rows) {
+  OrderedSet(WindowCall call, List<WindowOperand> arguments, WindowRows rows) {
     this.call = call;
     this.rows = rows;
     value = arguments.getFirst();

@@ -30,8 +30,9 @@ public interface WindowFunction {
   }
 
   /** Starts a call. {@code operands} gives the values of its expressions. */
-  static WindowFunction of(WindowCall call, SortedRows rows, Function<Expr, Operand> operands) {
-    List<Operand> arguments = call.arguments().stream().map(operands).toList();
+  static WindowFunction of(
+      WindowCall call, WindowRows rows, Function<Expr, WindowOperand> operands) {
+    List<WindowOperand> arguments = call.arguments().stream().map(operands).toList();
     FrameCursor frame = new FrameCursor(call.frame(), rows, operands);
     return switch (call.function()) {
       case ROW_NUMBER -> integer(() -> rows.position() - rows.start() + 1);
@@ -63,7 +64,7 @@ public interface WindowFunction {
     return out -> ((DoubleVector) out).add(value.getAsDouble());
   }
 
-  private static WindowFunction pick(FrameCursor frame, Operand value, IntSupplier number) {
+  private static WindowFunction pick(FrameCursor frame, WindowOperand value, IntSupplier number) {
     return out -> {
       frame.advance();
       int position = frame.nth(number.getAsInt());
@@ -75,14 +76,15 @@ public interface WindowFunction {
     };
   }
 
-  private static int nth(SortedRows rows, Operand number) {
+  private static int nth(WindowRows rows, WindowOperand number) {
     return number.isNull(rows.position())
         ? -1
         : positive(number, rows.position(), SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE, "nth_value")
             - 1;
   }
 
-  private static void neighbour(SortedRows rows, List<Operand> arguments, int sign, Vector out) {
+  private static void neighbour(
+      WindowRows rows, List<WindowOperand> arguments, int sign, Vector out) {
     int row = rows.position();
     if (arguments.get(1).isNull(row)) {
       out.addNull();
@@ -97,7 +99,7 @@ public interface WindowFunction {
   }
 
   /** The first buckets take one more row each, until the rest divide evenly. */
-  private static void tile(SortedRows rows, Operand count, Vector out) {
+  private static void tile(WindowRows rows, WindowOperand count, Vector out) {
     if (count.isNull(rows.start())) {
       out.addNull();
       return;
@@ -111,7 +113,8 @@ public interface WindowFunction {
         .add(1L + (row < larger * (small + 1) ? row / (small + 1) : (row - larger) / small));
   }
 
-  private static int positive(Operand argument, int position, SqlState state, String function) {
+  private static int positive(
+      WindowOperand argument, int position, SqlState state, String function) {
     long value = argument.integer(position);
     if (value <= 0) {
       throw new SqlException(state, "argument of " + function + " must be greater than zero");

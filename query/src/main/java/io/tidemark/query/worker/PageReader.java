@@ -2,7 +2,7 @@ package io.tidemark.query.worker;
 
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.query.Step;
-import io.tidemark.query.operator.Execution;
+import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.planning.FragmentPlan;
 import io.tidemark.query.read.FilteredDecoder;
@@ -27,7 +27,7 @@ final class PageReader implements RowSource {
   /** Turning to another shard costs about as much as reading this many rows. */
   private static final int ROWS_PER_SHARD = 8;
 
-  private final Execution execution;
+  private final OperatorContext execution;
   private final TableId table;
   private final RowDecoder decoder;
   private final BytesVector keys = new BytesVector();
@@ -42,7 +42,7 @@ final class PageReader implements RowSource {
   private int rowsLeft;
   private int bytesLeft;
 
-  PageReader(Execution execution, FragmentPlan plan) {
+  PageReader(OperatorContext execution, FragmentPlan plan) {
     this.execution = execution;
     this.table = plan.layout().table();
     this.decoder =

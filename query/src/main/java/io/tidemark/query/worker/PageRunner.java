@@ -2,7 +2,8 @@ package io.tidemark.query.worker;
 
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.Step;
-import io.tidemark.query.operator.Execution;
+import io.tidemark.query.operator.Bindings;
+import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowBuffer;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
@@ -10,7 +11,6 @@ import io.tidemark.query.operator.Spares;
 import io.tidemark.query.planning.FragmentPlan;
 import io.tidemark.query.read.Fragment;
 import io.tidemark.query.read.PageRequest;
-import io.tidemark.query.wire.Bindings;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.codec.RowCodec;
@@ -22,8 +22,8 @@ final class PageRunner {
   private static final long MAX_OUTPUT_BYTES = 256 << 10;
 
   /** A page bounds the memory of its operators, so they need no other limit. */
-  private final Execution execution =
-      new Execution(new QueryMemory(Long.MAX_VALUE, Long.MAX_VALUE));
+  private final OperatorContext execution =
+      new OperatorContext(new QueryMemory(Long.MAX_VALUE, Long.MAX_VALUE));
 
   private final Fragment fragment;
   private final RowCodec codec;
@@ -51,7 +51,7 @@ final class PageRunner {
     reader.seek(request, shard, others);
     root.open();
     output.clear();
-    for (Step step = Execution.YIELD; !(step instanceof Step.Done); step = root.next()) {
+    for (Step step = OperatorContext.YIELD; !(step instanceof Step.Done); step = root.next()) {
       execution.beginTurn();
       if (step instanceof Step.Rows(Batch rows)) {
         output.addAll(rows);

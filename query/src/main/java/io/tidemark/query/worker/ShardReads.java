@@ -12,7 +12,7 @@ import io.tidemark.query.read.RangeRead;
 import io.tidemark.query.read.Sweep;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
-import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.codec.Codec;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.SqlException;

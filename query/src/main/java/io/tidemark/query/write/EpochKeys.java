@@ -3,12 +3,12 @@ package io.tidemark.query.write;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
-import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.operator.Expressions;
-import io.tidemark.query.planning.Candidates;
 import io.tidemark.query.planning.PlannedQuery;
+import io.tidemark.query.planning.PreparedQuery;
+import io.tidemark.query.planning.WriteCandidates;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import java.util.Arrays;
@@ -28,7 +28,7 @@ final class EpochKeys {
         new Rel.Join(
             Rel.JoinKind.INNER,
             new Rel.Scan(newRows.id(), table.types()),
-            Candidates.all(table),
+            WriteCandidates.all(table),
             table.primaryKey(),
             table.primaryKey(),
             false,

@@ -9,11 +9,11 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.QueryMemory;
+import io.tidemark.query.operator.Bindings;
 import io.tidemark.query.operator.RowBuffer;
 import io.tidemark.query.operator.Shape;
-import io.tidemark.query.planning.Candidates;
 import io.tidemark.query.planning.PlannedQuery;
-import io.tidemark.query.wire.Bindings;
+import io.tidemark.query.planning.WriteCandidates;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.query.worker.OneShard;
 import io.tidemark.types.Batch;
@@ -266,7 +266,7 @@ final class PendingTable {
   private TableWrites writes(Relation.Table target) {
     RowLog added = new RowLog(table, new WriteBudget());
     QueryContext noValues = new Bindings(new Vector[0], 0, 0).contextOn(new OneShard(own));
-    LocalQuery.run(table, Candidates.all(table), noValues, own, added::add);
+    LocalQuery.run(table, WriteCandidates.all(table), noValues, own, added::add);
     added.addAll(unchecked);
     return new TableWrites(mode, deferred, new TableChange(target, removed, added));
   }

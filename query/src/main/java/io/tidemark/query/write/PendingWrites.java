@@ -3,12 +3,11 @@ package io.tidemark.query.write;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
-import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.QueryMemory;
-import io.tidemark.query.Transaction;
-import io.tidemark.query.planning.Lineage;
 import io.tidemark.query.planning.PlannedQuery;
+import io.tidemark.query.planning.PreparedQuery;
+import io.tidemark.query.planning.RelationsRead;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.types.Batch;
@@ -164,7 +163,7 @@ public final class PendingWrites implements Transaction {
 
   private CompletableFuture<Long> insertQuery(
       Statement.Insert insert, Catalog catalog, QueryContext context, StatementRun run) {
-    for (RelationId read : Lineage.all(insert.rows(), catalog)) {
+    for (RelationId read : RelationsRead.all(insert.rows(), catalog)) {
       PendingTable written = tables.get(read);
       if (written != null && !written.isEmpty()) {
         throw SqlException.unsupported(

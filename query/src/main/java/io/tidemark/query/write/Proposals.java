@@ -5,7 +5,7 @@ import io.tidemark.plan.OnConflict;
 import io.tidemark.plan.Relation;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
-import io.tidemark.runtime.Codec;
+import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

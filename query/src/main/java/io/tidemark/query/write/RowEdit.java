@@ -6,13 +6,13 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.QueryMemory;
-import io.tidemark.query.operator.Execution;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.operator.Formula;
+import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowBuffer;
 import io.tidemark.query.operator.RowTest;
 import io.tidemark.query.operator.Shape;
-import io.tidemark.query.planning.Candidates;
+import io.tidemark.query.planning.WriteCandidates;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.InvariantViolation;
@@ -33,7 +33,7 @@ final class RowEdit {
 
   RowEdit(Statement.Write write, Relation.Table table, QueryContext context) {
     List<Expr> expressions = expressionsOf(write);
-    Execution execution = new Execution(QueryMemory.OF_PROCESS);
+    OperatorContext execution = new OperatorContext(QueryMemory.OF_PROCESS);
     execution.begin(context);
     this.table = table;
     this.context = context;
@@ -65,12 +65,12 @@ final class RowEdit {
 
   /** Returns the plan of the rows that match. */
   Rel matching() {
-    return new Rel.Filter(Candidates.all(table), condition);
+    return new Rel.Filter(WriteCandidates.all(table), condition);
   }
 
   /** Returns a plan that has all rows that match, and that cannot fail on any row. */
   Rel candidates() {
-    return Candidates.byKey(table, condition);
+    return WriteCandidates.byKey(table, condition);
   }
 
   /** Adds the change of the matching rows of a shard that is at hand. */

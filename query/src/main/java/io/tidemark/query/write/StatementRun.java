@@ -1,9 +1,9 @@
 package io.tidemark.query.write;
 
 import io.tidemark.query.Cursor;
-import io.tidemark.query.PreparedQuery;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.Step;
+import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

@@ -3,8 +3,8 @@ package io.tidemark.query.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.plan.Relation;
-import io.tidemark.query.planning.Candidates;
-import io.tidemark.query.wire.Bindings;
+import io.tidemark.query.operator.Bindings;
+import io.tidemark.query.planning.WriteCandidates;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
@@ -96,7 +96,7 @@ record TableWrites(Mode mode, List<Proposals> proposals, TableChange change) {
     if (mode == Mode.TRUNCATING) {
       LocalQuery.run(
           table,
-          Candidates.all(table),
+          WriteCandidates.all(table),
           new Bindings(new Vector[0], 0, 0).contextOn(new OneShard(shard)),
           shard,
           change.removed()::add);

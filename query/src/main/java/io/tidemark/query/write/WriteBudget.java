@@ -1,6 +1,5 @@
 package io.tidemark.query.write;
 
-import io.tidemark.query.Transaction;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.function.LongConsumer;

@@ -3,8 +3,8 @@ package io.tidemark.runtime.message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.runtime.Codec;
-import io.tidemark.runtime.Schema;
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.runtime.codec.Schema;
 import java.lang.reflect.Array;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;

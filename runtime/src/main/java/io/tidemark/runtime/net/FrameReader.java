@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reassembles {@link Frame}s, copying each byte once: into the array that the receiver gets. */
+/**
+ * Reassembles {@link MessageFrame}s, copying each byte once: into the array that the receiver gets.
+ */
 final class FrameReader {
   private final BiConsumer<byte[], List<byte[]>> receiver;
   private final List<byte[]> attachments = new ArrayList<>();

@@ -23,14 +23,14 @@ final class Link {
   private final Sockets sockets;
   private final Supplier<Hello> greeting;
   private final EventLoop loop;
-  private final Outbox outbox;
+  private final SendQueue outbox;
   private final AtomicBoolean flushDue = new AtomicBoolean();
   private final AtomicBoolean overflowing = new AtomicBoolean();
   private final Map<Address, String> lastFailures = new HashMap<>();
   private volatile Hello hello;
   private List<Address> addresses;
   private Address address;
-  private volatile @Nullable Connection connection;
+  private volatile @Nullable PeerConnection connection;
   private volatile boolean lastAttemptFailed;
   private boolean resting;
 
@@ -42,12 +42,12 @@ final class Link {
     this.addresses = addresses;
     address = addresses.getFirst();
     loop = sockets.nextLoop(traffic);
-    outbox = new Outbox(traffic.maxWaitingBytes);
+    outbox = new SendQueue(traffic.maxWaitingBytes);
   }
 
   /** Safe from any thread. */
-  void send(Frame frame) {
-    Connection current = connection;
+  void send(MessageFrame frame) {
+    PeerConnection current = connection;
     if (current != null && current.trySend(frame)) {
       if (!current.needsFlush()) {
         return;
@@ -85,7 +85,7 @@ final class Link {
 
   /** Safe from any thread. */
   boolean isUnreachable() {
-    Connection current = connection;
+    PeerConnection current = connection;
     return lastAttemptFailed && (current == null || !current.isWelcomed());
   }
 
@@ -104,7 +104,7 @@ final class Link {
   private void connect() {
     Address target = address;
     hello = greeting.get();
-    var attempt = new Connection(hello, outbox, (end, reason) -> ended(target, end, reason));
+    var attempt = new PeerConnection(hello, outbox, (end, reason) -> ended(target, end, reason));
     connection = attempt;
     // A slow name server must not hold up the loop's other connections.
     Thread.startVirtualThread(() -> {
@@ -113,10 +113,10 @@ final class Link {
     });
   }
 
-  private void ended(Address target, Connection.End end, String reason) {
-    lastAttemptFailed = end != Connection.End.BROKEN;
+  private void ended(Address target, PeerConnection.End end, String reason) {
+    lastAttemptFailed = end != PeerConnection.End.BROKEN;
     connection = null;
-    if (end == Connection.End.BROKEN || !target.equals(address)) {
+    if (end == PeerConnection.End.BROKEN || !target.equals(address)) {
       outbox.rewind();
     } else {
       outbox.clear();
@@ -126,7 +126,7 @@ final class Link {
       return;
     }
     if (!reason.isEmpty() && !reason.equals(lastFailures.put(target, reason))) {
-      (end == Connection.End.REFUSED ? LOG.atWarn() : LOG.atInfo())
+      (end == PeerConnection.End.REFUSED ? LOG.atWarn() : LOG.atInfo())
           .log("No {} connection to {} at {}: {}", hello.channel(), hello.to(), target, reason);
     }
     resting = true;
@@ -139,7 +139,7 @@ final class Link {
         TimeUnit.MILLISECONDS);
   }
 
-  private static long restMillisAfter(Connection.End end) {
+  private static long restMillisAfter(PeerConnection.End end) {
     return switch (end) {
       case BROKEN -> 0;
       case UNREACHABLE -> 50;

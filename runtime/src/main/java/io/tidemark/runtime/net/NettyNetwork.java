@@ -71,7 +71,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
                         .pipeline()
                         .addLast(
                             Hello.newFrameDecoder(),
-                            new Greeter(sockets, receivers, NettyNetwork.this::admit));
+                            new HelloHandler(sockets, receivers, NettyNetwork.this::admit));
                   }
                 })
             .bind(listen.resolve())
@@ -118,7 +118,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
     Peer peer = peers.get(to);
     if (peer != null) {
-      peer.link(channel).send(new Frame(message));
+      peer.link(channel).send(new MessageFrame(message));
     }
   }
 

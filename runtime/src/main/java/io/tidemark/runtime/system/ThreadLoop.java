@@ -1,10 +1,10 @@
 package io.tidemark.runtime.system;
 
 import io.tidemark.runtime.Affinity;
-import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Linux;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.TimeSlice;
+import io.tidemark.runtime.codec.Codec;
 import java.time.Duration;
 import java.util.PriorityQueue;
 import java.util.Queue;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBufUtil;
 import io.tidemark.runtime.Channel;
-import io.tidemark.runtime.Codec;
 import io.tidemark.runtime.Network;
+import io.tidemark.runtime.codec.Codec;
 import io.tidemark.runtime.message.MessageCodec;
 import io.tidemark.types.NodeId;
 import java.io.DataInputStream;
@@ -225,12 +225,12 @@ class NettyNetworkTest {
 
   @Test
   void dropsMessagesBeyondTheBound() {
-    var outbox = new Outbox(1000);
+    var outbox = new SendQueue(1000);
 
-    assertThat(outbox.offer(new Frame(new Note(1, List.of(new byte[5000]))))).isTrue();
-    assertThat(outbox.offer(new Frame(new Note(2)))).isFalse();
+    assertThat(outbox.offer(new MessageFrame(new Note(1, List.of(new byte[5000]))))).isTrue();
+    assertThat(outbox.offer(new MessageFrame(new Note(2)))).isFalse();
     outbox.clear();
-    assertThat(outbox.offer(new Frame(new Note(3)))).isTrue();
+    assertThat(outbox.offer(new MessageFrame(new Note(3)))).isTrue();
   }
 
   @Test

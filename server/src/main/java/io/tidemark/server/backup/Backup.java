@@ -1,10 +1,10 @@
 package io.tidemark.server.backup;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.tidemark.protocol.Origin;
+import io.tidemark.protocol.RestorePoint;
 import io.tidemark.query.BackupPages;
-import io.tidemark.runtime.Codec;
-import io.tidemark.server.local.CommandFailure;
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.server.CommandFailure;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.sql.Connection;
@@ -65,8 +65,8 @@ public final class Backup {
   private void copy(Connection control, long epoch)
       throws IOException, SQLException, InterruptedException {
     readAt(control, epoch);
-    Origin origin =
-        Codec.decode(value(control, byte[].class, "SELECT backup_origin()"), Origin.class);
+    RestorePoint origin =
+        Codec.decode(value(control, byte[].class, "SELECT backup_origin()"), RestorePoint.class);
     Callable<Integer> copier = () -> copyShards(epoch, origin.shards());
     try (ExecutorService threads = Executors.newFixedThreadPool(CONNECTIONS)) {
       for (Future<Integer> copied : threads.invokeAll(Collections.nCopies(CONNECTIONS, copier))) {

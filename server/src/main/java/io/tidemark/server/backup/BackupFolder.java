@@ -1,11 +1,11 @@
 package io.tidemark.server.backup;
 
-import io.tidemark.protocol.Origin;
+import io.tidemark.protocol.RestorePoint;
 import io.tidemark.query.BackupPages;
-import io.tidemark.runtime.Codec;
-import io.tidemark.runtime.Stored;
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.runtime.codec.Stored;
 import io.tidemark.runtime.system.SystemDisk;
-import io.tidemark.server.local.CommandFailure;
+import io.tidemark.server.CommandFailure;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -37,7 +37,7 @@ public record BackupFolder(Path path) {
    * @param id is in every shard's file, so that two backups' files cannot be mixed
    */
   @Stored("backup-manifest")
-  record Manifest(long id, Origin origin) {}
+  record Manifest(long id, RestorePoint origin) {}
 
   /** Writes the blocks of one file. */
   interface Blocks<E extends Exception> {

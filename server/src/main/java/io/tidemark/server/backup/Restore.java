@@ -1,8 +1,8 @@
 package io.tidemark.server.backup;
 
-import io.tidemark.protocol.Origin;
+import io.tidemark.protocol.RestorePoint;
 import io.tidemark.query.BackupPages;
-import io.tidemark.storage.Loader;
+import io.tidemark.storage.node.BulkLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -18,7 +18,7 @@ public final class Restore {
 
   private final BackupFolder folder;
   private final BackupFolder.Manifest manifest;
-  private final Origin origin;
+  private final RestorePoint origin;
 
   public Restore(BackupFolder folder) {
     this.folder = folder;
@@ -26,7 +26,7 @@ public final class Restore {
     origin = manifest.origin().restored();
   }
 
-  public Origin origin() {
+  public RestorePoint origin() {
     return origin;
   }
 
@@ -36,7 +36,7 @@ public final class Restore {
   }
 
   /** Loads one of several workers' equal shares of the shards. They count from 0. */
-  public void load(Loader loader, int share, int shares) {
+  public void load(BulkLoader loader, int share, int shares) {
     int count = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
     try (ExecutorService threads = Executors.newFixedThreadPool(count)) {
       CompletableFuture.allOf(
@@ -53,7 +53,7 @@ public final class Restore {
     loader.finish();
   }
 
-  private void load(Loader loader, int shard) {
+  private void load(BulkLoader loader, int shard) {
     loader.load(
         shard,
         origin.epoch().stamp(),

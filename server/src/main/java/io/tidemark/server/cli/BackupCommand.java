@@ -1,8 +1,8 @@
 package io.tidemark.server.cli;
 
+import io.tidemark.server.CommandFailure;
 import io.tidemark.server.backup.Backup;
 import io.tidemark.server.backup.BackupFolder;
-import io.tidemark.server.local.CommandFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;

@@ -1,13 +1,13 @@
 package io.tidemark.server.cli;
 
+import io.tidemark.server.CommandFailure;
 import io.tidemark.server.backup.BackupFolder;
 import io.tidemark.server.backup.Restore;
-import io.tidemark.server.local.Changes;
 import io.tidemark.server.local.ClusterDescription;
 import io.tidemark.server.local.ClusterFolder;
-import io.tidemark.server.local.CommandFailure;
-import io.tidemark.server.local.Layout;
+import io.tidemark.server.local.ClusterLayout;
 import io.tidemark.server.local.NodeStatus;
+import io.tidemark.server.local.RollingChanges;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -142,7 +142,7 @@ final class ClusterCommand {
               cluster, () -> backup.ifPresent(found -> cluster.restore(found, where.dir)));
         }
         folder.startMissingNodes(Duration.ofSeconds(timeoutSeconds), isNew && !noWarmUp);
-        new Changes(folder, Duration.ofSeconds(timeoutSeconds))
+        new RollingChanges(folder, Duration.ofSeconds(timeoutSeconds))
             .resize(Objects.requireNonNullElse(nodes, cluster.nodes()));
         System.out.println("The cluster is up. Connect with: " + cluster.psqlCommand());
         System.out.println("Its console is at " + cluster.consoleUrl());
@@ -164,7 +164,7 @@ final class ClusterCommand {
               shardCount,
               ClusterDescription.defaultShards(count * Math.max(1, hosts.hosts.size()))),
           credentialsOr(null),
-          spread ? hosts.layout(count, port) : Layout.onThisMachine(count, port));
+          spread ? hosts.layout(count, port) : ClusterLayout.onThisMachine(count, port));
     }
 
     private ClusterDescription updated(ClusterDescription old) {
@@ -223,7 +223,7 @@ final class ClusterCommand {
     public Integer call() throws IOException, InterruptedException {
       ClusterFolder folder = where.folder();
       try (Closeable _ = folder.lock()) {
-        new Changes(folder, Duration.ofSeconds(timeoutSeconds)).restartInTurn();
+        new RollingChanges(folder, Duration.ofSeconds(timeoutSeconds)).restartInTurn();
       }
       return 0;
     }

@@ -2,7 +2,7 @@ package io.tidemark.server.cli;
 
 import io.tidemark.server.demo.Demo;
 import io.tidemark.server.local.ClusterDescription;
-import io.tidemark.server.local.Layout;
+import io.tidemark.server.local.ClusterLayout;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;
@@ -50,7 +50,7 @@ final class DemoCommand implements Callable<Integer> {
             NODE_MEMORY_BYTES,
             SHARDS,
             null,
-            Layout.onThisMachine(ClusterDescription.DEFAULT_NODES, basePort));
+            ClusterLayout.onThisMachine(ClusterDescription.DEFAULT_NODES, basePort));
     new Demo(cluster, eventsPerSecond).run(Duration.ofSeconds(seconds));
     return 0;
   }

@@ -1,8 +1,8 @@
 package io.tidemark.server.cli;
 
-import io.tidemark.server.local.CommandFailure;
-import io.tidemark.server.local.Layout;
-import io.tidemark.server.local.Layout.Host;
+import io.tidemark.server.CommandFailure;
+import io.tidemark.server.local.ClusterLayout;
+import io.tidemark.server.local.ClusterLayout.Host;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
@@ -52,7 +52,7 @@ final class HostsOptions {
     return clusterId;
   }
 
-  Layout layout(int nodes, int basePort) throws IOException {
+  ClusterLayout layout(int nodes, int basePort) throws IOException {
     List<Host> all = hosts.stream().map(HostsOptions::parse).toList();
     List<Host> own = new ArrayList<>();
     for (Host candidate : all) {
@@ -65,7 +65,7 @@ final class HostsOptions {
           "this machine must be exactly one of --hosts, and is %d of them; name it with --host"
               .formatted(own.size()));
     }
-    return Layout.among(all, own.getFirst(), nodes, basePort);
+    return ClusterLayout.among(all, own.getFirst(), nodes, basePort);
   }
 
   private static Host parse(String entry) {

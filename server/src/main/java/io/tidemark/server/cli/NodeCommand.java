@@ -1,13 +1,13 @@
 package io.tidemark.server.cli;
 
-import io.tidemark.protocol.Grid;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.WorkerGroups;
+import io.tidemark.server.CommandFailure;
 import io.tidemark.server.backup.BackupFolder;
 import io.tidemark.server.backup.Restore;
 import io.tidemark.server.credentials.Credentials;
 import io.tidemark.server.local.ClusterDescription;
 import io.tidemark.server.local.ClusterFolder;
-import io.tidemark.server.local.CommandFailure;
 import io.tidemark.server.node.Node;
 import io.tidemark.server.node.NodeConfig;
 import io.tidemark.server.warmup.WarmUp;
@@ -185,7 +185,7 @@ final class NodeCommand implements Callable<Integer> {
       converter = Positive.class,
       description =
           "From this many workers on, they talk through groups. Default: ${DEFAULT-VALUE}.")
-  int groupedFrom = Grid.GROUPED_FROM;
+  int groupedFrom = WorkerGroups.GROUPED_FROM;
 
   @Override
   public Integer call() throws Exception {

@@ -1,7 +1,7 @@
 package io.tidemark.server.cli;
 
 import io.tidemark.protocol.NodeVerb;
-import io.tidemark.server.local.CommandFailure;
+import io.tidemark.server.CommandFailure;
 import io.tidemark.server.local.NodeCalls;
 import java.sql.Connection;
 import java.sql.ResultSet;

@@ -9,7 +9,7 @@ import io.tidemark.gateway.auth.Security;
 import io.tidemark.plan.Password;
 import io.tidemark.runtime.net.PeerTls;
 import io.tidemark.runtime.system.SystemDisk;
-import io.tidemark.server.local.CommandFailure;
+import io.tidemark.server.CommandFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package io.tidemark.server.demo;
 
+import io.tidemark.server.CommandFailure;
 import io.tidemark.server.local.ClusterDescription;
 import io.tidemark.server.local.ClusterFolder;
-import io.tidemark.server.local.CommandFailure;
 import io.tidemark.server.local.LocalSql;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,8 +42,8 @@ public final class Demo {
     } catch (SQLException e) {
       throw new CommandFailure("cannot create the pipelines: " + e.getMessage());
     }
-    Dashboard dashboard =
-        new Dashboard(
+    DemoFigures dashboard =
+        new DemoFigures(
             cluster, folder.status().stream().filter(node -> node.sqlPort() != null).toList());
     long start = System.nanoTime();
     while (System.nanoTime() - start < duration.toNanos()) {

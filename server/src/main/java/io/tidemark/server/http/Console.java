@@ -56,9 +56,9 @@ final class Console {
     this.secure = secure;
   }
 
-  static Reply file(String name, String type) throws IOException {
+  static HttpReply file(String name, String type) throws IOException {
     try (InputStream in = requireNonNull(Console.class.getResourceAsStream(name), name)) {
-      return new Reply(HTTP_OK, type + "; charset=utf-8", in.readAllBytes());
+      return new HttpReply(HTTP_OK, type + "; charset=utf-8", in.readAllBytes());
     }
   }
 
@@ -66,14 +66,16 @@ final class Console {
    * Runs the request's SQL in a session of its own, and cancels it if the browser hangs up. Another
    * site's page cannot send the login's header, so it is needed even where any password does.
    */
-  Reply run(Call call, Request request) {
+  HttpReply run(Call call, HttpRequest request) {
     Optional<String[]> login = login(request.authorization());
     if (login.isEmpty()) {
-      return Reply.text(HTTP_UNAUTHORIZED, "send a user and a password by basic authentication");
+      return HttpReply.text(
+          HTTP_UNAUTHORIZED, "send a user and a password by basic authentication");
     }
     Semaphore free = requireNonNull(places.get(call));
     if (!free.tryAcquire()) {
-      return Reply.text(HTTP_UNAVAILABLE, "the console is running too many statements; try again");
+      return HttpReply.text(
+          HTTP_UNAVAILABLE, "the console is running too many statements; try again");
     }
     ObjectNode answer =
         JsonMapper.shared().createObjectNode().put("node", gateway.node().toString());
@@ -90,7 +92,8 @@ final class Console {
     } finally {
       free.release();
     }
-    return new Reply(HTTP_OK, "application/json", JsonMapper.shared().writeValueAsBytes(answer));
+    return new HttpReply(
+        HTTP_OK, "application/json", JsonMapper.shared().writeValueAsBytes(answer));
   }
 
   private static void cancel(Statement statement) {

@@ -52,7 +52,7 @@ final class HttpListener implements AutoCloseable {
 
   /** Makes the reply to a request. It may block. */
   interface Handler {
-    Reply replyTo(Request request) throws IOException;
+    HttpReply replyTo(HttpRequest request) throws IOException;
   }
 
   private final EventLoopGroup loop =
@@ -119,16 +119,16 @@ final class HttpListener implements AutoCloseable {
     }
   }
 
-  private Reply replyTo(Request request) {
+  private HttpReply replyTo(HttpRequest request) {
     try {
       return handler.replyTo(request);
     } catch (IOException | RuntimeException e) {
       LOG.warn("Could not answer {} {}", request.method(), request.path(), e);
-      return Reply.text(HTTP_INTERNAL_ERROR, "the node's log says what went wrong");
+      return HttpReply.text(HTTP_INTERNAL_ERROR, "the node's log says what went wrong");
     }
   }
 
-  private void send(Channel channel, Reply reply) {
+  private void send(Channel channel, HttpReply reply) {
     if (!channel.isActive()) {
       return;
     }
@@ -163,13 +163,13 @@ final class HttpListener implements AutoCloseable {
       received = true;
       Channel channel = context.channel();
       if (message.decoderResult().isFailure()) {
-        send(channel, Reply.text(HTTP_BAD_REQUEST, "this is not a valid HTTP request"));
+        send(channel, HttpReply.text(HTTP_BAD_REQUEST, "this is not a valid HTTP request"));
         return;
       }
       waiting.remove(channel);
       channel.pipeline().remove(ReadTimeoutHandler.class);
-      Request request =
-          new Request(
+      HttpRequest request =
+          new HttpRequest(
               message.method().name(),
               new QueryStringDecoder(message.uri()).rawPath(),
               message.headers().get("Host", ""),
@@ -177,7 +177,7 @@ final class HttpListener implements AutoCloseable {
               message.content().toString(UTF_8),
               abandoned);
       Thread.startVirtualThread(() -> {
-        Reply reply = replyTo(request);
+        HttpReply reply = replyTo(request);
         loop.execute(() -> send(channel, reply));
       });
     }

@@ -23,8 +23,8 @@ public final class HttpPort implements AutoCloseable {
       Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
 
   private final HttpListener listener;
-  private final Probes probes;
-  private final Metrics metrics;
+  private final HealthProbes probes;
+  private final MetricsPage metrics;
   private final @Nullable Console console;
   private final @Nullable String metricsToken;
 
@@ -42,8 +42,8 @@ public final class HttpPort implements AutoCloseable {
       @Nullable Sql sql,
       @Nullable Credentials credentials) {
     Cluster cluster = sql == null ? null : sql.cluster();
-    probes = new Probes(platform, cluster);
-    metrics = new Metrics(probes, cluster);
+    probes = new HealthProbes(platform, cluster);
+    metrics = new MetricsPage(probes, cluster);
     console = sql == null ? null : new Console(sql, credentials != null);
     metricsToken = credentials == null ? null : credentials.metricsToken();
     listener =
@@ -55,10 +55,10 @@ public final class HttpPort implements AutoCloseable {
     listener.close();
   }
 
-  private Reply replyTo(Request request) throws IOException {
+  private HttpReply replyTo(HttpRequest request) throws IOException {
     // Otherwise any web page could point its own name at 127.0.0.1, and run SQL here.
     if (metricsToken == null && !LOOPBACK.matcher(request.host()).matches()) {
-      return Reply.text(HTTP_FORBIDDEN, "a node without credentials answers only as localhost");
+      return HttpReply.text(HTTP_FORBIDDEN, "a node without credentials answers only as localhost");
     }
     return switch (request.method() + " " + request.path()) {
       case "GET /health" -> probes.health();
@@ -66,16 +66,16 @@ public final class HttpPort implements AutoCloseable {
       case "GET /metrics" ->
           maySeeMetrics(request.authorization())
               ? metrics.scrape()
-              : Reply.text(HTTP_UNAUTHORIZED, "send metrics.token as a bearer token");
+              : HttpReply.text(HTTP_UNAUTHORIZED, "send metrics.token as a bearer token");
       case String _ when console == null ->
-          Reply.text(HTTP_NOT_FOUND, "only gateways have the console");
+          HttpReply.text(HTTP_NOT_FOUND, "only gateways have the console");
       case "GET /" -> Console.file("index.html", "text/html");
       case "GET /console.js" -> Console.file("console.js", "text/javascript");
       case "GET /graph.js" -> Console.file("graph.js", "text/javascript");
       case "GET /console.css" -> Console.file("console.css", "text/css");
       case "POST /overview" -> requireNonNull(console).run(Console.Call.OVERVIEW, request);
       case "POST /sql" -> requireNonNull(console).run(Console.Call.STATEMENT, request);
-      default -> Reply.text(HTTP_NOT_FOUND, "not found");
+      default -> HttpReply.text(HTTP_NOT_FOUND, "not found");
     };
   }
 

@@ -1,7 +1,8 @@
 package io.tidemark.server.local;
 
-import io.tidemark.protocol.Grid;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.WorkerGroups;
+import io.tidemark.server.CommandFailure;
 import io.tidemark.server.backup.Restore;
 import io.tidemark.server.credentials.Credentials;
 import io.tidemark.server.node.Node;
@@ -30,7 +31,7 @@ public record ClusterDescription(
     long memoryBytes,
     int shards,
     @Nullable String credentials,
-    Layout layout) {
+    ClusterLayout layout) {
   public static final int DEFAULT_NODES = 3;
   public static final int DEFAULT_BASE_PORT = 5440;
   public static final int DEFAULT_SHARDS = 256;
@@ -115,7 +116,7 @@ public record ClusterDescription(
         index < layout.servers() ? Math.max(memoryBytes, SERVER_BYTES) : memoryBytes,
         shards,
         layout.workers(),
-        nodes > processors ? Grid.CROWDED_GROUPED_FROM : Grid.GROUPED_FROM,
+        nodes > processors ? WorkerGroups.CROWDED_GROUPED_FROM : WorkerGroups.GROUPED_FROM,
         credentials == null ? null : new Credentials(Path.of(credentials)));
   }
 

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tidemark.protocol.Role;
 import io.tidemark.runtime.system.SystemDisk;
+import io.tidemark.server.CommandFailure;
 import io.tidemark.server.node.Node;
 import java.io.Closeable;
 import java.io.IOException;

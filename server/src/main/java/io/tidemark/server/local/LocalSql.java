@@ -1,5 +1,6 @@
 package io.tidemark.server.local;
 
+import io.tidemark.server.CommandFailure;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.sql.Connection;

@@ -1,6 +1,7 @@
 package io.tidemark.server.local;
 
 import io.tidemark.protocol.Role;
+import io.tidemark.server.CommandFailure;
 import io.tidemark.server.node.NodeConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.tidemark.runtime.system.SystemDisk;
+import io.tidemark.server.CommandFailure;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;

@@ -1,5 +1,6 @@
 package io.tidemark.server.local;
 
+import io.tidemark.server.CommandFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package io.tidemark.server.node;
 
 import io.tidemark.client.Cluster;
-import io.tidemark.connectors.StandardConnectors;
+import io.tidemark.connectors.standard.StandardConnectors;
 import io.tidemark.consensus.ReplicatedLogs;
-import io.tidemark.coordinator.OriginFile;
+import io.tidemark.coordinator.RestorePointFile;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayLimits;
 import io.tidemark.protocol.Role;
@@ -13,7 +13,7 @@ import io.tidemark.runtime.net.Creation;
 import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.server.backup.Restore;
 import io.tidemark.server.http.HttpPort;
-import io.tidemark.storage.Loader;
+import io.tidemark.storage.node.BulkLoader;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -31,14 +31,14 @@ public final class Node implements AutoCloseable {
 
   private final SystemPlatform platform;
   private final StandardConnectors connectors;
-  private final Attendance attendance;
+  private final NodeLifecycle attendance;
   private final Optional<Gateway> gateway;
   private final Optional<HttpPort> http;
 
   private Node(
       SystemPlatform platform,
       StandardConnectors connectors,
-      Attendance attendance,
+      NodeLifecycle attendance,
       Optional<Gateway> gateway,
       Optional<HttpPort> http) {
     this.http = http;
@@ -66,10 +66,10 @@ public final class Node implements AutoCloseable {
     try (SystemPlatform platform = platform(config)) {
       platform.recordCreation(_ -> Creation.restoredFrom(backup.backupId()));
       if (config.roles().contains(Role.COORDINATOR)) {
-        OriginFile.write(platform.disk(), backup.origin());
+        RestorePointFile.write(platform.disk(), backup.origin());
       }
       if (config.roles().contains(Role.WORKER)) {
-        backup.load(new Loader(platform.disk()), share, shares);
+        backup.load(new BulkLoader(platform.disk()), share, shares);
       }
     }
   }
@@ -81,7 +81,7 @@ public final class Node implements AutoCloseable {
     try {
       platform.keepDiskReserve(
           Math.min(config.memoryBytes() / MEMORY_PER_RESERVED_BYTE, MAX_DISK_RESERVE_BYTES));
-      Attendance attendance = new Attendance(platform, config);
+      NodeLifecycle attendance = new NodeLifecycle(platform, config);
       StandardConnectors connectors = new StandardConnectors(platform);
       Optional<Cluster> client = Roles.start(config, platform, connectors, attendance, warmedUp);
       Optional<Gateway> gateway =

@@ -1,7 +1,7 @@
 package io.tidemark.server.node;
 
-import io.tidemark.consensus.wire.Letter;
-import io.tidemark.coordinator.state.LogRecord;
+import io.tidemark.consensus.wire.Envelope;
+import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.PlacementChange;
@@ -13,9 +13,9 @@ import io.tidemark.protocol.ToNode;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.query.read.Fragment;
 import io.tidemark.runtime.Channel;
-import io.tidemark.runtime.Schema;
-import io.tidemark.worker.DataMessage;
-import io.tidemark.worker.copies.CopyMessage;
+import io.tidemark.runtime.codec.Schema;
+import io.tidemark.worker.exchange.DataMessage;
+import io.tidemark.worker.replicas.ReplicaMessage;
 import java.time.zone.ZoneRulesProvider;
 import java.util.List;
 
@@ -32,7 +32,7 @@ final class ProtocolVersion {
   private static final List<Class<?>> MESSAGES =
       List.of(
           Channel.class,
-          Letter.class,
+          Envelope.class,
           ToCoordinator.class,
           ToWorker.class,
           ToGateway.class,
@@ -40,12 +40,12 @@ final class ProtocolVersion {
           ShardRequest.class,
           ShardResponse.class,
           DataMessage.class,
-          CopyMessage.class);
+          ReplicaMessage.class);
 
   /** What messages carry as CBOR, under its encoded names. */
   private static final List<Class<?>> PAYLOADS =
       List.of(
-          LogRecord.class,
+          CommitLogRecord.class,
           PlacementChange.Difference.class,
           ClusterReport.class,
           Fragment.class,

@@ -5,10 +5,11 @@ import io.tidemark.client.ClusterClient;
 import io.tidemark.client.LocalShards;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.coordinator.Coordinator;
-import io.tidemark.coordinator.placement.Supervisor;
+import io.tidemark.coordinator.placement.PlacementManager;
 import io.tidemark.protocol.Role;
 import io.tidemark.runtime.Platform;
 import io.tidemark.worker.Worker;
+import io.tidemark.worker.status.WorkerSettings;
 import java.util.Optional;
 
 /** Starts a node's roles on any platform, real or simulated. */
@@ -26,7 +27,7 @@ public final class Roles {
       NodeConfig config,
       Platform platform,
       Connectors connectors,
-      Attendance attendance,
+      NodeLifecycle attendance,
       boolean warmedUp) {
     attendance.start(() ->
         Coordinator.start(
@@ -34,14 +35,15 @@ public final class Roles {
             config.coordinators(),
             config.lostCoordinators(),
             connectors,
-            new Supervisor.Formation(config.shards(), config.workers(), config.groupedFrom())));
+            new PlacementManager.Formation(
+                config.shards(), config.workers(), config.groupedFrom())));
     LocalShards localShards = LocalShards.NONE;
     if (config.roles().contains(Role.WORKER)) {
       long memory = config.memoryBytes();
       long jvmBytes = Runtime.getRuntime().maxMemory() + JVM_BYTES + memory / MEMORY_PER_JVM_BYTE;
       long storeBytes = Math.max(memory / 8, memory - jvmBytes);
-      Worker.Settings settings =
-          new Worker.Settings(
+      WorkerSettings settings =
+          new WorkerSettings(
               attendance::roster,
               config.advertise(),
               config.machine(),

@@ -2,8 +2,8 @@ package io.tidemark.server.warmup;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
-import io.tidemark.gateway.wire.Metrics;
-import io.tidemark.protocol.Grid;
+import io.tidemark.gateway.wire.GatewayMetrics;
+import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.server.node.NodeConfig;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -67,7 +67,8 @@ public final class WarmUp {
     List<Level> levels = loggers.stream().map(Logger::getEffectiveLevel).toList();
     loggers.forEach(logger -> logger.setLevel(Level.OFF));
     var shape =
-        new ScratchCluster.Shape(3, 3, SHARDS, Grid.GROUPED_FROM, node.credentials() != null);
+        new ScratchCluster.Shape(
+            3, 3, SHARDS, WorkerGroups.GROUPED_FROM, node.credentials() != null);
     Exception failure = null;
     long startNanos = System.nanoTime();
     try (ScratchCluster cluster = new ScratchCluster(folderOf(node), shape, LONGEST)) {
@@ -88,7 +89,7 @@ public final class WarmUp {
       LOG.warn(
           "The warm-up ended early, so this node may be slow at first: {}", failure.toString());
     }
-    Metrics.reset();
+    GatewayMetrics.reset();
     // The scratch stores' memory goes back to the system when they are collected.
     System.gc();
     return failure == null;

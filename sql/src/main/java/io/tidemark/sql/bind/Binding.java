@@ -7,7 +7,6 @@ import io.tidemark.plan.Definition;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
-import io.tidemark.sql.bind.catalog.CatalogTerms;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
@@ -15,7 +14,7 @@ import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.subquery.Subqueries;
-import io.tidemark.sql.syntax.Limits;
+import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -156,14 +155,16 @@ public final class Binding {
 
   public void countNodes(long nodes) {
     expressionNodes += nodes;
-    if (expressionNodes > Limits.EXPRESSION_NODES) {
-      throw Limits.tooComplex("it expands to more than " + Limits.EXPRESSION_NODES + " terms");
+    if (expressionNodes > StatementLimits.EXPRESSION_NODES) {
+      throw StatementLimits.tooComplex(
+          "it expands to more than " + StatementLimits.EXPRESSION_NODES + " terms");
     }
   }
 
   public void countTable() {
-    if (++tables > Limits.TABLES) {
-      throw Limits.tooComplex("it has more than " + Limits.TABLES + " tables and subqueries");
+    if (++tables > StatementLimits.TABLES) {
+      throw StatementLimits.tooComplex(
+          "it has more than " + StatementLimits.TABLES + " tables and subqueries");
     }
   }
 }

@@ -57,7 +57,7 @@ public final class Inputs {
   }
 
   /** Returns the columns of a relation that the text being bound sees, given all that it has. */
-  public List<Output> visible(Relation relation, List<Output> columns) {
+  public List<OutputColumn> visible(Relation relation, List<OutputColumn> columns) {
     Definition.Input input =
         Optional.ofNullable(earlier)
             .flatMap(definition -> definition.input(relation.id()))
@@ -109,12 +109,12 @@ public final class Inputs {
     expr.children().forEach(this::refuseLostColumns);
   }
 
-  private Output standIn(Relation relation, Column column) {
+  private OutputColumn standIn(Relation relation, Column column) {
     if (viewDepth > 0) {
       // When the column went away, the plain view was found not to need it.
-      return new Output(column.name(), new Expr.Literal(null, column.type()));
+      return new OutputColumn(column.name(), new Expr.Literal(null, column.type()));
     }
     lost.add(relation.name() + "." + column.name());
-    return new Output(column.name(), new Expr.Parameter(lost.size() - 1, column.type()));
+    return new OutputColumn(column.name(), new Expr.Parameter(lost.size() - 1, column.type()));
   }
 }

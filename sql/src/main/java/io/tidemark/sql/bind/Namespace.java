@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  *
  * @param columns those that a bare name or {@code *} finds
  */
-public record Namespace(List<Table> tables, List<Output> columns) {
+public record Namespace(List<Table> tables, List<OutputColumn> columns) {
   public static final Namespace EMPTY = new Namespace(List.of(), List.of());
 
   /**
@@ -20,8 +20,9 @@ public record Namespace(List<Table> tables, List<Output> columns) {
    *
    * @param scalar whether the name by itself means the one column, as a function's alias does
    */
-  public record Table(String name, List<Output> columns, List<Expr> primaryKey, boolean scalar) {
-    public Table(String name, List<Output> columns, List<Expr> primaryKey) {
+  public record Table(
+      String name, List<OutputColumn> columns, List<Expr> primaryKey, boolean scalar) {
+    public Table(String name, List<OutputColumn> columns, List<Expr> primaryKey) {
       this(name, columns, primaryKey, false);
     }
   }
@@ -32,7 +33,7 @@ public record Namespace(List<Table> tables, List<Output> columns) {
         List.of(new Table(tables.getFirst().name(), columns, List.of(), true)), columns);
   }
 
-  public static Namespace of(String name, List<Output> columns, List<Expr> primaryKey) {
+  public static Namespace of(String name, List<OutputColumn> columns, List<Expr> primaryKey) {
     return new Namespace(List.of(new Table(name, columns, primaryKey)), columns);
   }
 
@@ -60,8 +61,8 @@ public record Namespace(List<Table> tables, List<Output> columns) {
         .or(() -> namesIn(columns, column).findFirst());
   }
 
-  private static Stream<String> namesIn(List<Output> outputs, ColumnRef column) {
-    return outputs.stream().filter(output -> output.value().equals(column)).map(Output::name);
+  private static Stream<String> namesIn(List<OutputColumn> outputs, ColumnRef column) {
+    return outputs.stream().filter(output -> output.value().equals(column)).map(OutputColumn::name);
   }
 
   Optional<Table> table(String name) {
@@ -69,8 +70,9 @@ public record Namespace(List<Table> tables, List<Output> columns) {
   }
 
   /** Finds the one column with this name. */
-  public static Optional<Output> find(List<Output> columns, String name) {
-    List<Output> found = columns.stream().filter(column -> column.name().equals(name)).toList();
+  public static Optional<OutputColumn> find(List<OutputColumn> columns, String name) {
+    List<OutputColumn> found =
+        columns.stream().filter(column -> column.name().equals(name)).toList();
     if (found.size() > 1) {
       throw Errors.of(SqlState.AMBIGUOUS_COLUMN, "column reference \"%s\" is ambiguous", name);
     }

@@ -2,7 +2,7 @@ package io.tidemark.sql.bind;
 
 import com.google.common.primitives.Ints;
 import io.tidemark.plan.Expr;
-import io.tidemark.sql.syntax.Limits;
+import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ public final class Parameters {
   /** Binds a token such as {@code $1}. */
   Expr.Parameter reference(String token) {
     Integer number = Ints.tryParse(token.substring(1));
-    if (number == null || number < 1 || number > Limits.PARAMETERS) {
+    if (number == null || number < 1 || number > StatementLimits.PARAMETERS) {
       throw Errors.of(SqlState.UNDEFINED_PARAMETER, "there is no parameter %s", token);
     }
     while (types.size() < number) {

@@ -9,7 +9,7 @@ import io.tidemark.sql.grammar.SqlParser.TypeNameContext;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.text.TypeNames;
+import io.tidemark.types.TypeNames;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,19 +1,19 @@
 package io.tidemark.sql.bind;
 
 import com.google.common.collect.Streams;
-import io.tidemark.expression.CastContext;
-import io.tidemark.expression.Functions;
-import io.tidemark.expression.Signature;
-import io.tidemark.expression.Zoning;
+import io.tidemark.expression.function.CastContext;
+import io.tidemark.expression.function.Functions;
+import io.tidemark.expression.function.Signature;
+import io.tidemark.expression.function.Zoning;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.SessionFunctions;
-import io.tidemark.sql.syntax.Limits;
+import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.CatalogType;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.text.TypeNames;
+import io.tidemark.types.TypeNames;
 import java.util.List;
 
 /**
@@ -123,8 +123,9 @@ public final class Typing {
     Expr converted = Functions.cast(typed, type, context);
     // The 8 characters of 1e131071 are written out.
     addedCharacters += Math.max(0, literalLength(converted) - literalLength(value));
-    if (addedCharacters > Limits.CHARACTERS) {
-      throw Limits.tooLarge(Limits.CHARACTERS, "characters with its constants written out");
+    if (addedCharacters > StatementLimits.CHARACTERS) {
+      throw StatementLimits.tooLarge(
+          StatementLimits.CHARACTERS, "characters with its constants written out");
     }
     return converted;
   }

@@ -9,14 +9,14 @@ import java.util.Set;
 
 /** Gives values columns of their own, for operators that work on columns only. */
 public final class Extension {
-  private final Node input;
+  private final LogicalNode input;
   private final Set<ColumnRef> available;
   private final ColumnIds ids;
   private final Map<Expr, ColumnRef> defined = new LinkedHashMap<>();
 
-  public Extension(Node input, ColumnIds ids) {
+  public Extension(LogicalNode input, ColumnIds ids) {
     this.input = input;
-    this.available = Nodes.columns(input);
+    this.available = LogicalNodes.columns(input);
     this.ids = ids;
   }
 
@@ -32,8 +32,8 @@ public final class Extension {
   }
 
   /** Returns the input with the columns that were asked for so far. */
-  public Node node() {
-    return Nodes.extend(
+  public LogicalNode node() {
+    return LogicalNodes.extend(
         input, Exprs.zip(List.copyOf(defined.values()), List.copyOf(defined.keySet())));
   }
 }

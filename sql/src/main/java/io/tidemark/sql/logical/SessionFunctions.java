@@ -1,8 +1,8 @@
 package io.tidemark.sql.logical;
 
-import io.tidemark.expression.CastContext;
-import io.tidemark.expression.Functions;
-import io.tidemark.expression.Signature;
+import io.tidemark.expression.function.CastContext;
+import io.tidemark.expression.function.Functions;
+import io.tidemark.expression.function.Signature;
 import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Map;

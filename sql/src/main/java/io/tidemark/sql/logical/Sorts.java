@@ -18,13 +18,13 @@ public final class Sorts {
    * Returns the same rows as a ranking, or just the input if the sort keeps them all. That is for
    * where rows have no order: in views and correlated subqueries.
    */
-  public static Node asRanking(Node.Sort sort, ColumnIds ids) {
+  public static LogicalNode asRanking(LogicalNode.Sort sort, ColumnIds ids) {
     if (!sort.dropsRows()) {
       return sort.input();
     }
     long offset = rowCount(sort.offset(), 0);
-    long last = LongMath.saturatedAdd(offset, rowCount(sort.limit(), Node.Rank.UNBOUNDED));
-    return new Node.Rank(
+    long last = LongMath.saturatedAdd(offset, rowCount(sort.limit(), LogicalNode.Rank.UNBOUNDED));
+    return new LogicalNode.Rank(
         sort.input(),
         List.of(),
         sort.order(),
@@ -38,13 +38,13 @@ public final class Sorts {
    * Returns a plan that gives the same rows each time it is computed: wherever it chooses among
    * rows that tie, their other columns decide.
    */
-  public static Node withoutTies(Node plan) {
-    return switch (Nodes.mapInputs(plan, Sorts::withoutTies)) {
-      case Node.Sort sort when sort.dropsRows() ->
-          new Node.Sort(
+  public static LogicalNode withoutTies(LogicalNode plan) {
+    return switch (LogicalNodes.mapInputs(plan, Sorts::withoutTies)) {
+      case LogicalNode.Sort sort when sort.dropsRows() ->
+          new LogicalNode.Sort(
               sort.input(), complete(sort.order(), sort.input()), sort.offset(), sort.limit());
-      case Node.Rank rank when rank.ranking() == Rel.Ranking.ROW_NUMBER ->
-          new Node.Rank(
+      case LogicalNode.Rank rank when rank.ranking() == Rel.Ranking.ROW_NUMBER ->
+          new LogicalNode.Rank(
               rank.input(),
               rank.partition(),
               complete(rank.order(), rank.input()),
@@ -52,17 +52,19 @@ public final class Sorts {
               rank.offset(),
               rank.last(),
               rank.place());
-      case Node.Window(var input, var partition, var order, int peerKeys, var calls) ->
-          new Node.Window(input, partition, complete(order, input), peerKeys, calls);
-      case Node other -> other;
+      case LogicalNode.Window(var input, var partition, var order, int peerKeys, var calls) ->
+          new LogicalNode.Window(input, partition, complete(order, input), peerKeys, calls);
+      case LogicalNode other -> other;
     };
   }
 
-  private static List<Node.Order> complete(List<Node.Order> order, Node input) {
-    Set<Expr.ColumnRef> others = Nodes.columns(input);
+  private static List<LogicalNode.Order> complete(
+      List<LogicalNode.Order> order, LogicalNode input) {
+    Set<Expr.ColumnRef> others = LogicalNodes.columns(input);
     order.forEach(key -> others.remove(key.column()));
     return Stream.concat(
-            order.stream(), others.stream().map(column -> new Node.Order(column, false, false)))
+            order.stream(),
+            others.stream().map(column -> new LogicalNode.Order(column, false, false)))
         .toList();
   }
 

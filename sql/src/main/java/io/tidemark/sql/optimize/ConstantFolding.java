@@ -1,7 +1,7 @@
 package io.tidemark.sql.optimize;
 
 import io.tidemark.expression.Evaluator;
-import io.tidemark.expression.Functions;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.logical.Exprs;

@@ -7,8 +7,8 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,23 +32,28 @@ final class Implications {
   }
 
   /** Returns conditions that every row of a plan meets. */
-  static List<Expr> known(Node node) {
+  static List<Expr> known(LogicalNode node) {
     List<Expr> conditions =
         switch (node) {
-          case Node.Scan _, Node.Values _, Node.Union _ -> List.of();
-          case Node.Window window -> known(window.input());
-          case Node.Barrier barrier -> known(barrier.input());
-          case Node.Filter filter ->
+          case LogicalNode.Scan _, LogicalNode.Values _, LogicalNode.Union _ -> List.of();
+          case LogicalNode.Window window -> known(window.input());
+          case LogicalNode.Barrier barrier -> known(barrier.input());
+          case LogicalNode.Filter filter ->
               Exprs.concat(Exprs.conjuncts(filter.conditions()), known(filter.input()));
-          case Node.Aggregate aggregate ->
+          case LogicalNode.Aggregate aggregate ->
               known(aggregate.input()).stream()
                   .filter(c -> Exprs.readsOnly(c, aggregate.keys()))
                   .toList();
-          case Node.Join join when join.kind() == JoinKind.FULL -> List.of();
-          case Node.Join join when join.kind() == JoinKind.INNER ->
+          case LogicalNode.Join join when join.kind() == JoinKind.FULL -> List.of();
+          case LogicalNode.Join join when join.kind() == JoinKind.INNER ->
               Exprs.concat(known(join.left()), known(join.right()));
-          case Node.Join _, Node.Extend _, Node.Rank _, Node.Sort _, Node.Repeat _, Node.Unnest _ ->
-              known(Nodes.inputs(node).getFirst());
+          case LogicalNode.Join _,
+              LogicalNode.Extend _,
+              LogicalNode.Rank _,
+              LogicalNode.Sort _,
+              LogicalNode.Repeat _,
+              LogicalNode.Unnest _ ->
+              known(LogicalNodes.inputs(node).getFirst());
         };
     return conditions.stream().filter(c -> restrictedColumn(c).isPresent()).toList();
   }

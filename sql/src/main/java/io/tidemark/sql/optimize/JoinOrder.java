@@ -5,8 +5,8 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,23 +26,23 @@ final class JoinOrder {
 
   private JoinOrder() {}
 
-  static Node plan(Node.Join join, List<Expr> conditionsAbove) {
+  static LogicalNode plan(LogicalNode.Join join, List<Expr> conditionsAbove) {
     JoinOrder order = new JoinOrder();
-    order.gather(new Node.Filter(join, conditionsAbove));
+    order.gather(new LogicalNode.Filter(join, conditionsAbove));
     order.addImpliedConditions();
     return order.build();
   }
 
-  private void gather(Node node) {
-    if (node instanceof Node.Filter filter) {
+  private void gather(LogicalNode node) {
+    if (node instanceof LogicalNode.Filter filter) {
       gather(filter.input());
       conditions.addAll(Exprs.conjuncts(filter.conditions()));
-    } else if (node instanceof Node.Join join && join.kind() == Rel.JoinKind.INNER) {
+    } else if (node instanceof LogicalNode.Join join && join.kind() == Rel.JoinKind.INNER) {
       gather(join.left());
       gather(join.right());
       conditions.addAll(Exprs.conjuncts(join.conditions()));
     } else {
-      remaining.add(new Input(node, Nodes.columns(node)));
+      remaining.add(new Input(node, LogicalNodes.columns(node)));
     }
   }
 
@@ -52,17 +52,19 @@ final class JoinOrder {
     conditions.addAll(Implications.acrossEqualities(known));
   }
 
-  private Node build() {
-    Node plan = take(firstThat(this::isRestricted).orElse(remaining.getFirst()));
+  private LogicalNode build() {
+    LogicalNode plan = take(firstThat(this::isRestricted).orElse(remaining.getFirst()));
     while (!remaining.isEmpty()) {
       Input next =
           firstThat(this::hasKey)
               .or(() -> firstThat(this::hasCondition))
               .orElse(remaining.getFirst());
-      Node right = take(next);
+      LogicalNode right = take(next);
       List<Expr> on = Exprs.take(conditions, c -> Exprs.readsOnly(c, joined));
       plan =
-          plan.equals(Nodes.ONE_ROW) ? right : new Node.Join(Rel.JoinKind.INNER, plan, right, on);
+          plan.equals(LogicalNodes.ONE_ROW)
+              ? right
+              : new LogicalNode.Join(Rel.JoinKind.INNER, plan, right, on);
     }
     return plan;
   }
@@ -71,7 +73,7 @@ final class JoinOrder {
     return remaining.stream().filter(test).findFirst();
   }
 
-  private Node take(Input input) {
+  private LogicalNode take(Input input) {
     remaining.remove(input);
     joined.addAll(input.columns());
     return PredicatePushdown.push(
@@ -94,5 +96,5 @@ final class JoinOrder {
         .anyMatch(c -> Exprs.readsOnly(c, both) && !Exprs.readsOnly(c, input.columns()));
   }
 
-  private record Input(Node node, Set<ColumnRef> columns) {}
+  private record Input(LogicalNode node, Set<ColumnRef> columns) {}
 }

@@ -10,8 +10,8 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.WindowCall;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,67 +24,69 @@ import org.jspecify.annotations.Nullable;
 final class Lowering {
   private Lowering() {}
 
-  static Rel lower(Node node, List<Expr> outputs) {
+  static Rel lower(LogicalNode node, List<Expr> outputs) {
     return exactly(node, outputs).rel();
   }
 
-  private static Layout exactly(Node node, List<Expr> values) {
+  private static PlanLayout exactly(LogicalNode node, List<Expr> values) {
     return atLeast(node, Exprs.columns(values)).project(values);
   }
 
   /** Lowers the input of an operator that holds rows, so that it holds each value once. */
-  private static Layout narrowed(Node node, Stream<? extends Expr> values) {
+  private static PlanLayout narrowed(LogicalNode node, Stream<? extends Expr> values) {
     return exactly(node, values.distinct().map(Expr.class::cast).toList());
   }
 
-  private static Layout atLeast(Node node, Set<ColumnRef> needed) {
+  private static PlanLayout atLeast(LogicalNode node, Set<ColumnRef> needed) {
     return switch (node) {
-      case Node.Scan(var relation, var columns) ->
-          new Layout(new Rel.Scan(relation, Exprs.types(columns)), List.copyOf(columns));
-      case Node.Values(var rows, var columns) ->
-          new Layout(new Rel.Values(rows, Exprs.types(columns)), List.copyOf(columns));
-      case Node.Filter filter -> filter(filter, needed);
-      case Node.Barrier barrier -> atLeast(barrier.input(), needed);
-      case Node.Extend extend -> extend(extend, needed);
-      case Node.Join join -> join(join, needed);
-      case Node.Aggregate aggregate -> aggregate(aggregate, needed);
-      case Node.Union union -> union(union, needed);
-      case Node.Rank rank -> rank(rank, needed);
-      case Node.Window window -> window(window, needed);
-      case Node.Sort sort -> sort(sort, needed);
-      case Node.Unnest unnest -> unnest(unnest, needed);
-      case Node.Repeat(var from, var times) -> {
-        Layout input = narrowed(from, Stream.concat(needed.stream(), Stream.of(times)));
-        yield new Layout(new Rel.Repeat(input.rel(), input.positionOf(times)), input.values());
+      case LogicalNode.Scan(var relation, var columns) ->
+          new PlanLayout(new Rel.Scan(relation, Exprs.types(columns)), List.copyOf(columns));
+      case LogicalNode.Values(var rows, var columns) ->
+          new PlanLayout(new Rel.Values(rows, Exprs.types(columns)), List.copyOf(columns));
+      case LogicalNode.Filter filter -> filter(filter, needed);
+      case LogicalNode.Barrier barrier -> atLeast(barrier.input(), needed);
+      case LogicalNode.Extend extend -> extend(extend, needed);
+      case LogicalNode.Join join -> join(join, needed);
+      case LogicalNode.Aggregate aggregate -> aggregate(aggregate, needed);
+      case LogicalNode.Union union -> union(union, needed);
+      case LogicalNode.Rank rank -> rank(rank, needed);
+      case LogicalNode.Window window -> window(window, needed);
+      case LogicalNode.Sort sort -> sort(sort, needed);
+      case LogicalNode.Unnest unnest -> unnest(unnest, needed);
+      case LogicalNode.Repeat(var from, var times) -> {
+        PlanLayout input = narrowed(from, Stream.concat(needed.stream(), Stream.of(times)));
+        yield new PlanLayout(new Rel.Repeat(input.rel(), input.positionOf(times)), input.values());
       }
     };
   }
 
-  private static Layout filter(Node.Filter filter, Set<ColumnRef> needed) {
-    Layout input = atLeast(filter.input(), Sets.union(needed, Exprs.columns(filter.conditions())));
+  private static PlanLayout filter(LogicalNode.Filter filter, Set<ColumnRef> needed) {
+    PlanLayout input =
+        atLeast(filter.input(), Sets.union(needed, Exprs.columns(filter.conditions())));
     Expr condition = input.resolve(Exprs.and(filter.conditions()));
-    return new Layout(new Rel.Filter(input.rel(), condition), input.values());
+    return new PlanLayout(new Rel.Filter(input.rel(), condition), input.values());
   }
 
-  private static Layout extend(Node.Extend extend, Set<ColumnRef> needed) {
+  private static PlanLayout extend(LogicalNode.Extend extend, Set<ColumnRef> needed) {
     List<Expr> columns = List.copyOf(needed);
     List<Expr> values = Expr.map(columns, c -> Exprs.substitute(c, extend.definitions()));
-    return new Layout(lower(extend.input(), values), columns);
+    return new PlanLayout(lower(extend.input(), values), columns);
   }
 
-  private static Layout unnest(Node.Unnest unnest, Set<ColumnRef> needed) {
-    List<Expr> carried = List.copyOf(Sets.intersection(needed, Nodes.columns(unnest.input())));
+  private static PlanLayout unnest(LogicalNode.Unnest unnest, Set<ColumnRef> needed) {
+    List<Expr> carried =
+        List.copyOf(Sets.intersection(needed, LogicalNodes.columns(unnest.input())));
     List<Expr> inputs = Exprs.concat(carried, unnest.elements().values());
     List<Integer> arrays = IntStream.range(carried.size(), inputs.size()).boxed().toList();
-    return new Layout(
+    return new PlanLayout(
         new Rel.Unnest(lower(unnest.input(), inputs), arrays, unnest.outer()),
         Exprs.concat(
             Exprs.concat(carried, unnest.elements().keySet()), List.of(unnest.position())));
   }
 
-  private static Layout join(Node.Join join, Set<ColumnRef> needed) {
-    Set<ColumnRef> leftColumns = Nodes.columns(join.left());
-    Set<ColumnRef> rightColumns = Nodes.columns(join.right());
+  private static PlanLayout join(LogicalNode.Join join, Set<ColumnRef> needed) {
+    Set<ColumnRef> leftColumns = LogicalNodes.columns(join.left());
+    Set<ColumnRef> rightColumns = LogicalNodes.columns(join.right());
     List<KeyPair> keys = new ArrayList<>();
     join.conditions().forEach(c -> KeyPair.of(c, leftColumns, rightColumns).ifPresent(keys::add));
     boolean nullsMatch = !keys.isEmpty() && keys.stream().allMatch(KeyPair::nullsMatch);
@@ -95,15 +97,15 @@ final class Lowering {
     Set<ColumnRef> read = Sets.union(needed, Exprs.columns(rest));
     List<Expr> leftKeys = keys.stream().map(KeyPair::left).toList();
     List<Expr> rightKeys = keys.stream().map(KeyPair::right).toList();
-    Layout left =
+    PlanLayout left =
         narrowed(
             join.left(),
             Stream.concat(leftKeys.stream(), leftColumns.stream().filter(read::contains)));
-    Layout right =
+    PlanLayout right =
         narrowed(
             join.right(),
             Stream.concat(rightKeys.stream(), rightColumns.stream().filter(read::contains)));
-    Layout both = new Layout(left.rel(), Exprs.concat(left.values(), right.values()));
+    PlanLayout both = new PlanLayout(left.rel(), Exprs.concat(left.values(), right.values()));
     Rel rel =
         new Rel.Join(
             join.kind(),
@@ -113,16 +115,19 @@ final class Lowering {
             right.positionsOf(rightKeys),
             nullsMatch,
             rest.isEmpty() ? null : both.resolve(Exprs.and(rest)));
-    return new Layout(rel, Nodes.keepsRight(join.kind()) ? both.values() : left.values());
+    return new PlanLayout(
+        rel, LogicalNodes.keepsRight(join.kind()) ? both.values() : left.values());
   }
 
-  private static Layout aggregate(Node.Aggregate aggregate, Set<ColumnRef> needed) {
-    Map<ColumnRef, Node.Aggregation> calls = Maps.filterKeys(aggregate.calls(), needed::contains);
+  private static PlanLayout aggregate(LogicalNode.Aggregate aggregate, Set<ColumnRef> needed) {
+    Map<ColumnRef, LogicalNode.Aggregation> calls =
+        Maps.filterKeys(aggregate.calls(), needed::contains);
     if (calls.isEmpty() && aggregate.keys().isEmpty()) {
-      return atLeast(Nodes.ONE_ROW, needed);
+      return atLeast(LogicalNodes.ONE_ROW, needed);
     }
-    Stream<Expr> arguments = calls.values().stream().flatMap(Node.Aggregation::expressions);
-    Layout input = narrowed(aggregate.input(), Stream.concat(aggregate.keys().stream(), arguments));
+    Stream<Expr> arguments = calls.values().stream().flatMap(LogicalNode.Aggregation::expressions);
+    PlanLayout input =
+        narrowed(aggregate.input(), Stream.concat(aggregate.keys().stream(), arguments));
     List<AggregateCall> lowered = new ArrayList<>();
     calls.forEach((column, call) ->
         lowered.add(
@@ -132,38 +137,38 @@ final class Lowering {
                 call.distinct(),
                 positionOrNone(input, call.filter()),
                 column.type())));
-    return new Layout(
+    return new PlanLayout(
         new Rel.Aggregate(input.rel(), input.positionsOf(aggregate.keys()), List.copyOf(lowered)),
         Exprs.concat(aggregate.keys(), calls.keySet()));
   }
 
-  private static int positionOrNone(Layout input, @Nullable Expr value) {
+  private static int positionOrNone(PlanLayout input, @Nullable Expr value) {
     return value == null ? AggregateCall.NONE : input.positionOf(value);
   }
 
-  private static Layout union(Node.Union union, Set<ColumnRef> needed) {
+  private static PlanLayout union(LogicalNode.Union union, Set<ColumnRef> needed) {
     List<Expr> columns = List.copyOf(needed);
     List<Rel> inputs = new ArrayList<>();
-    for (Node.Branch branch : union.branches()) {
+    for (LogicalNode.Branch branch : union.branches()) {
       Map<ColumnRef, Expr> values = Exprs.zip(union.columns(), branch.values());
       Rel input = lower(branch.input(), Expr.map(columns, c -> Exprs.substitute(c, values)));
       inputs.addAll(input instanceof Rel.Union nested ? nested.inputs() : List.of(input));
     }
-    return new Layout(new Rel.Union(List.copyOf(inputs)), columns);
+    return new PlanLayout(new Rel.Union(List.copyOf(inputs)), columns);
   }
 
-  private static Layout rank(Node.Rank rank, Set<ColumnRef> needed) {
+  private static PlanLayout rank(LogicalNode.Rank rank, Set<ColumnRef> needed) {
     boolean emitsPlace = needed.contains(rank.place());
-    if (!emitsPlace && rank.offset() == 0 && rank.last() == Node.Rank.UNBOUNDED) {
+    if (!emitsPlace && rank.offset() == 0 && rank.last() == LogicalNode.Rank.UNBOUNDED) {
       return atLeast(rank.input(), needed);
     }
-    Layout input =
+    PlanLayout input =
         narrowed(
             rank.input(),
             Streams.concat(
                 needed.stream().filter(column -> !column.equals(rank.place())),
                 rank.partition().stream(),
-                rank.order().stream().map(Node.Order::column)));
+                rank.order().stream().map(LogicalNode.Order::column)));
     Rel rel =
         new Rel.TopN(
             input.rel(),
@@ -173,25 +178,25 @@ final class Lowering {
             rank.offset(),
             rank.last() - rank.offset(),
             emitsPlace);
-    return new Layout(
+    return new PlanLayout(
         rel, Exprs.concat(input.values(), emitsPlace ? List.of(rank.place()) : List.of()));
   }
 
-  private static Layout window(Node.Window window, Set<ColumnRef> needed) {
+  private static PlanLayout window(LogicalNode.Window window, Set<ColumnRef> needed) {
     Map<ColumnRef, WindowCall> calls = Maps.filterKeys(window.calls(), needed::contains);
     if (calls.isEmpty()) {
       return atLeast(window.input(), needed);
     }
-    Layout input =
+    PlanLayout input =
         narrowed(
             window.input(),
             Streams.concat(
                 needed.stream().filter(column -> !calls.containsKey(column)),
                 window.partition().stream(),
-                window.order().stream().map(Node.Order::column),
+                window.order().stream().map(LogicalNode.Order::column),
                 Exprs.columns(calls.values().stream().flatMap(WindowCall::expressions).toList())
                     .stream()));
-    return new Layout(
+    return new PlanLayout(
         new Rel.Window(
             input.rel(),
             input.positionsOf(window.partition()),
@@ -201,17 +206,17 @@ final class Lowering {
         Exprs.concat(input.values(), calls.keySet()));
   }
 
-  private static Layout sort(Node.Sort sort, Set<ColumnRef> needed) {
-    Layout input =
+  private static PlanLayout sort(LogicalNode.Sort sort, Set<ColumnRef> needed) {
+    PlanLayout input =
         narrowed(
             sort.input(),
-            Stream.concat(needed.stream(), sort.order().stream().map(Node.Order::column)));
-    return new Layout(
+            Stream.concat(needed.stream(), sort.order().stream().map(LogicalNode.Order::column)));
+    return new PlanLayout(
         new Rel.Sort(input.rel(), sortKeys(input, sort.order()), sort.offset(), sort.limit()),
         input.values());
   }
 
-  private static List<SortKey> sortKeys(Layout input, List<Node.Order> order) {
+  private static List<SortKey> sortKeys(PlanLayout input, List<LogicalNode.Order> order) {
     return order.stream()
         .map(key -> new SortKey(input.positionOf(key.column()), key.descending(), key.nullsFirst()))
         .toList();

@@ -3,8 +3,8 @@ package io.tidemark.sql.optimize;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.sql.logical.ColumnIds;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import java.util.List;
 
 /** Turns a bound query into the plan that runs. */
@@ -12,17 +12,18 @@ public final class Optimizer {
   private Optimizer() {}
 
   /** Returns a plan that yields the given values for each row of the node. */
-  public static Rel optimize(Node node, List<Expr> outputs) {
+  public static Rel optimize(LogicalNode node, List<Expr> outputs) {
     return Lowering.lower(pushed(node), Expr.map(outputs, ConstantFolding::fold));
   }
 
   /** As {@link #optimize}, for a plan that is kept up to date. */
-  public static Rel optimizeView(Node node, List<Expr> outputs, ColumnIds ids) {
+  public static Rel optimizeView(LogicalNode node, List<Expr> outputs, ColumnIds ids) {
     return Lowering.lower(
         SharedRankings.bound(pushed(node), ids), Expr.map(outputs, ConstantFolding::fold));
   }
 
-  private static Node pushed(Node node) {
-    return PredicatePushdown.push(Nodes.mapExpressions(node, ConstantFolding::fold), List.of());
+  private static LogicalNode pushed(LogicalNode node) {
+    return PredicatePushdown.push(
+        LogicalNodes.mapExpressions(node, ConstantFolding::fold), List.of());
   }
 }

@@ -3,7 +3,7 @@ package io.tidemark.sql.optimize;
 import com.google.common.primitives.Longs;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.LogicalNode;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,12 +11,12 @@ import java.util.Optional;
 final class PlaceBounds {
   private PlaceBounds() {}
 
-  static Node.Rank tighten(Node.Rank rank, List<Expr> conditions) {
+  static LogicalNode.Rank tighten(LogicalNode.Rank rank, List<Expr> conditions) {
     long last = rank.last();
     for (Expr condition : conditions) {
       last = Math.min(last, bound(rank, condition).map(Bound::last).orElse(last));
     }
-    return new Node.Rank(
+    return new LogicalNode.Rank(
         rank.input(),
         rank.partition(),
         rank.order(),
@@ -27,11 +27,11 @@ final class PlaceBounds {
   }
 
   /** Returns whether the tightened ranking says all that the condition does. */
-  static boolean isUpperBound(Node.Rank rank, Expr condition) {
+  static boolean isUpperBound(LogicalNode.Rank rank, Expr condition) {
     return bound(rank, condition).map(Bound::exact).orElse(false);
   }
 
-  private static Optional<Bound> bound(Node.Rank rank, Expr condition) {
+  private static Optional<Bound> bound(LogicalNode.Rank rank, Expr condition) {
     if (!(Exprs.columnFirst(condition) instanceof Expr.Call call)
         || !Exprs.isComparison(call)
         || !call.arguments().getFirst().equals(rank.place())

@@ -5,8 +5,8 @@ import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Failures;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,28 +18,28 @@ final class PredicatePushdown {
   private PredicatePushdown() {}
 
   /** Returns a plan for the rows of the node that meet the conditions. */
-  static Node push(Node node, List<Expr> given) {
+  static LogicalNode push(LogicalNode node, List<Expr> given) {
     List<Expr> conditions = simplified(given);
     return switch (node) {
-      case Node.Scan _, Node.Values _ -> Nodes.filter(node, conditions);
-      case Node.Filter filter ->
+      case LogicalNode.Scan _, LogicalNode.Values _ -> LogicalNodes.filter(node, conditions);
+      case LogicalNode.Filter filter ->
           push(filter.input(), Exprs.concat(filter.conditions(), conditions));
-      case Node.Barrier _ -> through(node, conditions, Failures::tellsNothing);
-      case Node.Extend extend -> throughExtend(extend, conditions);
-      case Node.Union union -> throughUnion(union, conditions);
-      case Node.Join join -> throughJoin(join, conditions);
-      case Node.Aggregate aggregate ->
+      case LogicalNode.Barrier _ -> through(node, conditions, Failures::tellsNothing);
+      case LogicalNode.Extend extend -> throughExtend(extend, conditions);
+      case LogicalNode.Union union -> throughUnion(union, conditions);
+      case LogicalNode.Join join -> throughJoin(join, conditions);
+      case LogicalNode.Aggregate aggregate ->
           through(
               node,
               conditions,
               c -> !aggregate.keys().isEmpty() && Exprs.readsOnly(c, aggregate.keys()));
-      case Node.Repeat _ -> through(node, conditions, _ -> true);
-      case Node.Unnest unnest ->
-          through(node, conditions, c -> Exprs.readsOnly(c, Nodes.columns(unnest.input())));
-      case Node.Sort sort -> through(node, conditions, _ -> !sort.dropsRows());
-      case Node.Window window ->
+      case LogicalNode.Repeat _ -> through(node, conditions, _ -> true);
+      case LogicalNode.Unnest unnest ->
+          through(node, conditions, c -> Exprs.readsOnly(c, LogicalNodes.columns(unnest.input())));
+      case LogicalNode.Sort sort -> through(node, conditions, _ -> !sort.dropsRows());
+      case LogicalNode.Window window ->
           through(node, conditions, c -> Exprs.readsOnly(c, window.partition()));
-      case Node.Rank rank ->
+      case LogicalNode.Rank rank ->
           through(
               PlaceBounds.tighten(rank, conditions),
               conditions.stream().filter(c -> !PlaceBounds.isUpperBound(rank, c)).toList(),
@@ -55,30 +55,32 @@ final class PredicatePushdown {
         : conditions;
   }
 
-  private static Node through(Node node, List<Expr> conditions, Predicate<Expr> passes) {
+  private static LogicalNode through(
+      LogicalNode node, List<Expr> conditions, Predicate<Expr> passes) {
     List<Expr> staying = new ArrayList<>(conditions);
     List<Expr> passing = Exprs.take(staying, passes);
-    return Nodes.filter(Nodes.mapInputs(node, input -> push(input, passing)), staying);
+    return LogicalNodes.filter(
+        LogicalNodes.mapInputs(node, input -> push(input, passing)), staying);
   }
 
-  private static Node throughExtend(Node.Extend extend, List<Expr> conditions) {
+  private static LogicalNode throughExtend(LogicalNode.Extend extend, List<Expr> conditions) {
     List<Expr> staying = new ArrayList<>(conditions);
     List<Expr> passing = takeInlined(staying, List.of(extend.definitions())).getFirst();
-    return Nodes.filter(
-        new Node.Extend(push(extend.input(), passing), extend.definitions()), staying);
+    return LogicalNodes.filter(
+        new LogicalNode.Extend(push(extend.input(), passing), extend.definitions()), staying);
   }
 
-  private static Node throughUnion(Node.Union union, List<Expr> conditions) {
+  private static LogicalNode throughUnion(LogicalNode.Union union, List<Expr> conditions) {
     List<Map<ColumnRef, Expr>> definitions =
         union.branches().stream().map(b -> Exprs.zip(union.columns(), b.values())).toList();
     List<Expr> staying = new ArrayList<>(conditions);
     List<List<Expr>> passing = takeInlined(staying, definitions);
-    List<Node.Branch> branches = new ArrayList<>();
-    for (Node.Branch branch : union.branches()) {
-      Node input = push(branch.input(), passing.get(branches.size()));
-      branches.add(new Node.Branch(input, branch.values()));
+    List<LogicalNode.Branch> branches = new ArrayList<>();
+    for (LogicalNode.Branch branch : union.branches()) {
+      LogicalNode input = push(branch.input(), passing.get(branches.size()));
+      branches.add(new LogicalNode.Branch(input, branch.values()));
     }
-    return Nodes.filter(new Node.Union(branches, union.columns()), staying);
+    return LogicalNodes.filter(new LogicalNode.Union(branches, union.columns()), staying);
   }
 
   /** Removes the conditions that stay small, and rewrites them for each set of definitions. */
@@ -91,15 +93,16 @@ final class PredicatePushdown {
         .toList();
   }
 
-  private static Node throughJoin(Node.Join join, List<Expr> conditions) {
-    Set<ColumnRef> left = Nodes.columns(join.left());
-    Set<ColumnRef> right = Nodes.columns(join.right());
+  private static LogicalNode throughJoin(LogicalNode.Join join, List<Expr> conditions) {
+    Set<ColumnRef> left = LogicalNodes.columns(join.left());
+    Set<ColumnRef> right = LogicalNodes.columns(join.right());
     boolean needsLeft = conditions.stream().anyMatch(c -> Implications.rejectsNulls(c, left));
     boolean needsRight = conditions.stream().anyMatch(c -> Implications.rejectsNulls(c, right));
     JoinKind kind = join.kind();
     if (kind == JoinKind.FULL && !needsLeft && needsRight) {
       return push(
-          new Node.Join(JoinKind.LEFT, join.right(), join.left(), join.conditions()), conditions);
+          new LogicalNode.Join(JoinKind.LEFT, join.right(), join.left(), join.conditions()),
+          conditions);
     }
     if (kind == JoinKind.FULL && needsLeft) {
       kind = JoinKind.LEFT;
@@ -107,7 +110,8 @@ final class PredicatePushdown {
     if (kind == JoinKind.LEFT && needsRight) {
       kind = JoinKind.INNER;
     }
-    Node.Join narrowed = new Node.Join(kind, join.left(), join.right(), join.conditions());
+    LogicalNode.Join narrowed =
+        new LogicalNode.Join(kind, join.left(), join.right(), join.conditions());
     return switch (kind) {
       case INNER -> JoinOrder.plan(narrowed, conditions);
       case FULL -> through(narrowed, conditions, _ -> false);
@@ -115,8 +119,8 @@ final class PredicatePushdown {
     };
   }
 
-  private static Node throughOneSidedJoin(
-      Node.Join join, List<Expr> conditions, Set<ColumnRef> left, Set<ColumnRef> right) {
+  private static LogicalNode throughOneSidedJoin(
+      LogicalNode.Join join, List<Expr> conditions, Set<ColumnRef> left, Set<ColumnRef> right) {
     List<Expr> above = new ArrayList<>(conditions);
     List<Expr> on = new ArrayList<>(Exprs.conjuncts(join.conditions()));
     List<Expr> forLeft = Exprs.take(above, c -> Exprs.readsOnly(c, left));
@@ -129,8 +133,9 @@ final class PredicatePushdown {
       forLeft.addAll(Exprs.take(on, c -> Exprs.readsOnly(c, left)));
       forLeft.addAll(implied);
     }
-    return Nodes.filter(
-        new Node.Join(join.kind(), push(join.left(), forLeft), push(join.right(), forRight), on),
+    return LogicalNodes.filter(
+        new LogicalNode.Join(
+            join.kind(), push(join.left(), forLeft), push(join.right(), forRight), on),
         above);
   }
 }

@@ -6,8 +6,8 @@ import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  */
 final class SharedRankings {
   /** From the top down. */
-  private final List<Node.Rank> rankings = new ArrayList<>();
+  private final List<LogicalNode.Rank> rankings = new ArrayList<>();
 
   private final List<Expr> conditions = new ArrayList<>();
   private final ColumnIds ids;
@@ -36,38 +36,38 @@ final class SharedRankings {
   }
 
   /** Rewrites a plan whose conditions have been pushed down. */
-  static Node bound(Node node, ColumnIds ids) {
+  static LogicalNode bound(LogicalNode node, ColumnIds ids) {
     SharedRankings shared = new SharedRankings(ids);
-    Node top = node;
-    if (node instanceof Node.Filter filter) {
+    LogicalNode top = node;
+    if (node instanceof LogicalNode.Filter filter) {
       shared.conditions.addAll(filter.conditions());
       top = filter.input();
     }
-    if (top instanceof Node.Rank rank) {
+    if (top instanceof LogicalNode.Rank rank) {
       shared.rankings.add(rank);
-      Node rows = shared.collect(rank.input());
+      LogicalNode rows = shared.collect(rank.input());
       shared.rankings.replaceAll(each -> PlaceBounds.tighten(each, shared.conditions));
-      for (Node.Rank picker : shared.rankings) {
+      for (LogicalNode.Rank picker : shared.rankings) {
         if (shared.rankings.size() > 1 && shared.canPick(picker)) {
           return shared.plan(picker, bound(rows, ids));
         }
       }
     }
-    return Nodes.mapInputs(node, input -> bound(input, ids));
+    return LogicalNodes.mapInputs(node, input -> bound(input, ids));
   }
 
   /** Takes the rankings that keep all rows out of a plan's top, and returns what is left. */
-  private Node collect(Node node) {
+  private LogicalNode collect(LogicalNode node) {
     return switch (node) {
-      case Node.Rank rank when !isBounded(rank) && rank.offset() == 0 && take(rank) ->
+      case LogicalNode.Rank rank when !isBounded(rank) && rank.offset() == 0 && take(rank) ->
           collect(rank.input());
-      case Node.Extend extend
+      case LogicalNode.Extend extend
           when !readsPlace(extend.input(), Exprs.columns(extend.definitions().values())) -> {
         definitions.putAll(extend.definitions());
-        yield new Node.Extend(collect(extend.input()), extend.definitions());
+        yield new LogicalNode.Extend(collect(extend.input()), extend.definitions());
       }
-      case Node.Filter filter
-          when filter.input() instanceof Node.Rank rank
+      case LogicalNode.Filter filter
+          when filter.input() instanceof LogicalNode.Rank rank
               && !isBounded(rank)
               && filter.conditions().stream().allMatch(this::keepsWholePartitions) -> {
         conditions.addAll(filter.conditions());
@@ -77,10 +77,11 @@ final class SharedRankings {
     };
   }
 
-  private static boolean readsPlace(Node node, Set<ColumnRef> read) {
+  private static boolean readsPlace(LogicalNode node, Set<ColumnRef> read) {
     return switch (node) {
-      case Node.Rank rank -> read.contains(rank.place()) || readsPlace(rank.input(), read);
-      case Node.Extend _, Node.Filter _ -> readsPlace(Nodes.inputs(node).getFirst(), read);
+      case LogicalNode.Rank rank -> read.contains(rank.place()) || readsPlace(rank.input(), read);
+      case LogicalNode.Extend _, LogicalNode.Filter _ ->
+          readsPlace(LogicalNodes.inputs(node).getFirst(), read);
       default -> false;
     };
   }
@@ -90,8 +91,8 @@ final class SharedRankings {
   }
 
   /** Adds a ranking, unless those above it need its places. */
-  private boolean take(Node.Rank rank) {
-    List<Node.Rank> above = rankings.stream().map(each -> inOrderOf(rank, each)).toList();
+  private boolean take(LogicalNode.Rank rank) {
+    List<LogicalNode.Rank> above = rankings.stream().map(each -> inOrderOf(rank, each)).toList();
     if (above.stream().anyMatch(each -> columnsOf(each).contains(rank.place()))) {
       return false;
     }
@@ -100,7 +101,7 @@ final class SharedRankings {
   }
 
   /** Within its partition, to sort by a ranking's place is to sort by its order. */
-  private static Node.Rank inOrderOf(Node.Rank lower, Node.Rank upper) {
+  private static LogicalNode.Rank inOrderOf(LogicalNode.Rank lower, LogicalNode.Rank upper) {
     if (upper.order().isEmpty()
         || !upper.order().getFirst().column().equals(lower.place())
         || upper.order().getFirst().descending()
@@ -109,9 +110,9 @@ final class SharedRankings {
       return upper;
     }
     // Row numbers leave no ties for further columns to settle.
-    Stream<Node.Order> further =
+    Stream<LogicalNode.Order> further =
         upper.order().stream().skip(1).filter(_ -> lower.ranking() != Rel.Ranking.ROW_NUMBER);
-    return new Node.Rank(
+    return new LogicalNode.Rank(
         upper.input(),
         upper.partition(),
         Stream.concat(lower.order().stream(), further).toList(),
@@ -121,7 +122,7 @@ final class SharedRankings {
         upper.place());
   }
 
-  private boolean canPick(Node.Rank picker) {
+  private boolean canPick(LogicalNode.Rank picker) {
     return isBounded(picker)
         && rankings.stream()
             .allMatch(other ->
@@ -131,19 +132,19 @@ final class SharedRankings {
   }
 
   /** Tells whether the picker keeps, with a row, all that come before it in the other ranking. */
-  private boolean follows(Node.Rank other, Node.Rank picker) {
+  private boolean follows(LogicalNode.Rank other, LogicalNode.Rank picker) {
     return valuesOf(other.partition()).containsAll(valuesOf(picker.partition()))
         && (startsWith(picker.order(), other.order())
             || (picker.ranking() != Rel.Ranking.ROW_NUMBER
                 && startsWith(other.order(), picker.order())));
   }
 
-  private boolean startsWith(List<Node.Order> order, List<Node.Order> start) {
+  private boolean startsWith(List<LogicalNode.Order> order, List<LogicalNode.Order> start) {
     return order.size() >= start.size()
         && Streams.zip(order.stream(), start.stream(), this::sortsAlike).allMatch(alike -> alike);
   }
 
-  private boolean sortsAlike(Node.Order one, Node.Order other) {
+  private boolean sortsAlike(LogicalNode.Order one, LogicalNode.Order other) {
     return valueOf(one.column()).equals(valueOf(other.column()))
         && one.descending() == other.descending()
         && one.nullsFirst() == other.nullsFirst();
@@ -157,53 +158,55 @@ final class SharedRankings {
     return definitions.getOrDefault(column, column);
   }
 
-  private Node plan(Node.Rank picker, Node rows) {
-    List<Node.Rank> others =
+  private LogicalNode plan(LogicalNode.Rank picker, LogicalNode rows) {
+    List<LogicalNode.Rank> others =
         rankings.stream().filter(other -> !other.place().equals(picker.place())).toList();
-    Node node = over(rows, picker, picker.last());
-    for (Node.Rank other : others) {
+    LogicalNode node = over(rows, picker, picker.last());
+    for (LogicalNode.Rank other : others) {
       if (follows(other, picker)) {
-        node = over(node, other, Node.Rank.UNBOUNDED);
+        node = over(node, other, LogicalNode.Rank.UNBOUNDED);
       }
     }
-    for (Node.Rank other : others) {
+    for (LogicalNode.Rank other : others) {
       if (!follows(other, picker)) {
         node = joined(node, over(rows, other, other.last()));
       }
     }
-    Node.Rank top = rankings.getFirst();
+    LogicalNode.Rank top = rankings.getFirst();
     if (top.offset() > 0) {
       conditions.add(Exprs.test(">", top.place(), Exprs.bigint(top.offset())));
     }
     if (others.contains(top) && isBounded(top)) {
       conditions.add(Exprs.test("<=", top.place(), Exprs.bigint(top.last())));
     }
-    return Nodes.filter(node, conditions);
+    return LogicalNodes.filter(node, conditions);
   }
 
-  private static Node.Rank over(Node rows, Node.Rank rank, long last) {
-    return new Node.Rank(
+  private static LogicalNode.Rank over(LogicalNode rows, LogicalNode.Rank rank, long last) {
+    return new LogicalNode.Rank(
         rows, rank.partition(), rank.order(), rank.ranking(), 0, last, rank.place());
   }
 
   /** Rows that tie have one rank, so their partition and order look it up. */
-  private Node joined(Node rows, Node.Rank rank) {
+  private LogicalNode joined(LogicalNode rows, LogicalNode.Rank rank) {
     List<ColumnRef> columns = columnsOf(rank);
     List<ColumnRef> copies = ids.next(Exprs.types(columns));
-    Node ranks =
-        Nodes.distinct(
-            Nodes.extend(rank, Exprs.zip(copies, List.<Expr>copyOf(columns))),
+    LogicalNode ranks =
+        LogicalNodes.distinct(
+            LogicalNodes.extend(rank, Exprs.zip(copies, List.<Expr>copyOf(columns))),
             Exprs.concat(copies, List.of(rank.place())));
-    return new Node.Join(Rel.JoinKind.INNER, rows, ranks, Exprs.notDistinct(columns, copies));
+    return new LogicalNode.Join(
+        Rel.JoinKind.INNER, rows, ranks, Exprs.notDistinct(columns, copies));
   }
 
-  private static List<ColumnRef> columnsOf(Node.Rank rank) {
-    return Stream.concat(rank.partition().stream(), rank.order().stream().map(Node.Order::column))
+  private static List<ColumnRef> columnsOf(LogicalNode.Rank rank) {
+    return Stream.concat(
+            rank.partition().stream(), rank.order().stream().map(LogicalNode.Order::column))
         .distinct()
         .toList();
   }
 
-  private static boolean isBounded(Node.Rank rank) {
-    return rank.last() != Node.Rank.UNBOUNDED;
+  private static boolean isBounded(LogicalNode.Rank rank) {
+    return rank.last() != LogicalNode.Rank.UNBOUNDED;
   }
 }

@@ -6,35 +6,35 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.types.SqlType;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 
 /** A subquery and its outer rows, such that equal outer values give the same answer. */
-record Correlation(Node outer, Node subquery) {
+record Correlation(LogicalNode outer, LogicalNode subquery) {
   /**
    * A subquery runs once for outer values that are equal, but it may tell 1.0 from 1.00 or a day
    * from 24 hours. Where it does more with such a value than compare it, it gets the value as text.
    */
-  static Correlation of(Node outer, Node subquery, ColumnIds ids) {
-    Set<ColumnRef> outerColumns = Nodes.columns(outer);
+  static Correlation of(LogicalNode outer, LogicalNode subquery, ColumnIds ids) {
+    Set<ColumnRef> outerColumns = LogicalNodes.columns(outer);
     Map<ColumnRef, Expr> spelled = new LinkedHashMap<>();
     Map<ColumnRef, Expr> readBack = new LinkedHashMap<>();
-    for (ColumnRef column : Nodes.correlations(subquery)) {
+    for (ColumnRef column : LogicalNodes.correlations(subquery)) {
       if (outerColumns.contains(column)
           && hasSeveralForms(column.type())
-          && Nodes.allExpressions(subquery).anyMatch(expr -> observes(expr, column))) {
+          && LogicalNodes.allExpressions(subquery).anyMatch(expr -> observes(expr, column))) {
         ColumnRef text = ids.next(SqlType.TEXT);
         spelled.put(text, new Expr.Cast(column, SqlType.TEXT));
         readBack.put(column, new Expr.Cast(text, column.type()));
       }
     }
     return new Correlation(
-        Nodes.extend(outer, spelled),
-        Nodes.mapExpressions(subquery, expr -> Exprs.substitute(expr, readBack)));
+        LogicalNodes.extend(outer, spelled),
+        LogicalNodes.mapExpressions(subquery, expr -> Exprs.substitute(expr, readBack)));
   }
 
   private static boolean hasSeveralForms(SqlType type) {

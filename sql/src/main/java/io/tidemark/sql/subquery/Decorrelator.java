@@ -8,8 +8,8 @@ import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Failures;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.sql.logical.Sorts;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlException;
@@ -30,8 +30,8 @@ import java.util.stream.Stream;
  * each row saying which values it belongs to.
  */
 final class Decorrelator {
-  private final Node outer;
-  private final Node whole;
+  private final LogicalNode outer;
+  private final LogicalNode whole;
   private final boolean mayFail;
   private final List<ColumnRef> correlated;
   private final ColumnIds ids;
@@ -40,67 +40,68 @@ final class Decorrelator {
     this.outer = correlation.outer();
     this.whole = correlation.subquery();
     this.mayFail =
-        Nodes.allExpressions(whole)
+        LogicalNodes.allExpressions(whole)
             .anyMatch(e ->
                 Failures.arePossible(e)
                     && !(e instanceof Expr.Call call && Exprs.isEquality(call)));
     this.correlated =
-        List.copyOf(Sets.intersection(Nodes.correlations(whole), Nodes.columns(outer)));
+        List.copyOf(
+            Sets.intersection(LogicalNodes.correlations(whole), LogicalNodes.columns(outer)));
     this.ids = ids;
   }
 
   /** Keeps the outer rows for which the subquery has a row (SEMI) or has none (ANTI). */
-  Node semiJoin(JoinKind kind, Expr check) {
-    Node input = whole;
+  LogicalNode semiJoin(JoinKind kind, Expr check) {
+    LogicalNode input = whole;
     List<Expr> conditions = Exprs.conjuncts(List.of(check));
     // Conditions at the top can be the join's own, whatever their form.
     while (isCorrelated(input)) {
-      if (input instanceof Node.Filter filter) {
+      if (input instanceof LogicalNode.Filter filter) {
         conditions = Exprs.concat(filter.conditions(), conditions);
         input = filter.input();
-      } else if (input instanceof Node.Extend(var from, var definitions)
+      } else if (input instanceof LogicalNode.Extend(var from, var definitions)
           && conditions.stream().allMatch(c -> Exprs.canInline(c, definitions))) {
         conditions = Expr.map(conditions, c -> Exprs.substitute(c, definitions));
         input = from;
       } else {
         Keyed keyed = flatten(input);
-        return new Node.Join(
+        return new LogicalNode.Join(
             kind, outer, keyed.node(), Exprs.concat(matching(correlated, keyed), conditions));
       }
     }
-    return new Node.Join(kind, outer, input, conditions);
+    return new LogicalNode.Join(kind, outer, input, conditions);
   }
 
   /** Pairs each outer row with the subquery's rows for it, in an INNER or a LEFT join. */
-  Node join(JoinKind kind, List<Expr> conditions) {
+  LogicalNode join(JoinKind kind, List<Expr> conditions) {
     Keyed keyed = flatten(whole);
-    return new Node.Join(
+    return new LogicalNode.Join(
         kind, outer, keyed.node(), Exprs.concat(matching(correlated, keyed), conditions));
   }
 
-  /** Adds the columns of a subquery that {@link Nodes#isOneRow} to each outer row. */
-  Node attach() {
+  /** Adds the columns of a subquery that {@link LogicalNodes#isOneRow} to each outer row. */
+  LogicalNode attach() {
     return attach(new Keyed(outer, correlated), whole);
   }
 
-  private Node attach(Keyed rows, Node subquery) {
+  private LogicalNode attach(Keyed rows, LogicalNode subquery) {
     if (!isCorrelated(subquery)) {
-      return Nodes.cross(rows.node(), subquery);
+      return LogicalNodes.cross(rows.node(), subquery);
     }
-    Node attached =
+    LogicalNode attached =
         switch (subquery) {
-          case Node.Extend extend ->
-              new Node.Extend(attach(rows, extend.input()), extend.definitions());
-          case Node.Aggregate aggregate -> attachAggregate(rows, aggregate);
+          case LogicalNode.Extend extend ->
+              new LogicalNode.Extend(attach(rows, extend.input()), extend.definitions());
+          case LogicalNode.Aggregate aggregate -> attachAggregate(rows, aggregate);
           default -> throw new InvariantViolation(subquery + " may not have exactly one row");
         };
     return rewire(attached, rows);
   }
 
   /** An outer row with no group still gets a row, in which counts are 0 and all else is NULL. */
-  private Node attachAggregate(Keyed rows, Node.Aggregate aggregate) {
+  private LogicalNode attachAggregate(Keyed rows, LogicalNode.Aggregate aggregate) {
     Keyed input = flatten(aggregate.input());
-    Map<ColumnRef, Node.Aggregation> calls = new LinkedHashMap<>();
+    Map<ColumnRef, LogicalNode.Aggregation> calls = new LinkedHashMap<>();
     Map<ColumnRef, Expr> results = new LinkedHashMap<>();
     aggregate
         .calls()
@@ -110,42 +111,45 @@ final class Decorrelator {
           boolean counts = call.function() == AggregateCall.Function.COUNT;
           results.put(column, counts ? Exprs.coalesce(matched, Exprs.bigint(0)) : matched);
         });
-    Node groups = rewire(new Node.Aggregate(input.node(), input.keys(), calls), input);
-    return Nodes.extend(
-        new Node.Join(JoinKind.LEFT, rows.node(), groups, matching(rows.keys(), input)), results);
+    LogicalNode groups =
+        rewire(new LogicalNode.Aggregate(input.node(), input.keys(), calls), input);
+    return LogicalNodes.extend(
+        new LogicalNode.Join(JoinKind.LEFT, rows.node(), groups, matching(rows.keys(), input)),
+        results);
   }
 
-  private Keyed flatten(Node node) {
+  private Keyed flatten(LogicalNode node) {
     if (!isCorrelated(node)) {
       Keyed domain = domain();
-      return domain.with(Nodes.cross(domain.node(), node));
+      return domain.with(LogicalNodes.cross(domain.node(), node));
     }
-    if (Nodes.isOneRow(node)) {
+    if (LogicalNodes.isOneRow(node)) {
       Keyed domain = domain();
       return domain.with(attach(domain, node));
     }
     return switch (node) {
-      case Node.Filter filter -> flattenFilter(filter);
-      case Node.Join join -> flattenJoin(join);
-      case Node.Union union -> flattenUnion(union);
-      case Node.Barrier barrier ->
-          over(flatten(barrier.input()), in -> new Node.Barrier(in.node()));
-      case Node.Sort sort -> flatten(Sorts.asRanking(sort, ids));
-      case Node.Extend(var from, var definitions) ->
-          over(flatten(from), in -> new Node.Extend(in.node(), definitions));
-      case Node.Aggregate(var from, var keys, var calls) ->
-          over(flatten(from), in -> new Node.Aggregate(in.node(), in.keysAnd(keys), calls));
-      case Node.Repeat(var from, var times) ->
-          over(flatten(from), in -> new Node.Repeat(in.node(), times));
-      case Node.Unnest(var from, var elements, var position, var keepsAll) ->
-          over(flatten(from), in -> new Node.Unnest(in.node(), elements, position, keepsAll));
-      case Node.Window window ->
+      case LogicalNode.Filter filter -> flattenFilter(filter);
+      case LogicalNode.Join join -> flattenJoin(join);
+      case LogicalNode.Union union -> flattenUnion(union);
+      case LogicalNode.Barrier barrier ->
+          over(flatten(barrier.input()), in -> new LogicalNode.Barrier(in.node()));
+      case LogicalNode.Sort sort -> flatten(Sorts.asRanking(sort, ids));
+      case LogicalNode.Extend(var from, var definitions) ->
+          over(flatten(from), in -> new LogicalNode.Extend(in.node(), definitions));
+      case LogicalNode.Aggregate(var from, var keys, var calls) ->
+          over(flatten(from), in -> new LogicalNode.Aggregate(in.node(), in.keysAnd(keys), calls));
+      case LogicalNode.Repeat(var from, var times) ->
+          over(flatten(from), in -> new LogicalNode.Repeat(in.node(), times));
+      case LogicalNode.Unnest(var from, var elements, var position, var keepsAll) ->
+          over(
+              flatten(from), in -> new LogicalNode.Unnest(in.node(), elements, position, keepsAll));
+      case LogicalNode.Window window ->
           over(
               flatten(window.input()),
               in -> window.with(in.node(), in.keysAnd(window.partition())));
-      case Node.Rank rank ->
+      case LogicalNode.Rank rank ->
           over(flatten(rank.input()), in -> rank.with(in.node(), in.keysAnd(rank.partition())));
-      case Node.Values _, Node.Scan _ ->
+      case LogicalNode.Values _, LogicalNode.Scan _ ->
           throw new InvariantViolation(node + " cannot be correlated");
     };
   }
@@ -155,13 +159,13 @@ final class Decorrelator {
    * keys, and the outer query is not computed a second time. That computes the subquery for keys
    * that no outer row has too, so an error that could not be deferred rules it out.
    */
-  private Keyed flattenFilter(Node.Filter filter) {
+  private Keyed flattenFilter(LogicalNode.Filter filter) {
     List<Expr> conditions = new ArrayList<>(Exprs.conjuncts(filter.conditions()));
-    if (filter.input() instanceof Node.Filter below) {
+    if (filter.input() instanceof LogicalNode.Filter below) {
       return flattenFilter(
-          new Node.Filter(below.input(), Exprs.concat(below.conditions(), conditions)));
+          new LogicalNode.Filter(below.input(), Exprs.concat(below.conditions(), conditions)));
     }
-    Set<ColumnRef> available = Nodes.columns(filter.input());
+    Set<ColumnRef> available = LogicalNodes.columns(filter.input());
     Map<ColumnRef, Expr> keys = new LinkedHashMap<>();
     for (ColumnRef column : correlated) {
       for (int i = 0; i < conditions.size(); i++) {
@@ -174,10 +178,11 @@ final class Decorrelator {
       }
     }
     if (mayFail || keys.size() < correlated.size() || isCorrelated(filter.input())) {
-      return over(flatten(filter.input()), in -> new Node.Filter(in.node(), filter.conditions()));
+      return over(
+          flatten(filter.input()), in -> new LogicalNode.Filter(in.node(), filter.conditions()));
     }
-    Keyed input = new Keyed(Nodes.extend(filter.input(), keys), List.copyOf(keys.keySet()));
-    return over(input, in -> new Node.Filter(in.node(), conditions));
+    Keyed input = new Keyed(LogicalNodes.extend(filter.input(), keys), List.copyOf(keys.keySet()));
+    return over(input, in -> new LogicalNode.Filter(in.node(), conditions));
   }
 
   private static Optional<Expr> equatedValue(
@@ -193,64 +198,68 @@ final class Decorrelator {
         .findFirst();
   }
 
-  private Keyed flattenJoin(Node.Join join) {
+  private Keyed flattenJoin(LogicalNode.Join join) {
     JoinKind kind = join.kind();
     if (kind == JoinKind.INNER && !join.conditions().isEmpty()) {
-      return flatten(new Node.Filter(Nodes.cross(join.left(), join.right()), join.conditions()));
+      return flatten(
+          new LogicalNode.Filter(LogicalNodes.cross(join.left(), join.right()), join.conditions()));
     }
     if (kind == JoinKind.INNER && !isCorrelated(join.left())) {
-      return over(flatten(join.right()), right -> Nodes.cross(join.left(), right.node()));
+      return over(flatten(join.right()), right -> LogicalNodes.cross(join.left(), right.node()));
     }
     if (kind == JoinKind.FULL) {
       throw SqlException.unsupported("a correlated FULL JOIN");
     }
     Keyed left = flatten(join.left());
     if (!isCorrelated(join.right())) {
-      return over(left, in -> new Node.Join(kind, in.node(), join.right(), join.conditions()));
+      return over(
+          left, in -> new LogicalNode.Join(kind, in.node(), join.right(), join.conditions()));
     }
     Keyed right = flatten(join.right());
     List<Expr> conditions = Exprs.concat(matching(left.keys(), right), join.conditions());
-    return over(left, in -> new Node.Join(kind, in.node(), right.node(), conditions));
+    return over(left, in -> new LogicalNode.Join(kind, in.node(), right.node(), conditions));
   }
 
-  private Keyed flattenUnion(Node.Union union) {
-    List<Node.Branch> branches = new ArrayList<>();
-    for (Node.Branch branch : union.branches()) {
+  private Keyed flattenUnion(LogicalNode.Union union) {
+    List<LogicalNode.Branch> branches = new ArrayList<>();
+    for (LogicalNode.Branch branch : union.branches()) {
       Keyed input = flatten(branch.input());
       List<Expr> values = Expr.map(branch.values(), value -> rewire(value, input));
-      branches.add(new Node.Branch(input.node(), Exprs.concat(input.keys(), values)));
+      branches.add(new LogicalNode.Branch(input.node(), Exprs.concat(input.keys(), values)));
     }
     List<ColumnRef> keys = ids.next(Exprs.types(correlated));
-    return new Keyed(new Node.Union(branches, Exprs.concat(keys, union.columns())), keys);
+    return new Keyed(new LogicalNode.Union(branches, Exprs.concat(keys, union.columns())), keys);
   }
 
   /** Returns the distinct values of the correlated columns, under new ids. */
   private Keyed domain() {
     List<ColumnRef> keys = ids.next(Exprs.types(correlated));
-    Node renamed = Nodes.extend(withoutAttachments(outer), Exprs.zip(keys, correlated));
-    return new Keyed(Nodes.distinct(renamed, keys), keys);
+    LogicalNode renamed =
+        LogicalNodes.extend(withoutAttachments(outer), Exprs.zip(keys, correlated));
+    return new Keyed(LogicalNodes.distinct(renamed, keys), keys);
   }
 
   /** Leaves out earlier subqueries, or else each one would double the size of the next. */
-  private Node withoutAttachments(Node node) {
+  private LogicalNode withoutAttachments(LogicalNode node) {
     boolean keepsAllRows =
-        node instanceof Node.Extend
-            || (node instanceof Node.Join join
+        node instanceof LogicalNode.Extend
+            || (node instanceof LogicalNode.Join join
                 && (join.kind() == JoinKind.LEFT
-                    || (join.kind() == JoinKind.INNER && Nodes.isOneRow(join.right()))));
-    if (keepsAllRows && Nodes.columns(Nodes.inputs(node).getFirst()).containsAll(correlated)) {
-      return withoutAttachments(Nodes.inputs(node).getFirst());
+                    || (join.kind() == JoinKind.INNER && LogicalNodes.isOneRow(join.right()))));
+    if (keepsAllRows
+        && LogicalNodes.columns(LogicalNodes.inputs(node).getFirst()).containsAll(correlated)) {
+      return withoutAttachments(LogicalNodes.inputs(node).getFirst());
     }
     return node;
   }
 
-  private Keyed over(Keyed input, Function<Keyed, Node> operator) {
+  private Keyed over(Keyed input, Function<Keyed, LogicalNode> operator) {
     return input.with(rewire(operator.apply(input), input));
   }
 
   /** Makes one operator read the keys of its input instead of the outer columns. */
-  private Node rewire(Node operator, Keyed input) {
-    return Nodes.map(operator, UnaryOperator.identity(), expr -> rewire(expr, input));
+  private LogicalNode rewire(LogicalNode operator, Keyed input) {
+    return LogicalNodes.map(operator, UnaryOperator.identity(), expr -> rewire(expr, input));
   }
 
   private Expr rewire(Expr expr, Keyed input) {
@@ -261,13 +270,13 @@ final class Decorrelator {
     return Exprs.notDistinct(columns, other.keys());
   }
 
-  private boolean isCorrelated(Node node) {
-    return !Collections.disjoint(Nodes.correlations(node), correlated);
+  private boolean isCorrelated(LogicalNode node) {
+    return !Collections.disjoint(LogicalNodes.correlations(node), correlated);
   }
 
   /** A plan whose {@code keys} stand for the correlated columns, in the same order. */
-  private record Keyed(Node node, List<ColumnRef> keys) {
-    Keyed with(Node other) {
+  private record Keyed(LogicalNode node, List<ColumnRef> keys) {
+    Keyed with(LogicalNode other) {
       return new Keyed(other, keys);
     }
 

@@ -3,7 +3,7 @@ package io.tidemark.sql.subquery;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Sets;
-import io.tidemark.expression.Functions;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
@@ -11,8 +11,8 @@ import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Failures;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ final class Deferral {
   /** What stands for each column that can fail. Its reader computes it, and so decides that. */
   private final Map<ColumnRef, Expr> pending = new HashMap<>();
 
-  private Node rows = Nodes.ONE_ROW;
+  private LogicalNode rows = LogicalNodes.ONE_ROW;
 
   /** Set in a row that may not belong to the subquery, because its condition or key has failed. */
   private Expr rowError = Failures.NONE;
@@ -45,12 +45,12 @@ final class Deferral {
   /** Whether an equality that cannot fail ties the rows to the outer row. */
   private boolean keyed;
 
-  Deferral(Node subquery, ColumnIds ids) {
+  Deferral(LogicalNode subquery, ColumnIds ids) {
     this.ids = ids;
-    visit(Nodes.mapExpressions(subquery, ConstantFolding::fold));
+    visit(LogicalNodes.mapExpressions(subquery, ConstantFolding::fold));
   }
 
-  Node rows() {
+  LogicalNode rows() {
     return rows;
   }
 
@@ -76,36 +76,42 @@ final class Deferral {
         : expr.mapChildren(this::read);
   }
 
-  private void visit(Node node) {
+  private void visit(LogicalNode node) {
     switch (node) {
-      case Node.Filter filter -> filter(filter.input(), filter.conditions());
-      case Node.Extend extend -> extend(extend);
-      case Node.Aggregate aggregate -> aggregate(aggregate);
-      case Node.Unnest unnest -> unnest(unnest);
-      case Node.Sort sort when sort.offset() == null -> {
+      case LogicalNode.Filter filter -> filter(filter.input(), filter.conditions());
+      case LogicalNode.Extend extend -> extend(extend);
+      case LogicalNode.Aggregate aggregate -> aggregate(aggregate);
+      case LogicalNode.Unnest unnest -> unnest(unnest);
+      case LogicalNode.Sort sort when sort.offset() == null -> {
         visit(sort.input());
-        List<Node.Order> order = errorsFirst(sort.order(), Nodes.columns(sort));
-        rows = new Node.Sort(rows, order, null, sort.limit());
+        List<LogicalNode.Order> order = errorsFirst(sort.order(), LogicalNodes.columns(sort));
+        rows = new LogicalNode.Sort(rows, order, null, sort.limit());
       }
-      case Node.Rank rank when rank.offset() == 0 && rank.last() != Node.Rank.UNBOUNDED ->
+      case LogicalNode.Rank rank
+          when rank.offset() == 0 && rank.last() != LogicalNode.Rank.UNBOUNDED ->
           rank(rank);
-      case Node.Join join when join.kind() == JoinKind.INNER && !join.conditions().isEmpty() ->
+      case LogicalNode.Join join
+          when join.kind() == JoinKind.INNER && !join.conditions().isEmpty() ->
           filter(join, List.of());
-      case Node.Join join when join.kind() != JoinKind.FULL -> {
+      case LogicalNode.Join join when join.kind() != JoinKind.FULL -> {
         visit(join.left());
         rows =
-            new Node.Join(join.kind(), rows, join.right(), Expr.map(join.conditions(), this::read));
+            new LogicalNode.Join(
+                join.kind(), rows, join.right(), Expr.map(join.conditions(), this::read));
       }
       default -> rows = node;
     }
   }
 
-  private void filter(Node input, List<Expr> conditions) {
+  private void filter(LogicalNode input, List<Expr> conditions) {
     switch (input) {
-      case Node.Filter below -> filter(below.input(), Exprs.concat(below.conditions(), conditions));
-      case Node.Join join when join.kind() == JoinKind.INNER && !join.conditions().isEmpty() ->
+      case LogicalNode.Filter below ->
+          filter(below.input(), Exprs.concat(below.conditions(), conditions));
+      case LogicalNode.Join join
+          when join.kind() == JoinKind.INNER && !join.conditions().isEmpty() ->
           filter(
-              Nodes.cross(join.left(), join.right()), Exprs.concat(join.conditions(), conditions));
+              LogicalNodes.cross(join.left(), join.right()),
+              Exprs.concat(join.conditions(), conditions));
       default -> {
         visit(input);
         filter(new ArrayList<>(Exprs.conjuncts(Expr.map(conditions, this::read))));
@@ -114,22 +120,23 @@ final class Deferral {
   }
 
   private void filter(List<Expr> conditions) {
-    Set<ColumnRef> inner = Nodes.columns(rows);
+    Set<ColumnRef> inner = LogicalNodes.columns(rows);
     Predicate<Expr> isOuter = expr -> Collections.disjoint(Exprs.columnUses(expr), inner);
     List<Expr> guards = conditions.stream().filter(isOuter).map(Deferral::isTrue).toList();
     conditions.replaceAll(condition -> catchOuterSide(condition, isOuter, guards));
     List<Expr> risky = Exprs.take(conditions, Failures::arePossible);
     keyed |= conditions.stream().anyMatch(c -> isKey(c) && !Exprs.readsOnly(c, inner));
     // A join needs its key for all rows, and without one it would pair them all.
-    boolean joins = rows instanceof Node.Join;
+    boolean joins = rows instanceof LogicalNode.Join;
     conditions.addAll(
         Exprs.take(risky, c -> isKey(c) && (Exprs.readsOnly(c, inner) ? joins : !keyed)));
     // A view keeps its conditions on the time only in their own form.
     conditions.addAll(Exprs.take(risky, Deferral::readsTime));
-    rows = Nodes.filter(rows, conditions);
+    rows = LogicalNodes.filter(rows, conditions);
     if (!risky.isEmpty()) {
       Expr all = Exprs.and(Expr.map(risky, Deferral::isTrue));
-      rows = Nodes.filter(rows, List.of(Exprs.coalesce(Failures.valueOrNull(all), Exprs.TRUE)));
+      rows =
+          LogicalNodes.filter(rows, List.of(Exprs.coalesce(Failures.valueOrNull(all), Exprs.TRUE)));
       addRowError(Failures.errorOf(all));
     }
   }
@@ -167,7 +174,7 @@ final class Deferral {
     });
   }
 
-  private void extend(Node.Extend extend) {
+  private void extend(LogicalNode.Extend extend) {
     visit(extend.input());
     Map<ColumnRef, Expr> computed = new LinkedHashMap<>();
     extend
@@ -177,11 +184,11 @@ final class Deferral {
           boolean waits = Failures.arePossible(value) && Exprs.canInline(written, pending);
           (waits ? pending : computed).put(column, value);
         });
-    rows = Nodes.extend(rows, computed);
+    rows = LogicalNodes.extend(rows, computed);
   }
 
   /** An array that fails gives one row, which has the error. */
-  private void unnest(Node.Unnest unnest) {
+  private void unnest(LogicalNode.Unnest unnest) {
     visit(unnest.input());
     Map<ColumnRef, Expr> elements = new LinkedHashMap<>();
     unnest
@@ -197,19 +204,19 @@ final class Deferral {
           }
           elements.put(column, array);
         });
-    rows = new Node.Unnest(rows, elements, unnest.position(), unnest.outer());
+    rows = new LogicalNode.Unnest(rows, elements, unnest.position(), unnest.outer());
   }
 
-  private void aggregate(Node.Aggregate aggregate) {
+  private void aggregate(LogicalNode.Aggregate aggregate) {
     visit(aggregate.input());
     List<ColumnRef> keys = aggregate.keys().stream().map(this::compute).toList();
-    Map<ColumnRef, Node.Aggregation> calls = new LinkedHashMap<>();
+    Map<ColumnRef, LogicalNode.Aggregation> calls = new LinkedHashMap<>();
     Expr groupError = firstOf(rowError, calls);
     Map<ColumnRef, Expr> results = new HashMap<>();
     aggregate
         .calls()
         .forEach((column, written) -> {
-          Node.Aggregation call = written.map(this::read);
+          LogicalNode.Aggregation call = written.map(this::read);
           calls.put(column, call.map(Failures::valueOrNull));
           Expr reached =
               Exprs.when(
@@ -223,7 +230,7 @@ final class Deferral {
     Exprs.zip(aggregate.keys(), keys)
         .forEach((written, key) ->
             results.put(written, key.equals(written) ? key : Failures.unless(groupError, key)));
-    rows = new Node.Aggregate(rows, keys, calls);
+    rows = new LogicalNode.Aggregate(rows, keys, calls);
     rowError = groupError;
     pending.clear();
     pending.putAll(results);
@@ -231,31 +238,34 @@ final class Deferral {
   }
 
   /** Adds an aggregate that picks one of a group's errors. */
-  private Expr firstOf(Expr error, Map<ColumnRef, Node.Aggregation> calls) {
+  private Expr firstOf(Expr error, Map<ColumnRef, LogicalNode.Aggregation> calls) {
     if (error.equals(Failures.NONE)) {
       return error;
     }
     ColumnRef first = ids.next(SqlType.TEXT);
-    calls.put(first, Node.Aggregation.of(AggregateCall.Function.MIN, error));
+    calls.put(first, LogicalNode.Aggregation.of(AggregateCall.Function.MIN, error));
     return first;
   }
 
-  private void rank(Node.Rank rank) {
+  private void rank(LogicalNode.Rank rank) {
     visit(rank.input());
     List<ColumnRef> partition = rank.partition().stream().map(this::compute).toList();
-    List<Node.Order> order =
-        errorsFirst(rank.order(), Sets.difference(Nodes.columns(rank), Set.copyOf(partition)));
-    rows = new Node.Rank(rows, partition, order, rank.ranking(), 0, rank.last(), rank.place());
+    List<LogicalNode.Order> order =
+        errorsFirst(
+            rank.order(), Sets.difference(LogicalNodes.columns(rank), Set.copyOf(partition)));
+    rows =
+        new LogicalNode.Rank(rows, partition, order, rank.ranking(), 0, rank.last(), rank.place());
   }
 
   /** Puts rows with errors first, so that a limit keeps one, and makes their columns fail. */
-  private List<Node.Order> errorsFirst(List<Node.Order> written, Set<ColumnRef> columns) {
-    List<Node.Order> order = new ArrayList<>();
-    for (Node.Order key : written) {
-      order.add(new Node.Order(compute(key.column()), key.descending(), key.nullsFirst()));
+  private List<LogicalNode.Order> errorsFirst(
+      List<LogicalNode.Order> written, Set<ColumnRef> columns) {
+    List<LogicalNode.Order> order = new ArrayList<>();
+    for (LogicalNode.Order key : written) {
+      order.add(new LogicalNode.Order(compute(key.column()), key.descending(), key.nullsFirst()));
     }
     if (rowError instanceof ColumnRef error) {
-      order.addFirst(new Node.Order(error, false, false));
+      order.addFirst(new LogicalNode.Order(error, false, false));
       columns.forEach(column -> pending.put(column, Failures.unless(error, read(column))));
     }
     return order;
@@ -277,7 +287,7 @@ final class Deferral {
 
   private ColumnRef define(Expr value) {
     ColumnRef column = ids.next(value.type());
-    rows = Nodes.extend(rows, Map.of(column, value));
+    rows = LogicalNodes.extend(rows, Map.of(column, value));
     return column;
   }
 }

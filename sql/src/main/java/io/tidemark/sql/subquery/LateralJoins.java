@@ -5,8 +5,8 @@ import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +19,12 @@ public final class LateralJoins {
   private LateralJoins() {}
 
   /** Returns an INNER or a LEFT join. */
-  public static Node of(JoinKind kind, Node left, Node right, List<Expr> on, ColumnIds ids) {
+  public static LogicalNode of(
+      JoinKind kind, LogicalNode left, LogicalNode right, List<Expr> on, ColumnIds ids) {
     if (kind == JoinKind.INNER && readsNoTable(right)) {
-      return Nodes.filter(stacked(right, left), on);
+      return LogicalNodes.filter(stacked(right, left), on);
     }
-    if (Exprs.conjuncts(on).isEmpty() && Nodes.isOneRow(right) && readsNoTable(right)) {
+    if (Exprs.conjuncts(on).isEmpty() && LogicalNodes.isOneRow(right) && readsNoTable(right)) {
       return stacked(right, left);
     }
     if (Exprs.conjuncts(on).isEmpty() && isOneCall(right)) {
@@ -32,39 +33,41 @@ public final class LateralJoins {
     return new Decorrelator(Correlation.of(left, right, ids), ids).join(kind, on);
   }
 
-  private static boolean readsNoTable(Node node) {
+  private static boolean readsNoTable(LogicalNode node) {
     return switch (node) {
-      case Node.Extend _, Node.Filter _, Node.Unnest _ ->
-          readsNoTable(Nodes.inputs(node).getFirst());
-      default -> node.equals(Nodes.ONE_ROW);
+      case LogicalNode.Extend _, LogicalNode.Filter _, LogicalNode.Unnest _ ->
+          readsNoTable(LogicalNodes.inputs(node).getFirst());
+      default -> node.equals(LogicalNodes.ONE_ROW);
     };
   }
 
-  private static Node stacked(Node node, Node base) {
-    return node.equals(Nodes.ONE_ROW) ? base : Nodes.mapInputs(node, input -> stacked(input, base));
+  private static LogicalNode stacked(LogicalNode node, LogicalNode base) {
+    return node.equals(LogicalNodes.ONE_ROW)
+        ? base
+        : LogicalNodes.mapInputs(node, input -> stacked(input, base));
   }
 
-  private static boolean isOneCall(Node node) {
-    return node instanceof Node.Extend extend
+  private static boolean isOneCall(LogicalNode node) {
+    return node instanceof LogicalNode.Extend extend
         ? isOneCall(extend.input())
-        : node instanceof Node.Unnest unnest && unnest.input().equals(Nodes.ONE_ROW);
+        : node instanceof LogicalNode.Unnest unnest && unnest.input().equals(LogicalNodes.ONE_ROW);
   }
 
   /** A row without elements has no position, and then whatever is computed from them is NULL. */
-  private static Node stackedOuter(Node node, Node base) {
-    if (node instanceof Node.Unnest unnest) {
-      return new Node.Unnest(base, unnest.elements(), unnest.position(), true);
+  private static LogicalNode stackedOuter(LogicalNode node, LogicalNode base) {
+    if (node instanceof LogicalNode.Unnest unnest) {
+      return new LogicalNode.Unnest(base, unnest.elements(), unnest.position(), true);
     }
-    Node.Extend extend = (Node.Extend) node;
+    LogicalNode.Extend extend = (LogicalNode.Extend) node;
     Expr matched = Exprs.isNotNull(positionOf(node));
     Map<ColumnRef, Expr> guarded = new LinkedHashMap<>(extend.definitions());
     guarded.replaceAll((_, value) -> Exprs.when(matched, value));
-    return new Node.Extend(stackedOuter(extend.input(), base), guarded);
+    return new LogicalNode.Extend(stackedOuter(extend.input(), base), guarded);
   }
 
-  private static ColumnRef positionOf(Node node) {
-    return node instanceof Node.Extend extend
+  private static ColumnRef positionOf(LogicalNode node) {
+    return node instanceof LogicalNode.Extend extend
         ? positionOf(extend.input())
-        : ((Node.Unnest) node).position();
+        : ((LogicalNode.Unnest) node).position();
   }
 }

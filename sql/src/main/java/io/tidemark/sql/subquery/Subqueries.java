@@ -6,8 +6,8 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,30 +27,30 @@ public final class Subqueries {
 
   /** A subquery, and what its expression asks of it. */
   sealed interface Subquery {
-    Node rows();
+    LogicalNode rows();
   }
 
-  record Scalar(Node rows, Expr value) implements Subquery {}
+  record Scalar(LogicalNode rows, Expr value) implements Subquery {}
 
-  record Exists(Node rows) implements Subquery {}
+  record Exists(LogicalNode rows) implements Subquery {}
 
   /** Whether the operator holds between the operand and the value of any row. */
-  record Any(Node rows, String operator, Expr value) implements Subquery {}
+  record Any(LogicalNode rows, String operator, Expr value) implements Subquery {}
 
   public Subqueries(ColumnIds ids) {
     this.ids = ids;
   }
 
-  public Expr scalar(Node rows, ColumnRef value) {
+  public Expr scalar(LogicalNode rows, ColumnRef value) {
     return placeholder(new Scalar(rows, value), List.of(), value.type());
   }
 
-  public Expr exists(Node rows) {
+  public Expr exists(LogicalNode rows) {
     return placeholder(new Exists(rows), List.of(), SqlType.BOOLEAN);
   }
 
   /** The comparison is between an outer operand and a value of the rows, in that order. */
-  public Expr any(Node rows, Expr.Call comparison) {
+  public Expr any(LogicalNode rows, Expr.Call comparison) {
     return placeholder(
         new Any(rows, comparison.function(), comparison.arguments().getLast()),
         List.of(comparison.arguments().getFirst()),
@@ -58,7 +58,7 @@ public final class Subqueries {
   }
 
   /** Starts to compute subqueries for the rows of a plan. */
-  public SubqueryJoins over(Node rows) {
+  public SubqueryJoins over(LogicalNode rows) {
     return new SubqueryJoins(rows, this, ids);
   }
 
@@ -89,7 +89,7 @@ public final class Subqueries {
     List<Expr> arguments = new ArrayList<>();
     arguments.add(Exprs.bigint(all.size()));
     arguments.addAll(operands);
-    arguments.addAll(Nodes.correlations(subquery.rows()));
+    arguments.addAll(LogicalNodes.correlations(subquery.rows()));
     all.add(subquery);
     return new Expr.Call(PLACEHOLDER, arguments, type);
   }

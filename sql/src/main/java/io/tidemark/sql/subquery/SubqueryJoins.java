@@ -1,6 +1,6 @@
 package io.tidemark.sql.subquery;
 
-import io.tidemark.expression.Functions;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
@@ -9,8 +9,8 @@ import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Extension;
 import io.tidemark.sql.logical.Failures;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
@@ -23,30 +23,30 @@ public final class SubqueryJoins {
   private final Subqueries subqueries;
   private final ColumnIds ids;
   private final Map<Expr, Expr> joined = new HashMap<>();
-  private Node node;
+  private LogicalNode node;
 
-  SubqueryJoins(Node rows, Subqueries subqueries, ColumnIds ids) {
+  SubqueryJoins(LogicalNode rows, Subqueries subqueries, ColumnIds ids) {
     this.node = rows;
     this.subqueries = subqueries;
     this.ids = ids;
   }
 
   /** Returns the rows with the columns that the expressions from {@link #resolve} read. */
-  public Node node() {
+  public LogicalNode node() {
     return node;
   }
 
   /** Returns the rows that meet a condition. */
-  public Node where(Expr condition) {
+  public LogicalNode where(Expr condition) {
     List<Expr> plain = new ArrayList<>(Exprs.conjuncts(List.of(condition)));
     List<Expr> withSubqueries = Exprs.take(plain, Subqueries::occurIn);
-    node = Nodes.filter(node, plain);
+    node = LogicalNodes.filter(node, plain);
     for (Expr conjunct : withSubqueries) {
       if (!semiJoin(conjunct)) {
         Expr resolved = resolve(conjunct);
-        node = new Node.Filter(node, List.of(resolved));
+        node = new LogicalNode.Filter(node, List.of(resolved));
       }
-      Nodes.checkSize(node);
+      LogicalNodes.checkSize(node);
     }
     return node;
   }
@@ -75,7 +75,7 @@ public final class SubqueryJoins {
       return false;
     }
     Subqueries.Subquery subquery = subqueries.get(test);
-    Node rows =
+    LogicalNode rows =
         switch (subquery) {
           case Subqueries.Exists exists -> exists.rows();
           case Subqueries.Any any when !negated ->
@@ -87,9 +87,11 @@ public final class SubqueryJoins {
     }
     Expr check = Exprs.TRUE;
     // One that reads no outer column is computed whole for the first outer row anyway.
-    if (!Nodes.correlations(subquery.rows()).isEmpty()) {
+    if (!LogicalNodes.correlations(subquery.rows()).isEmpty()) {
       Deferral deferral = new Deferral(rows, ids);
-      node = Nodes.filter(node, Exprs.conjuncts(List.of(Failures.raise(deferral.outerError()))));
+      node =
+          LogicalNodes.filter(
+              node, Exprs.conjuncts(List.of(Failures.raise(deferral.outerError()))));
       rows = deferral.rows();
       check = Failures.raise(deferral.rowError());
     }
@@ -99,22 +101,25 @@ public final class SubqueryJoins {
     return true;
   }
 
-  private Expr scalar(Node rows, Expr value) {
-    if (!Nodes.isOneRow(rows)) {
+  private Expr scalar(LogicalNode rows, Expr value) {
+    if (!LogicalNodes.isOneRow(rows)) {
       List<Expr> found =
-          aggregate(rows, value.type(), Node.Aggregation.of(AggregateCall.Function.MIN, value));
+          aggregate(
+              rows, value.type(), LogicalNode.Aggregation.of(AggregateCall.Function.MIN, value));
       return Exprs.when(Exprs.test("at most one row", found.getFirst()), found.getLast());
     }
     // Computed where it is used, the select list does not fail in a CASE branch that is not taken.
-    if (rows instanceof Node.Extend extend) {
+    if (rows instanceof LogicalNode.Extend extend) {
       return attach(extend.input()).raising(Exprs.substitute(value, extend.definitions()));
     }
     return attach(rows).raising(value);
   }
 
-  private Expr exists(Node rows) {
+  private Expr exists(LogicalNode rows) {
     ColumnRef count = ids.next(SqlType.BIGINT);
-    return attach(new Node.Aggregate(rows, List.of(), Map.of(count, Node.Aggregation.COUNT_ROWS)))
+    return attach(
+            new LogicalNode.Aggregate(
+                rows, List.of(), Map.of(count, LogicalNode.Aggregation.COUNT_ROWS)))
         .raising(Exprs.test(">", count, Exprs.bigint(0)));
   }
 
@@ -131,7 +136,7 @@ public final class SubqueryJoins {
         aggregate(
             any.rows(),
             SqlType.BIGINT,
-            Node.Aggregation.of(AggregateCall.Function.COUNT, any.value()));
+            LogicalNode.Aggregation.of(AggregateCall.Function.COUNT, any.value()));
     Expr empty = Exprs.test("=", counts.getFirst(), Exprs.bigint(0));
     Expr noNulls =
         Exprs.and(
@@ -145,24 +150,27 @@ public final class SubqueryJoins {
     return Failures.unless(Failures.errorOf(operand), truth);
   }
 
-  private static Node matches(Subqueries.Any any, Expr operand) {
-    return new Node.Filter(any.rows(), List.of(Exprs.test(any.operator(), operand, any.value())));
+  private static LogicalNode matches(Subqueries.Any any, Expr operand) {
+    return new LogicalNode.Filter(
+        any.rows(), List.of(Exprs.test(any.operator(), operand, any.value())));
   }
 
   /** Attaches the number of rows and one further aggregate of the given type. */
-  private List<Expr> aggregate(Node rows, SqlType type, Node.Aggregation other) {
+  private List<Expr> aggregate(LogicalNode rows, SqlType type, LogicalNode.Aggregation other) {
     List<ColumnRef> columns = ids.next(List.of(SqlType.BIGINT, type));
     Deferral deferral =
         attach(
-            new Node.Aggregate(
-                rows, List.of(), Exprs.zip(columns, List.of(Node.Aggregation.COUNT_ROWS, other))));
+            new LogicalNode.Aggregate(
+                rows,
+                List.of(),
+                Exprs.zip(columns, List.of(LogicalNode.Aggregation.COUNT_ROWS, other))));
     return Expr.map(List.copyOf(columns), deferral::raising);
   }
 
-  private Deferral attach(Node oneRow) {
+  private Deferral attach(LogicalNode oneRow) {
     Deferral deferral = new Deferral(oneRow, ids);
     node = new Decorrelator(Correlation.of(node, deferral.rows(), ids), ids).attach();
-    Nodes.checkSize(node);
+    LogicalNodes.checkSize(node);
     return deferral;
   }
 }

@@ -2,7 +2,7 @@ package io.tidemark.sql.syntax;
 
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import io.tidemark.types.text.Utf8;
+import io.tidemark.types.Utf8;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;

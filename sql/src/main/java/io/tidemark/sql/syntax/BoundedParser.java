@@ -35,14 +35,14 @@ final class BoundedParser extends SqlParser {
   /** Every cycle of the grammar passes through one of its left-recursive rules, or a join. */
   @Override
   public void enterRecursionRule(ParserRuleContext rule, int state, int index, int precedence) {
-    Limits.checkTreeDepth(_precedenceStack.size());
+    StatementLimits.checkTreeDepth(_precedenceStack.size());
     super.enterRecursionRule(rule, state, index, precedence);
   }
 
   @Override
   public void enterRule(ParserRuleContext rule, int state, int index) {
     if (index == RULE_join) {
-      Limits.checkTreeDepth(rule.depth());
+      StatementLimits.checkTreeDepth(rule.depth());
     }
     super.enterRule(rule, state, index);
   }
@@ -74,14 +74,14 @@ final class BoundedParser extends SqlParser {
     @Override
     protected DFAState addDFAState(DFA dfa, DFAState state) {
       for (ATNConfig config : state.configs) {
-        Limits.checkTreeDepth(depthOf(config.context));
+        StatementLimits.checkTreeDepth(depthOf(config.context));
       }
       DFAState known = super.addDFAState(dfa, state);
       // Only a state that was new gets a number.
       if (state.stateNumber >= 0) {
         predictions.states.incrementAndGet();
         if (++added > MAX_STATES) {
-          throw Limits.tooComplex("parsing it needs too much look-ahead");
+          throw StatementLimits.tooComplex("parsing it needs too much look-ahead");
         }
       }
       return known;

@@ -50,7 +50,7 @@ public final class ScriptParser {
 
   /** A chain of operators grows the tree without making the parser recurse. */
   private static void checkHeight(ParserRuleContext rule, int depth) {
-    Limits.checkTreeDepth(depth);
+    StatementLimits.checkTreeDepth(depth);
     for (int i = 0; i < rule.getChildCount(); i++) {
       if (rule.getChild(i) instanceof ParserRuleContext child) {
         checkHeight(child, depth + 1);

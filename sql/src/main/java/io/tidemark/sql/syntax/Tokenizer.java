@@ -16,8 +16,8 @@ final class Tokenizer {
   private Tokenizer() {}
 
   static List<Token> tokenize(String sql) {
-    if (sql.length() > Limits.CHARACTERS) {
-      throw Limits.tooLarge(Limits.CHARACTERS, "characters");
+    if (sql.length() > StatementLimits.CHARACTERS) {
+      throw StatementLimits.tooLarge(StatementLimits.CHARACTERS, "characters");
     }
     List<Token> tokens = new ArrayList<>();
     Lexer lexer = new Lexer(sql);
@@ -25,11 +25,12 @@ final class Tokenizer {
     do {
       lexer.next();
       depth += lexer.is("(") || lexer.is("[") ? 1 : lexer.is(")") || lexer.is("]") ? -1 : 0;
-      if (depth > Limits.BRACKET_DEPTH) {
-        throw Limits.tooComplex("brackets nest more than " + Limits.BRACKET_DEPTH + " deep");
+      if (depth > StatementLimits.BRACKET_DEPTH) {
+        throw StatementLimits.tooComplex(
+            "brackets nest more than " + StatementLimits.BRACKET_DEPTH + " deep");
       }
-      if (tokens.size() > Limits.TOKENS) {
-        throw Limits.tooLarge(Limits.TOKENS, "tokens");
+      if (tokens.size() > StatementLimits.TOKENS) {
+        throw StatementLimits.tooLarge(StatementLimits.TOKENS, "tokens");
       }
       String text = lexer.is("!=") ? "<>" : lexer.value();
       CommonToken token = new CommonToken(typeOf(lexer.kind(), text), text);

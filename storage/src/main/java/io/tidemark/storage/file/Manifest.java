@@ -28,7 +28,7 @@ public final class Manifest {
   private static final String DRAFT = "manifest.draft";
 
   private final Disk folder;
-  private final Log log;
+  private final WriteAheadLog log;
   private final Object saveLock = new Object();
   private final Map<Integer, Base> bases = new TreeMap<>();
   private final List<Long> obsoleteSegments = new ArrayList<>();
@@ -47,7 +47,8 @@ public final class Manifest {
     }
     // They go before anything is written, because they may be what has filled the disk.
     orphans.forEach(id -> folder.delete(FileKind.SEGMENT.fileName(id)));
-    this.log = new Log(folder, stored.stream().mapToLong(Base::logPosition).max().orElse(0));
+    this.log =
+        new WriteAheadLog(folder, stored.stream().mapToLong(Base::logPosition).max().orElse(0));
   }
 
   /** Reads the manifest and opens the log. A destroyed manifest names no copies. */
@@ -69,7 +70,7 @@ public final class Manifest {
     return new Manifest(folder, stored);
   }
 
-  public Log log() {
+  public WriteAheadLog log() {
     return log;
   }
 

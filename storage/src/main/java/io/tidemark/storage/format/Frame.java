@@ -41,7 +41,7 @@ public enum Frame {
   }
 
   public static void end(Output out, int start) {
-    Words.write(out.data, start, prefix(out.data, start, out.size));
+    NativeWords.write(out.data, start, prefix(out.data, start, out.size));
   }
 
   /**
@@ -75,11 +75,11 @@ public enum Frame {
 
   /** Returns the length of the frame that starts here, which means nothing if it is damaged. */
   public static int length(byte[] data, int start) {
-    return (int) Words.read(data, start);
+    return (int) NativeWords.read(data, start);
   }
 
   private static boolean isSound(byte[] data, int start, int end) {
-    return end - start >= HEADER_BYTES && Words.read(data, start) == prefix(data, start, end);
+    return end - start >= HEADER_BYTES && NativeWords.read(data, start) == prefix(data, start, end);
   }
 
   private static long prefix(byte[] data, int start, int end) {

@@ -57,7 +57,7 @@ public final class Input {
 
   public long word() {
     at += Long.BYTES;
-    return Words.read(data, at - Long.BYTES);
+    return NativeWords.read(data, at - Long.BYTES);
   }
 
   public Stamp stamp() {

@@ -37,7 +37,7 @@ public final class Output {
   /** Writes a number in eight bytes. */
   public Output word(long value) {
     reserve(Long.BYTES);
-    Words.write(data, size, value);
+    NativeWords.write(data, size, value);
     size += Long.BYTES;
     return this;
   }
@@ -64,9 +64,9 @@ public final class Output {
 
   /** Writes a length and that many bytes from off the heap. */
   public void bytes(long address, int length) {
-    reserve(Varints.MAX_BYTES + length + Words.LOAD_SLACK_BYTES);
+    reserve(Varints.MAX_BYTES + length + NativeWords.LOAD_SLACK_BYTES);
     int at = Varints.write(data, size, length);
-    Words.load(address, length, data, at);
+    NativeWords.load(address, length, data, at);
     size = at + length;
   }
 

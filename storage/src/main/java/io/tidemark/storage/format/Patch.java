@@ -17,22 +17,22 @@ public final class Patch {
   /** Overwrites a value with bytes from the heap, and writes how they differ. */
   public static void write(
       Output out, long value, int oldLength, byte[] source, int from, int length) {
-    out.reserve(Words.padded(length) + Words.padded(length) / Long.BYTES);
+    out.reserve(NativeWords.padded(length) + NativeWords.padded(length) / Long.BYTES);
     out.size = write(out.data, out.size, value, oldLength, source, from, length);
   }
 
   /** As the other {@code write}, at a position that has room. Returns the one after the patch. */
   public static int write(
       byte[] data, int mask, long value, int oldLength, byte[] source, int from, int length) {
-    int padded = Words.padded(length);
+    int padded = NativeWords.padded(length);
     int at = mask + padded / Long.BYTES;
     for (int offset = 0; offset != padded; offset += Long.BYTES) {
-      long word = Words.read(source, from + offset, length - offset);
+      long word = NativeWords.read(source, from + offset, length - offset);
       long difference = word ^ oldWord(value, oldLength, offset);
       long changed = nonZeroBytes(difference);
       Native.putLong(value + offset, word);
       data[mask++] = (byte) Long.compress(changed, LOW_BITS);
-      Words.write(data, at, Long.compress(difference, changed * 0xff));
+      NativeWords.write(data, at, Long.compress(difference, changed * 0xff));
       at += Long.bitCount(changed);
     }
     return at;
@@ -45,11 +45,11 @@ public final class Patch {
 
   /** As the other {@code apply}, from a position. Returns the one after the patch. */
   public static int apply(byte[] data, int mask, long value, int oldLength, int length) {
-    int padded = Words.padded(length);
+    int padded = NativeWords.padded(length);
     int at = mask + padded / Long.BYTES;
     for (int offset = 0; offset != padded; offset += Long.BYTES) {
       long changed = Long.expand(data[mask++], LOW_BITS);
-      long difference = Long.expand(Words.read(data, at), changed * 0xff);
+      long difference = Long.expand(NativeWords.read(data, at), changed * 0xff);
       Native.putLong(value + offset, difference ^ oldWord(value, oldLength, offset));
       at += Long.bitCount(changed);
     }
@@ -62,10 +62,10 @@ public final class Patch {
     long secondChanged = nonZeroBytes(second);
     data[at] = (byte) Long.compress(firstChanged, LOW_BITS);
     data[at + 1] = (byte) Long.compress(secondChanged, LOW_BITS);
-    at += 1 - (int) Words.ifTwo(length);
-    Words.write(data, at, Long.compress(first, firstChanged * 0xff));
+    at += 1 - (int) NativeWords.ifTwo(length);
+    NativeWords.write(data, at, Long.compress(first, firstChanged * 0xff));
     at += Long.bitCount(firstChanged);
-    Words.write(data, at, Long.compress(second, secondChanged * 0xff));
+    NativeWords.write(data, at, Long.compress(second, secondChanged * 0xff));
     return at + Long.bitCount(secondChanged);
   }
 
@@ -77,26 +77,27 @@ public final class Patch {
    */
   public static int applyShort(
       byte[] data, int at, long value, long second, int oldLength, int length) {
-    long masks = Words.read(data, at);
-    long hasTwo = Words.ifTwo(length);
+    long masks = NativeWords.read(data, at);
+    long hasTwo = NativeWords.ifTwo(length);
     long firstChanged = Long.expand(masks, LOW_BITS);
     long secondChanged = Long.expand(masks >>> Byte.SIZE, LOW_BITS) & hasTwo;
     at += 1 - (int) hasTwo;
-    long first = Native.getLong(value) ^ Long.expand(Words.read(data, at), firstChanged * 0xff);
+    long first =
+        Native.getLong(value) ^ Long.expand(NativeWords.read(data, at), firstChanged * 0xff);
     at += Long.bitCount(firstChanged);
     Native.putLong(
         second,
-        (Native.getLong(second) & Words.ifTwo(oldLength))
-            ^ Long.expand(Words.read(data, at), secondChanged * 0xff));
+        (Native.getLong(second) & NativeWords.ifTwo(oldLength))
+            ^ Long.expand(NativeWords.read(data, at), secondChanged * 0xff));
     Native.putLong(value, first);
     return at + Long.bitCount(secondChanged);
   }
 
   public static void skip(Input in, int length) {
-    int masks = Words.padded(length) / Long.BYTES;
+    int masks = NativeWords.padded(length) / Long.BYTES;
     int end = in.at + masks;
     for (int at = in.at; masks > 0; masks -= Long.BYTES, at += Long.BYTES) {
-      end += Long.bitCount(Words.read(in.data, at, masks));
+      end += Long.bitCount(NativeWords.read(in.data, at, masks));
     }
     in.at = end;
   }

@@ -6,7 +6,7 @@ import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.file.Base;
 import io.tidemark.storage.file.FileKind;
 import io.tidemark.storage.segment.Segment;
-import io.tidemark.storage.segment.Stack;
+import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.storage.shard.Checkpoint;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  * later with others, so that freeing memory never waits for an fsync. Safe from any thread.
  */
 final class Checkpointer {
-  private record Unsaved(Base base, Stack stack) {}
+  private record Unsaved(Base base, SegmentStack stack) {}
 
   private final NodeFiles files;
   private final AtomicLong writtenBytes = new AtomicLong();
@@ -39,7 +39,7 @@ final class Checkpointer {
    *
    * @param whileFrozen runs before the log position is chosen from which a restart goes on
    */
-  void write(Copy copy, Checkpoint.Reason reason, Runnable whileFrozen) {
+  void write(StoredReplica copy, Checkpoint.Reason reason, Runnable whileFrozen) {
     files.attempt(() -> {
       List<Long> created = new ArrayList<>();
       try (Checkpoint checkpoint = copy.state.freeze(reason)) {
@@ -48,8 +48,8 @@ final class Checkpointer {
           copy.rewrittenAtCollections = copy.state.size().collections();
         }
         whileFrozen.run();
-        Copy.Logged tail = copy.tail();
-        Stack stack = install(copy, checkpoint, created);
+        StoredReplica.Logged tail = copy.tail();
+        SegmentStack stack = install(copy, checkpoint, created);
         copy.neededFrom = tail.position();
         saveLater(copy, stack);
       } catch (EpochGone _) {
@@ -63,8 +63,8 @@ final class Checkpointer {
   }
 
   /** Gives up the archives that a claimed copy no longer needs. The next save deletes them. */
-  void dropReleasedArchives(Copy copy) {
-    Stack stack = copy.state.archives.dropReleased();
+  void dropReleasedArchives(StoredReplica copy) {
+    SegmentStack stack = copy.state.archives.dropReleased();
     if (stack != null) {
       saveLater(copy, stack);
     }
@@ -95,9 +95,9 @@ final class Checkpointer {
 
   /** A segment that has already been merged into another is deleted without ever being synced. */
   private void save(List<Unsaved> batch) {
-    Map<Long, Stack> latest = new TreeMap<>();
+    Map<Long, SegmentStack> latest = new TreeMap<>();
     batch.forEach(entry -> latest.put(entry.base().copy(), entry.stack()));
-    latest.values().forEach(Stack::sync);
+    latest.values().forEach(SegmentStack::sync);
     files.manifest.advance(batch.stream().map(Unsaved::base).toList());
     files.manifest.save();
   }
@@ -110,7 +110,7 @@ final class Checkpointer {
     }
   }
 
-  private void saveLater(Copy copy, Stack stack) {
+  private void saveLater(StoredReplica copy, SegmentStack stack) {
     Base base =
         new Base(copy.shard, copy.id, stack.ids(), stack.newest().horizon(), copy.neededFrom);
     synchronized (unsaved) {
@@ -118,7 +118,7 @@ final class Checkpointer {
     }
   }
 
-  private Stack install(Copy copy, Checkpoint checkpoint, List<Long> created) {
+  private SegmentStack install(StoredReplica copy, Checkpoint checkpoint, List<Long> created) {
     Segment segment = create(checkpoint::writeTo, created);
     Segment archive = null;
     try {

@@ -32,20 +32,20 @@ final class Compactor {
   private final NodeFiles files;
   private final Checkpointer checkpointer;
   private final Loop loop;
-  private final Supplier<List<Copy>> copies;
+  private final Supplier<List<StoredReplica>> copies;
   private final LogAllowance logAllowance;
   private final AtomicBoolean isScheduled = new AtomicBoolean();
   private final AtomicBoolean savesAll = new AtomicBoolean();
   private long reloggedBytes;
   private long pacedUpTo;
 
-  private record Turn(Copy copy, long neededFrom) {}
+  private record Turn(StoredReplica copy, long neededFrom) {}
 
   Compactor(
       NodeFiles files,
       Checkpointer checkpointer,
       Loop loop,
-      Supplier<List<Copy>> copies,
+      Supplier<List<StoredReplica>> copies,
       LogAllowance logAllowance) {
     this.files = files;
     this.checkpointer = checkpointer;
@@ -78,8 +78,8 @@ final class Compactor {
 
   /** Marks the copies whose segments hold much that has been deleted, dropped or unpinned. */
   void findBloat() {
-    List<Copy> all = copies.get();
-    for (Copy copy : all) {
+    List<StoredReplica> all = copies.get();
+    for (StoredReplica copy : all) {
       Size size = copy.state.size();
       long needed = size.liveBytes() + size.pinnedBytes();
       // In a spilled copy, newer segments hide rows of older ones all the time.
@@ -93,14 +93,14 @@ final class Compactor {
   }
 
   private void compact() {
-    List<Copy> all = copies.get();
+    List<StoredReplica> all = copies.get();
     long logged = loggedBytes();
     long allowance = logAllowance.bytes(all, logged, files.measureFreeBytes());
     limitLogFiles(allowance);
     long step = Math.max(1, allowance / Math.max(1, all.size()));
     pacedUpTo = Math.max(pacedUpTo, logged - allowance);
     int written = 0;
-    for (Copy copy : oldestFirst(all)) {
+    for (StoredReplica copy : oldestFirst(all)) {
       boolean isItsTurn = logged - pacedUpTo >= step;
       if (isDue(copy, isItsTurn, allowance) && fits(copy)) {
         pacedUpTo += isItsTurn ? step : 0;
@@ -114,7 +114,7 @@ final class Compactor {
   }
 
   /** Evictions move the positions meanwhile, and a sort needs them to stand still. */
-  private static List<Copy> oldestFirst(List<Copy> all) {
+  private static List<StoredReplica> oldestFirst(List<StoredReplica> all) {
     return all.stream()
         .map(copy -> new Turn(copy, copy.neededFrom))
         .sorted(Comparator.comparingLong(Turn::neededFrom))
@@ -123,7 +123,7 @@ final class Compactor {
   }
 
   /** A checkpoint frees the log only up to the horizon, so it is no use while that stands still. */
-  private boolean isDue(Copy copy, boolean isItsTurn, long allowance) {
+  private boolean isDue(StoredReplica copy, boolean isItsTurn, long allowance) {
     if (copy.needsRewrite || copy.state.needsArchive()) {
       return true;
     }
@@ -138,17 +138,17 @@ final class Compactor {
   }
 
   /** A write that fails would take the store out of service, and with it the commit of a DROP. */
-  private boolean fits(Copy copy) {
+  private boolean fits(StoredReplica copy) {
     Size size = copy.state.size();
     long dataBytes = size.liveBytes() + size.pinnedBytes();
     return files.hasRoomFor(dataBytes + dataBytes / 4, copy.state.stack().fileBytes());
   }
 
-  private boolean isStuck(Copy copy, long allowance) {
+  private boolean isStuck(StoredReplica copy, long allowance) {
     return copy.isStuckBefore(files.log.end() - allowance / 4);
   }
 
-  private void checkpoint(Copy copy, long allowance) {
+  private void checkpoint(StoredReplica copy, long allowance) {
     Checkpoint.Reason reason =
         copy.needsRewrite ? Checkpoint.Reason.REWRITE : Checkpoint.Reason.TRIM_LOG;
     Runnable relogIfStuck =
@@ -160,7 +160,7 @@ final class Compactor {
     copy.ifUnclaimed(() -> checkpointer.write(copy, reason, relogIfStuck));
   }
 
-  private void relogTail(Copy copy) {
+  private void relogTail(StoredReplica copy) {
     files.log.write();
     files.manifest.withBase(
         copy.shard,

@@ -27,7 +27,7 @@ final class Evictor {
   private final Budget budget;
   private final NodeFiles files;
   private final Checkpointer checkpointer;
-  private final Supplier<List<Copy>> copies;
+  private final Supplier<List<StoredReplica>> copies;
   private final Loop loop;
   private final AtomicBoolean isScheduled = new AtomicBoolean();
 
@@ -35,7 +35,7 @@ final class Evictor {
       Budget budget,
       NodeFiles files,
       Checkpointer checkpointer,
-      Supplier<List<Copy>> copies,
+      Supplier<List<StoredReplica>> copies,
       Loop loop) {
     this.budget = budget;
     this.files = files;
@@ -56,7 +56,7 @@ final class Evictor {
 
   /** Brings evicted tables back, as far as there is plenty of room for them. */
   void reload() {
-    for (Copy copy : copies.get()) {
+    for (StoredReplica copy : copies.get()) {
       if (copy.state.size().hasPartialTables() && budget.hasRoomToReload(0)) {
         try {
           copy.ifUnclaimed(() -> files.attempt(copy.state.spiller::reload));
@@ -80,11 +80,12 @@ final class Evictor {
 
   /** Tells whether there was anything to do. */
   private boolean evictOne() {
-    List<Copy> all = copies.get();
+    List<StoredReplica> all = copies.get();
     long rowMemory = all.stream().mapToLong(copy -> copy.state.size().rowMemory()).sum();
     long pinnedMemory = all.stream().mapToLong(copy -> copy.state.size().pinnedMemory()).sum();
     boolean pinsFirst = pinnedMemory > rowMemory / ROW_BYTES_PER_PINNED_BYTE;
-    Copy victim = best(all, pinsFirst ? copy -> copy.state.size().pinnedMemory() : Evictor::gain);
+    StoredReplica victim =
+        best(all, pinsFirst ? copy -> copy.state.size().pinnedMemory() : Evictor::gain);
     if (victim == null || files.failure() != null) {
       return false;
     }
@@ -98,7 +99,7 @@ final class Evictor {
     return true;
   }
 
-  private static void evictRows(Copy copy, long keptBytes) {
+  private static void evictRows(StoredReplica copy, long keptBytes) {
     Size before = copy.state.size();
     copy.state.spiller.evict(keptBytes);
     Size after = copy.state.size();
@@ -107,10 +108,11 @@ final class Evictor {
     copy.afterUselessEviction = wasUseful ? null : after;
   }
 
-  private static @Nullable Copy best(List<Copy> all, ToLongFunction<Copy> score) {
-    Copy best = null;
+  private static @Nullable StoredReplica best(
+      List<StoredReplica> all, ToLongFunction<StoredReplica> score) {
+    StoredReplica best = null;
     long bestScore = 0;
-    for (Copy copy : all) {
+    for (StoredReplica copy : all) {
       long candidate = copy.isClaimed() ? 0 : score.applyAsLong(copy);
       if (candidate > bestScore) {
         best = copy;
@@ -121,7 +123,7 @@ final class Evictor {
   }
 
   /** A few keys that change often make the estimate too low, so each copy is worth one try. */
-  private static long gain(Copy copy) {
+  private static long gain(StoredReplica copy) {
     Size size = copy.state.size();
     Size useless = copy.afterUselessEviction;
     long least = size.rowMemory() / ROW_BYTES_PER_USEFUL_BYTE;

@@ -12,7 +12,7 @@ import io.tidemark.storage.file.LogRecord;
 import io.tidemark.storage.format.Frame;
 import io.tidemark.storage.format.FrameFile;
 import io.tidemark.storage.format.Output;
-import io.tidemark.storage.shard.Epoch;
+import io.tidemark.storage.shard.EpochState;
 import io.tidemark.types.Stamp;
 import java.io.ByteArrayOutputStream;
 import java.io.UncheckedIOException;
@@ -27,22 +27,22 @@ final class Exporter implements Shard.Export {
   private static final int CHUNK_BYTES = 1 << 20;
 
   private final NodeFiles files;
-  private final Copy copy;
+  private final StoredReplica copy;
   private final Stamp theirHead;
   private final Output out = new Output();
-  private final Deque<Copy.Logged> deltas = new ArrayDeque<>();
+  private final Deque<StoredReplica.Logged> deltas = new ArrayDeque<>();
 
   /** Those that have yet to be sent, newest first. */
   private final Deque<FrameFile> segments = new ArrayDeque<>();
 
-  private Copy.Logged end;
+  private StoredReplica.Logged end;
   private @Nullable Base base;
   private @Nullable LogReader log;
 
   private @Nullable TransferPart part;
   private boolean started;
 
-  Exporter(NodeFiles files, Copy copy, Stamp theirHead, Copy.Logged end) {
+  Exporter(NodeFiles files, StoredReplica copy, Stamp theirHead, StoredReplica.Logged end) {
     this.files = files;
     this.copy = copy;
     this.theirHead = theirHead;
@@ -82,17 +82,17 @@ final class Exporter implements Shard.Export {
     files.manifest.withBase(copy.shard, copy.id, this::openFiles);
     Base start = requireNonNull(base);
     if (start.stamp().epoch() > end.stamp().epoch()) {
-      end = new Copy.Logged(start.stamp(), Epoch.NOT_LOGGED);
+      end = new StoredReplica.Logged(start.stamp(), EpochState.NOT_LOGGED);
     }
     long oldestUseful = Math.min(theirHead.epoch(), start.stamp().epoch());
-    Copy.Logged at = end;
+    StoredReplica.Logged at = end;
     while (!at.stamp().equals(theirHead) && at.stamp().epoch() > oldestUseful) {
       LogRecord.Append record = find(at);
       if (record == null) {
         break;
       }
       deltas.addFirst(at);
-      at = new Copy.Logged(record.predecessor(), record.previous());
+      at = new StoredReplica.Logged(record.predecessor(), record.previous());
     }
     if (at.stamp().equals(theirHead)) {
       return TransferPart.DELTAS;
@@ -166,11 +166,11 @@ final class Exporter implements Shard.Export {
     return TransferPart.DELTAS;
   }
 
-  private LogRecord.@Nullable Append find(Copy.Logged delta) {
+  private LogRecord.@Nullable Append find(StoredReplica.Logged delta) {
     return requireNonNull(log).find(delta.position(), copy.id, delta.stamp());
   }
 
-  private static StorageFailure lost(Copy.Logged delta) {
+  private static StorageFailure lost(StoredReplica.Logged delta) {
     return new StorageFailure("the log's record of %s is damaged".formatted(delta.stamp()), null);
   }
 }

@@ -26,11 +26,11 @@ final class LogAllowance {
 
   private record Sample(long nanos, long loggedBytes) {}
 
-  private final Limits limits;
+  private final StoreLimits limits;
   private final Clock clock;
   private final Deque<Sample> samples = new ArrayDeque<>();
 
-  LogAllowance(Limits limits, Clock clock) {
+  LogAllowance(StoreLimits limits, Clock clock) {
     this.limits = limits;
     this.clock = clock;
   }
@@ -39,7 +39,7 @@ final class LogAllowance {
     return limits.minLogBytes();
   }
 
-  long bytes(List<Copy> copies, long loggedBytes, long freeDiskBytes) {
+  long bytes(List<StoredReplica> copies, long loggedBytes, long freeDiskBytes) {
     long recent = recentBytes(loggedBytes);
     // The log outlasts its allowance by the seconds that the horizon and the compactor trail.
     long lag = 2 * least() + recent / LAGS_PER_BURST;
@@ -52,10 +52,10 @@ final class LogAllowance {
         Math.max(least(), burst), Math.min(roomBeside(copies, lag), limits.memoryBytes()));
   }
 
-  private static long roomBeside(List<Copy> copies, long lag) {
+  private static long roomBeside(List<StoredReplica> copies, long lag) {
     long live = 0;
     long room = 0;
-    for (Copy copy : copies) {
+    for (StoredReplica copy : copies) {
       Size size = copy.state.size();
       live += size.liveBytes();
       if (!copy.state.isSpilled()) {

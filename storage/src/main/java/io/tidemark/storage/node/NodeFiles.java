@@ -4,12 +4,12 @@ import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Loop;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.file.FileKind;
-import io.tidemark.storage.file.Log;
 import io.tidemark.storage.file.LogRecord;
 import io.tidemark.storage.file.Manifest;
+import io.tidemark.storage.file.WriteAheadLog;
 import io.tidemark.storage.memory.Budget;
 import io.tidemark.storage.segment.Segment;
-import io.tidemark.storage.segment.Stack;
+import io.tidemark.storage.segment.SegmentStack;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +31,7 @@ final class NodeFiles {
 
   final Disk folder;
   final Manifest manifest;
-  final Log log;
+  final WriteAheadLog log;
 
   private final Loop loop;
   private final ReentrantReadWriteLock closing = new ReentrantReadWriteLock();
@@ -56,11 +56,11 @@ final class NodeFiles {
   }
 
   /** Opens durable segments, or none of them. */
-  Stack openStack(List<Long> newestFirst) {
+  SegmentStack openStack(List<Long> newestFirst) {
     List<Segment> opened = new ArrayList<>();
     try {
       newestFirst.forEach(id -> opened.add(openSegment(id, true)));
-      return new Stack(opened);
+      return new SegmentStack(opened);
     } catch (RuntimeException e) {
       opened.forEach(Segment::release);
       throw e;

@@ -4,7 +4,7 @@ import io.tidemark.storage.Delta;
 import io.tidemark.storage.Shard;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
-import io.tidemark.storage.shard.Epoch;
+import io.tidemark.storage.shard.EpochState;
 import io.tidemark.storage.shard.ShardState;
 import io.tidemark.types.Stamp;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** A shard as its users see it. An import of the whole shard puts another copy behind it. */
 final class NodeShard implements Shard {
   private final NodeStore store;
-  volatile Copy copy;
+  volatile StoredReplica copy;
 
-  NodeShard(NodeStore store, Copy copy) {
+  NodeShard(NodeStore store, StoredReplica copy) {
     this.store = store;
     this.copy = copy;
   }
@@ -50,13 +50,13 @@ final class NodeShard implements Shard {
   @Override
   public @Nullable ShardReader snapshot(Stamp committed) {
     ShardState state = copy.state;
-    Epoch epoch = state.find(committed);
+    EpochState epoch = state.find(committed);
     return epoch == null ? null : state.reader(epoch);
   }
 
   @Override
   public Export export(Stamp theirHead, Stamp committed) {
-    Copy source = copy;
+    StoredReplica source = copy;
     boolean theyAreAhead =
         theirHead.epoch() > committed.epoch() && source.state.find(theirHead) != null;
     return new Exporter(

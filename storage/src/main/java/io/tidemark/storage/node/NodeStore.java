@@ -14,7 +14,7 @@ import io.tidemark.storage.file.LostFiles;
 import io.tidemark.storage.memory.Budget;
 import io.tidemark.storage.segment.Directory;
 import io.tidemark.storage.segment.Segment;
-import io.tidemark.storage.segment.Stack;
+import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.storage.shard.Holdings;
 import io.tidemark.storage.shard.ShardState;
 import io.tidemark.storage.shard.Size;
@@ -52,7 +52,7 @@ final class NodeStore implements Store {
   private volatile Retention retention = new Retention(Stamp.ORIGIN, 0, new long[0], _ -> false);
 
   /** The copies behind the shards, in their order. */
-  private volatile List<Copy> copies = List.of();
+  private volatile List<StoredReplica> copies = List.of();
 
   /** The shards again, for the look-up that every point read makes. */
   private volatile @Nullable NodeShard[] byNumber = {};
@@ -62,7 +62,7 @@ final class NodeStore implements Store {
 
   NodeStore(StoreOpener opener) {
     Platform platform = opener.platform;
-    Limits limits = opener.limits;
+    StoreLimits limits = opener.limits;
     logLoop = opener.loop("store-log");
     bulkLoop = opener.bulkLoop("store-compactor");
     budget = new Budget(limits.memoryBytes());
@@ -136,11 +136,11 @@ final class NodeStore implements Store {
     long live = 0;
     long pinned = 0;
     long segments = 0;
-    for (Copy copy : copies) {
+    for (StoredReplica copy : copies) {
       Size size = copy.state.size();
       live += size.liveBytes();
       pinned += size.pinnedBytes();
-      Stack stack = copy.state.stack();
+      SegmentStack stack = copy.state.stack();
       segments += stack.fileBytes();
       for (Segment archive : stack.separateArchives()) {
         pinned += archive.directory.sum(Directory.Part::dataBytes);
@@ -197,7 +197,7 @@ final class NodeStore implements Store {
   }
 
   /** Puts a copy that the manifest names in service, in place of any other of its shard. */
-  synchronized Shard admit(Copy copy) {
+  synchronized Shard admit(StoredReplica copy) {
     NodeShard admitted = new NodeShard(this, copy);
     release(shards.put(copy.shard, admitted));
     listCopies();
@@ -206,7 +206,7 @@ final class NodeStore implements Store {
 
   /** Puts an imported state behind a shard, in place of its copy. */
   synchronized void replace(NodeShard target, ShardState state) {
-    Copy old = target.copy;
+    StoredReplica old = target.copy;
     if (shards.get(old.shard) != target) {
       state.close();
       throw new StorageFailure("shard %d was removed during its import".formatted(old.shard), null);
@@ -225,14 +225,14 @@ final class NodeStore implements Store {
       loaders.add(opener.loop("store-loader-" + loaders.size()));
     }
     try {
-      new Restart(this, new Crew(loaders)).load();
+      new Restart(this, new ParallelJobs(loaders)).load();
     } catch (RuntimeException e) {
       close();
       throw e;
     }
   }
 
-  private Copy register(int shard, ShardState state) {
+  private StoredReplica register(int shard, ShardState state) {
     Base base =
         new Base(
             shard,
@@ -241,7 +241,7 @@ final class NodeStore implements Store {
             state.head().stamp(),
             files.log.end());
     files.manifest.add(base);
-    return new Copy(base, state, files, directory);
+    return new StoredReplica(base, state, files, directory);
   }
 
   private static void release(@Nullable NodeShard shard) {
@@ -271,7 +271,7 @@ final class NodeStore implements Store {
   /** Copies collect as they take deltas. This does it for those that take none. */
   private void sweep() {
     sweepIsScheduled.set(false);
-    for (Copy copy : copies) {
+    for (StoredReplica copy : copies) {
       if (!copy.collectIfIdle(retention)) {
         scheduleSweep();
       }

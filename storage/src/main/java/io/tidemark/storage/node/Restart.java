@@ -5,7 +5,7 @@ import io.tidemark.storage.file.Base;
 import io.tidemark.storage.file.FileKind;
 import io.tidemark.storage.file.LogReader;
 import io.tidemark.storage.file.LogRecord;
-import io.tidemark.storage.segment.Stack;
+import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.storage.shard.Spiller;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,15 +25,15 @@ final class Restart {
 
   private record Entry(LogRecord record, long position) {}
 
-  private record Replay(Copy copy, long start, List<Entry> entries) {}
+  private record Replay(StoredReplica copy, long start, List<Entry> entries) {}
 
   private final NodeStore store;
   private final NodeFiles files;
-  private final Crew crew;
+  private final ParallelJobs crew;
   private final Map<Long, Replay> replays = Collections.synchronizedMap(new TreeMap<>());
   private long batchBytes;
 
-  Restart(NodeStore store, Crew crew) {
+  Restart(NodeStore store, ParallelJobs crew) {
     this.store = store;
     this.files = store.files;
     this.crew = crew;
@@ -52,7 +52,7 @@ final class Restart {
   /** All directories are read first, so that the budget knows how many keys need filters. */
   private void loadSegments() {
     Set<Long> present = FileKind.SEGMENT.list(files.folder);
-    Map<Base, Stack> stacks = new LinkedHashMap<>();
+    Map<Base, SegmentStack> stacks = new LinkedHashMap<>();
     try {
       for (Base base : files.manifest.bases()) {
         dropIfDamaged(
@@ -69,13 +69,13 @@ final class Restart {
           List.copyOf(stacks.entrySet()),
           entry -> dropIfDamaged(entry.getKey(), () -> load(entry.getKey(), entry.getValue())));
     } finally {
-      stacks.values().forEach(Stack::release);
+      stacks.values().forEach(SegmentStack::release);
     }
   }
 
-  private void load(Base base, Stack stack) {
-    Copy copy =
-        new Copy(
+  private void load(Base base, SegmentStack stack) {
+    StoredReplica copy =
+        new StoredReplica(
             base,
             Spiller.open(base.shard(), store.budget, stack.retain()),
             files,

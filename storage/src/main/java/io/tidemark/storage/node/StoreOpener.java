@@ -15,10 +15,10 @@ public final class StoreOpener implements Supplier<Store> {
   public static final String FOLDER = "shards";
 
   final Platform platform;
-  final Limits limits;
+  final StoreLimits limits;
   private final Map<String, Loop> loops = new ConcurrentHashMap<>();
 
-  public StoreOpener(Platform platform, Limits limits) {
+  public StoreOpener(Platform platform, StoreLimits limits) {
     this.platform = platform;
     this.limits = limits;
   }

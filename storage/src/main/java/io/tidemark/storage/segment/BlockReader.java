@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and checks the blocks in a stretch of a segment, further ahead the longer it goes on. */
-final class BlockReader implements Records.Blocks {
+final class BlockReader implements RecordReader.Blocks {
   static final int MAX_READ_BYTES = 128 << 10;
 
   private final Segment segment;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class PartIndex {
-  private final Filter filter;
+  private final BloomFilter filter;
   private final boolean ordered;
   private final WordArray words;
   private final int entries;
@@ -32,12 +32,12 @@ final class PartIndex {
   private final int restAt;
 
   PartIndex(Segment segment, TableId table, Directory.Part part, double filterBits, Memory memory) {
-    filter = new Filter(part.keys(), filterBits);
+    filter = new BloomFilter(part.keys(), filterBits);
     ordered = table.ordered();
     long[] filterWords = new long[filter.length()];
     Entries built = new Entries(ordered);
     BlockReader blocks = segment.readAll(part);
-    Records records = new Records(blocks, Directory.NOTHING_OLDER);
+    RecordReader records = new RecordReader(blocks, Directory.NOTHING_OLDER);
     Key key = Key.of(table);
     Key previous = null;
     for (boolean startsBlock = true; records.next(); startsBlock = records.endsBlock()) {

@@ -1,9 +1,9 @@
 package io.tidemark.storage.segment;
 
+import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.format.Output;
-import io.tidemark.storage.format.Words;
-import io.tidemark.storage.table.Page;
 import io.tidemark.storage.table.Row;
+import io.tidemark.storage.table.RowPage;
 import io.tidemark.types.Stamp;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
@@ -78,7 +78,7 @@ public final class RecordWriter {
    * Does {@link #write} for a page's rows, as long as they are short and have versions from one up
    * to before a mark. Returns the index of the first other row.
    */
-  public int writeShort(Page page, int from, long firstVersion, long mark) {
+  public int writeShort(RowPage page, int from, long firstVersion, long mark) {
     int i = from;
     for (int end = i; i == end && i < page.size() && epochs.length > 0; ) {
       int first = i;
@@ -96,10 +96,10 @@ public final class RecordWriter {
           break;
         }
         data[at] = Varints.small(keyLength);
-        Words.load(row + Row.HEADER_BYTES, keyLength, data, at + 1);
+        NativeWords.load(row + Row.HEADER_BYTES, keyLength, data, at + 1);
         at += 1 + keyLength;
         data[at] = Varints.small(length);
-        Words.load(Row.shortValue(row, keyLength), length, data, at + 1);
+        NativeWords.load(Row.shortValue(row, keyLength), length, data, at + 1);
         at += 1 + length;
       }
       if (i > first) {

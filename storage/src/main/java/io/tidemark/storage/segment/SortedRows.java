@@ -1,8 +1,8 @@
 package io.tidemark.storage.segment;
 
 import io.tidemark.runtime.Disk;
-import io.tidemark.storage.ScanOrder;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.table.ScanOrder;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Stamp;
 import java.util.Comparator;

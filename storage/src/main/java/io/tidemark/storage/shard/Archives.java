@@ -1,7 +1,7 @@
 package io.tidemark.storage.shard;
 
 import io.tidemark.storage.segment.Segment;
-import io.tidemark.storage.segment.Stack;
+import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.types.Stamp;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +28,7 @@ public final class Archives {
    * Lets go of the archives whose pins are all released. Returns the new stack, which the caller
    * holds, or null if nothing changed. No checkpoint may run meanwhile.
    */
-  public @Nullable Stack dropReleased() {
+  public @Nullable SegmentStack dropReleased() {
     synchronized (tables) {
       List<Segment> all = tables.stack.archives();
       List<Segment> kept = all.stream().filter(each -> pinsOf(each).findAny().isPresent()).toList();
@@ -44,7 +44,7 @@ public final class Archives {
    * Returns the pins that the next checkpoint should archive. Those of queries come and go, so only
    * pins count that the last checkpoint saw too. The caller holds the monitor.
    */
-  List<Epoch> due() {
+  List<EpochState> due() {
     Size size = state.size();
     if (tables.isSpilled()
         || tables.stack.segments().isEmpty()
@@ -64,18 +64,18 @@ public final class Archives {
 
   /** Sends the readers of an archive's pins to it. The stack must hold it. */
   void attach(Segment archive) {
-    Stack alone = new Stack(List.of(archive));
+    SegmentStack alone = new SegmentStack(List.of(archive));
     tables.excludingReaders(() -> pinsOf(archive).forEach(pin -> pin.archive = alone));
   }
 
-  private Stream<Epoch> pinsOf(Segment archive) {
+  private Stream<EpochState> pinsOf(Segment archive) {
     List<Stamp> stamps = archive.directory.stamps();
     return stamps.stream().map(state.chain::find).filter(Objects::nonNull);
   }
 
   private void keep(List<Segment> archives) {
-    Stack old = tables.stack;
-    Stack next = old.withArchives(archives);
+    SegmentStack old = tables.stack;
+    SegmentStack next = old.withArchives(archives);
     tables.excludingReaders(() -> tables.stack = next);
     old.release();
   }

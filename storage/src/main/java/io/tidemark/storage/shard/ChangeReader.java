@@ -1,10 +1,10 @@
 package io.tidemark.storage.shard;
 
 import io.tidemark.storage.KeyRange;
-import io.tidemark.storage.ScanOrder;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.table.Row;
+import io.tidemark.storage.table.ScanOrder;
 import io.tidemark.types.BytesVector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeReader implements ShardReader {
   private final ShardState state;
-  private final Epoch earlier;
-  private final Epoch later;
+  private final EpochState earlier;
+  private final EpochState later;
   private final ShardReader shown;
   private final ShardReader other;
   private final Map<TableId, Optional<List<byte[]>>> touched = new HashMap<>();
 
-  ChangeReader(ShardState state, Epoch earlier, Epoch later, boolean showsEarlier) {
+  ChangeReader(ShardState state, EpochState earlier, EpochState later, boolean showsEarlier) {
     this.state = state;
     this.earlier = earlier;
     this.later = later;
@@ -108,7 +108,7 @@ final class ChangeReader implements ShardReader {
       if (state.tables.isClosed() || earlier.number() < state.chain.horizon().number()) {
         return Optional.empty();
       }
-      for (Epoch epoch : state.chain.between(earlier.number(), later.number())) {
+      for (EpochState epoch : state.chain.between(earlier.number(), later.number())) {
         for (UndoRun run : epoch.runs) {
           if (run.table.id.equals(table)) {
             // Each key has just one entry that the earlier epoch sees.

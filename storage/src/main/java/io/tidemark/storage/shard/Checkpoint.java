@@ -2,10 +2,10 @@ package io.tidemark.storage.shard;
 
 import io.tidemark.runtime.Disk;
 import io.tidemark.storage.segment.Directory;
-import io.tidemark.storage.segment.Merge;
-import io.tidemark.storage.segment.Records;
+import io.tidemark.storage.segment.MergingIterator;
+import io.tidemark.storage.segment.RecordReader;
+import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.storage.segment.SegmentWriter;
-import io.tidemark.storage.segment.Stack;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,15 +28,15 @@ public final class Checkpoint implements AutoCloseable {
 
   private static final int USUAL_RECORD_BYTES = 32;
 
-  final Epoch horizon;
+  final EpochState horizon;
   final int mergedCount;
 
   /** Whether memory will rely on the new segment. */
   final boolean spills;
 
   private final Tables tables;
-  private final Stack stack;
-  private final List<Epoch> archived;
+  private final SegmentStack stack;
+  private final List<EpochState> archived;
   private final VersionWriter versions;
   private final Map<Table, Long> liveBytes = new LinkedHashMap<>();
   private final boolean isFromMemoryAlone;
@@ -48,13 +48,18 @@ public final class Checkpoint implements AutoCloseable {
    * @param archived the pins that go to an archive instead
    * @param isArchive whether the horizon is a pin too, and the segment is to stay for its pins
    */
-  Checkpoint(Tables tables, Chain chain, Reason reason, List<Epoch> archived, boolean isArchive) {
+  Checkpoint(
+      Tables tables,
+      EpochChain chain,
+      Reason reason,
+      List<EpochState> archived,
+      boolean isArchive) {
     this.isArchive = isArchive;
     this.archived = archived;
     this.tables = tables;
     stack = tables.stack.retain();
     horizon = chain.horizon();
-    List<Epoch> pins =
+    List<EpochState> pins =
         chain.unarchivedPins().stream().filter(pin -> !archived.contains(pin)).toList();
     tables.all().forEach(table -> liveBytes.put(table, table.liveBytes));
     for (UndoRun run : tables.runsOf(chain.between(horizon.number(), Long.MAX_VALUE)).reversed()) {
@@ -133,10 +138,10 @@ public final class Checkpoint implements AutoCloseable {
     return Math.min(rows, horizon.changes - tables.changesOnDisk) * USUAL_RECORD_BYTES;
   }
 
-  private Merge merge(Table table) {
+  private MergingIterator merge(Table table) {
     long after = stack.newest().horizon().epoch();
-    return new Merge(table.id)
-        .add(new Records(versions.blocksOf(table, after), after))
+    return new MergingIterator(table.id)
+        .add(new RecordReader(versions.blocksOf(table, after), after))
         .addAll(stack.segments().subList(0, mergedCount));
   }
 }

@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.format.Input;
 import io.tidemark.storage.format.Output;
-import io.tidemark.storage.segment.Merge;
+import io.tidemark.storage.segment.MergingIterator;
+import io.tidemark.storage.segment.RecordReader;
 import io.tidemark.storage.segment.RecordWriter;
-import io.tidemark.storage.segment.Records;
-import io.tidemark.storage.segment.Stack;
-import io.tidemark.storage.table.Cursor;
+import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.storage.table.Key;
-import io.tidemark.storage.table.Page;
+import io.tidemark.storage.table.RowPage;
+import io.tidemark.storage.table.ScanPosition;
 import io.tidemark.types.BytesVector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,17 +19,17 @@ import org.jspecify.annotations.Nullable;
 /** Scans a table whose rows are partly in memory and partly in one stack of segments. */
 final class ColdScan {
   private final Tables tables;
-  private final Stack stack;
+  private final SegmentStack stack;
   private final TableId id;
-  private final Epoch epoch;
-  private final Cursor start;
+  private final EpochState epoch;
+  private final ScanPosition start;
   private final Scan scan;
   private final Output page = new Output();
   private final RecordWriter records;
   private int pageRows;
   private boolean stackChanged;
 
-  ColdScan(Tables tables, Stack stack, TableId id, Epoch epoch, Cursor start) {
+  ColdScan(Tables tables, SegmentStack stack, TableId id, EpochState epoch, ScanPosition start) {
     this.tables = tables;
     this.stack = stack;
     this.id = id;
@@ -44,11 +44,11 @@ final class ColdScan {
    * memory for a newer stack, with which the caller must go on.
    */
   boolean append(int limit, boolean mayBlock, BytesVector keys, BytesVector values) {
-    pageRows = Math.min(limit, Page.MAX_ROWS);
+    pageRows = Math.min(limit, RowPage.MAX_ROWS);
     Key from = start.firstKey(id);
-    Merge merge =
-        new Merge(id)
-            .add(new Records(() -> readMemory(mayBlock), 0))
+    MergingIterator merge =
+        new MergingIterator(id)
+            .add(new RecordReader(() -> readMemory(mayBlock), 0))
             .addFrom(stack, epoch.number(), from, mayBlock);
     boolean started = from == null;
     for (int count = 0; count < limit && merge.next() && !stackChanged; ) {
@@ -73,8 +73,8 @@ final class ColdScan {
         stackChanged = true;
         return null;
       }
-      Page rows = scan.next(table, pageRows);
-      pageRows = Math.min(2 * pageRows, Page.MAX_ROWS);
+      RowPage rows = scan.next(table, pageRows);
+      pageRows = Math.min(2 * pageRows, RowPage.MAX_ROWS);
       page.clear();
       for (int i = 0; i < rows.size(); i++) {
         records.write(rows.row(i));

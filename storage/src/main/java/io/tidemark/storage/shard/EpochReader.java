@@ -3,12 +3,12 @@ package io.tidemark.storage.shard;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
-import io.tidemark.storage.segment.Lookup;
-import io.tidemark.storage.segment.Stack;
-import io.tidemark.storage.table.Cursor;
-import io.tidemark.storage.table.Page;
+import io.tidemark.storage.segment.SegmentLookup;
+import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
+import io.tidemark.storage.table.RowPage;
+import io.tidemark.storage.table.ScanPosition;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
 import java.util.List;
@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 class EpochReader implements ShardReader {
   final Tables tables;
-  private final Epoch epoch;
+  private final EpochState epoch;
   private final boolean mayBlock;
 
-  EpochReader(Tables tables, Epoch epoch, boolean mayBlock) {
+  EpochReader(Tables tables, EpochState epoch, boolean mayBlock) {
     this.tables = tables;
     this.epoch = epoch;
     this.mayBlock = mayBlock;
@@ -57,7 +57,7 @@ class EpochReader implements ShardReader {
     values.reserve(firstValue + keys.size);
     Probes probes = null;
     for (int next = 0; next < keys.size; ) {
-      Stack stack = null;
+      SegmentStack stack = null;
       IntStream.Builder misses;
       long ticket = tables.beginRead(epoch, mayBlock);
       try {
@@ -88,7 +88,7 @@ class EpochReader implements ShardReader {
       }
       if (misses != null && stack != null) {
         try {
-          new Lookup(stack, id, epoch.number(), mayBlock)
+          new SegmentLookup(stack, id, epoch.number(), mayBlock)
               .fill(keys, misses.build().toArray(), values, firstValue);
         } finally {
           stack.release();
@@ -109,10 +109,10 @@ class EpochReader implements ShardReader {
     if (!id.ordered() && (range.from().length > 0 || range.to() != null)) {
       throw new InvariantViolation("a scan asked for a range of the unordered " + id);
     }
-    Scan scan = new Scan(new Cursor(range, after), epoch, tables);
+    Scan scan = new Scan(new ScanPosition(range, after), epoch, tables);
     int first = keys.size;
     while (keys.size - first < limit && !scan.isFinished()) {
-      Stack stack;
+      SegmentStack stack;
       long ticket = tables.beginRead(epoch, mayBlock);
       try {
         Table table = tables.find(id);
@@ -128,7 +128,7 @@ class EpochReader implements ShardReader {
         tables.endRead(ticket);
       }
       try {
-        Cursor cursor = new Cursor(range, lastKey(keys, first, after));
+        ScanPosition cursor = new ScanPosition(range, lastKey(keys, first, after));
         if (new ColdScan(tables, stack, id, epoch, cursor)
             .append(limit - (keys.size - first), mayBlock, keys, values)) {
           break;
@@ -136,7 +136,7 @@ class EpochReader implements ShardReader {
       } finally {
         stack.release();
       }
-      scan = new Scan(new Cursor(range, lastKey(keys, first, after)), epoch, tables);
+      scan = new Scan(new ScanPosition(range, lastKey(keys, first, after)), epoch, tables);
     }
     return keys.size - first;
   }
@@ -145,7 +145,7 @@ class EpochReader implements ShardReader {
   public int scanBackward(
       TableId id, KeyRange range, int limit, BytesVector keys, BytesVector values) {
     int end = keys.size + limit;
-    Page page = new Page();
+    RowPage page = new RowPage();
     while (keys.size < end) {
       long ticket = tables.beginRead(epoch, mayBlock);
       try {
@@ -156,7 +156,7 @@ class EpochReader implements ShardReader {
         if (needsDisk(table) || (epoch.pinned && table.history != null)) {
           break;
         }
-        table.rows.collectBackward(range, Math.min(end - keys.size, Page.MAX_ROWS), page);
+        table.rows.collectBackward(range, Math.min(end - keys.size, RowPage.MAX_ROWS), page);
         range =
             page.isLast()
                 ? range
@@ -181,14 +181,14 @@ class EpochReader implements ShardReader {
     return table.isPartial || (epoch.pinned && (tables.isSpilled() || epoch.archive != null));
   }
 
-  private Stack retainStack() {
+  private SegmentStack retainStack() {
     return Objects.requireNonNullElse(epoch.archive, tables.stack).retain();
   }
 
   /** Appends a value for each key, and returns the keys whose values the segments must set. */
   private IntStream.@Nullable Builder read(
       Table table, Probes probes, int from, int to, BytesVector values) {
-    History history = epoch.pinned ? table.history : null;
+    PinnedVersions history = epoch.pinned ? table.history : null;
     boolean needsDisk = needsDisk(table);
     IntStream.Builder misses = null;
     for (int i = probes.addShortValues(from, to, epoch.mark, values);

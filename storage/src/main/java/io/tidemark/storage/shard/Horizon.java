@@ -9,7 +9,7 @@ import java.util.Arrays;
  * @param pins sorted epoch numbers
  */
 public record Horizon(long epoch, long[] pins) {
-  boolean keeps(Epoch old) {
+  boolean keeps(EpochState old) {
     return Arrays.binarySearch(pins, old.number()) >= 0;
   }
 }

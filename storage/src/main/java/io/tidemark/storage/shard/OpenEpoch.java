@@ -4,9 +4,9 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.format.Frame;
 import io.tidemark.storage.format.Input;
+import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.format.Output;
 import io.tidemark.storage.format.Patch;
-import io.tidemark.storage.format.Words;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.BytesVector;
@@ -44,7 +44,7 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
   OpenEpoch(Tables tables) {
     super(
         tables,
-        new Epoch(new Stamp(Long.MAX_VALUE, Long.MAX_VALUE), Long.MAX_VALUE, 0, List.of()),
+        new EpochState(new Stamp(Long.MAX_VALUE, Long.MAX_VALUE), Long.MAX_VALUE, 0, List.of()),
         true);
     residency = new Residency(tables);
     Frame.DELTA.begin(delta);
@@ -175,7 +175,7 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
     int length = values.isNull(index) ? Row.DELETED : values.lengths[index];
     int start = values.starts[index];
     if (length == oldLength
-        && (old == Row.NONE || Words.equal(Row.value(old), values.data, start, length))) {
+        && (old == Row.NONE || NativeWords.equal(Row.value(old), values.data, start, length))) {
       return;
     }
     boolean wasCold = table.isPartial && Row.version(old) < tables.diskMark;

@@ -24,12 +24,12 @@ final class PinWait {
   private static final int CATCH_UP_EPOCHS = 4;
 
   private final Tables tables;
-  private final Chain chain;
+  private final EpochChain chain;
   private final Budget budget;
   private Horizon wanted = new Horizon(0, new long[0]);
   private volatile boolean needsArchive;
 
-  PinWait(Tables tables, Chain chain, Budget budget) {
+  PinWait(Tables tables, EpochChain chain, Budget budget) {
     this.tables = tables;
     this.chain = chain;
     this.budget = budget;
@@ -53,11 +53,11 @@ final class PinWait {
     if (target.pins()[target.pins().length - 1] < chain.horizon().number()) {
       return target;
     }
-    List<Epoch> waiting = waitingPins();
+    List<EpochState> waiting = waitingPins();
     if (waiting.isEmpty()) {
       return target;
     }
-    Epoch pin = waiting.getFirst();
+    EpochState pin = waiting.getFirst();
     long undoBytes = tables.undo.heldBytes();
     // From 3/8 to 7/8, so that the copies of a node do not all write their archives at once.
     long limitBytes = rowMemory * (24 + tables.shard % 32) / 64;
@@ -75,11 +75,11 @@ final class PinWait {
   /** Ends the wait, and returns the horizon at which one segment holds all pins that waited. */
   Horizon forArchive() {
     needsArchive = false;
-    List<Epoch> waiting = waitingPins();
+    List<EpochState> waiting = waitingPins();
     return new Horizon(waiting.isEmpty() ? 0 : waiting.getLast().number(), wanted.pins());
   }
 
-  private List<Epoch> waitingPins() {
+  private List<EpochState> waitingPins() {
     return chain.among(wanted.pins(), chain.horizon().number(), wanted.epoch()).stream()
         .filter(pin -> pin.archive == null)
         .toList();

@@ -1,10 +1,10 @@
 package io.tidemark.storage.shard;
 
-import io.tidemark.storage.format.Words;
+import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.segment.Directory;
-import io.tidemark.storage.segment.Lookup;
-import io.tidemark.storage.segment.Merge;
-import io.tidemark.storage.segment.Stack;
+import io.tidemark.storage.segment.MergingIterator;
+import io.tidemark.storage.segment.SegmentLookup;
+import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.storage.table.Key;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
@@ -58,7 +58,7 @@ final class Residency {
     if (missing.size > 0) {
       BytesVector values = new BytesVector();
       values.reset(missing.size);
-      new Lookup(tables.stack, table.id, Long.MAX_VALUE, true)
+      new SegmentLookup(tables.stack, table.id, Long.MAX_VALUE, true)
           .fill(missing, IntStream.range(0, missing.size).toArray(), values, 0);
       addClean(table, missing, values);
     }
@@ -68,10 +68,10 @@ final class Residency {
    * Makes a table whole in memory, while changes and reads go on. The caller does not hold the
    * monitor, and lets no checkpoint run meanwhile.
    */
-  void load(Table table, Stack stack) {
+  void load(Table table, SegmentStack stack) {
     int room = Math.toIntExact(stack.sum(table.id, Directory.Part::keys));
     ifStillThere(table, () -> table.rows.reserve(room, tables::excludingReaders));
-    Merge merge = new Merge(table.id).addAll(stack.segments());
+    MergingIterator merge = new MergingIterator(table.id).addAll(stack.segments());
     BytesVector keys = new BytesVector();
     BytesVector values = new BytesVector();
     Runnable add = () -> addClean(table, keys, values);
@@ -166,7 +166,7 @@ final class Residency {
               long row = rows.add(slot, key, Row.bytes(keys.lengths[i], length));
               Row.setVersion(row, version);
               Row.setValueLength(row, length);
-              Words.store(values.data, values.starts[i], length, Row.value(row));
+              NativeWords.store(values.data, values.starts[i], length, Row.value(row));
               table.keptTombstones += length == Row.DELETED ? 1 : 0;
             }
           }

@@ -1,18 +1,18 @@
 package io.tidemark.storage.shard;
 
 import io.tidemark.storage.memory.Prefetch;
-import io.tidemark.storage.table.Cursor;
-import io.tidemark.storage.table.Page;
 import io.tidemark.storage.table.Row;
+import io.tidemark.storage.table.RowPage;
+import io.tidemark.storage.table.ScanPosition;
 
 /** Finds the rows and tombstones that an epoch sees of one table in memory, a page at a time. */
 final class Scan {
-  private final Cursor cursor;
-  private final Epoch epoch;
+  private final ScanPosition cursor;
+  private final EpochState epoch;
   private final Tables tables;
-  private final Page newest = new Page();
-  private final Page pinned = new Page();
-  private final Page visible = new Page();
+  private final RowPage newest = new RowPage();
+  private final RowPage pinned = new RowPage();
+  private final RowPage visible = new RowPage();
   private int[] doubtful = {};
   private int doubtfulCount;
   private int[] walking = {};
@@ -24,7 +24,7 @@ final class Scan {
     void accept(long recent, long history);
   }
 
-  Scan(Cursor cursor, Epoch epoch, Tables tables) {
+  Scan(ScanPosition cursor, EpochState epoch, Tables tables) {
     this.cursor = cursor;
     this.epoch = epoch;
     this.tables = tables;
@@ -38,10 +38,10 @@ final class Scan {
    * Returns up to this many rows, and perhaps none although more follow. The caller holds the
    * shared lock until it has read them.
    */
-  Page next(Table table, int limit) {
+  RowPage next(Table table, int limit) {
     limit = Math.min(limit, table.rows.rowsPerPage());
     collect(table, limit);
-    History history = table.history;
+    PinnedVersions history = table.history;
     if (history != null && epoch.pinned) {
       merge(history, limit, this::addVisible);
       return visible;
@@ -54,9 +54,9 @@ final class Scan {
   }
 
   /** Hands over the next page of keys that are in the rows, in the history, or in both. */
-  void nextVersions(Table table, History history, Versions action) {
-    collect(table, Page.MAX_ROWS);
-    merge(history, Page.MAX_ROWS, action);
+  void nextVersions(Table table, PinnedVersions history, Versions action) {
+    collect(table, RowPage.MAX_ROWS);
+    merge(history, RowPage.MAX_ROWS, action);
   }
 
   /**
@@ -124,7 +124,7 @@ final class Scan {
   }
 
   /** Merges the two pages as far as both are known. */
-  private void merge(History history, int limit, Versions action) {
+  private void merge(PinnedVersions history, int limit, Versions action) {
     visible.reset(limit);
     history.rows.collect(cursor, limit, pinned);
     int i = 0;
@@ -147,7 +147,7 @@ final class Scan {
   }
 
   private void addVisible(long recent, long history) {
-    addIfPresent(recent != Row.NONE ? recent : History.visible(history, epoch.mark));
+    addIfPresent(recent != Row.NONE ? recent : PinnedVersions.visible(history, epoch.mark));
   }
 
   private void addIfPresent(long row) {

@@ -18,7 +18,10 @@ public final class ScatteredReads {
 
   private ScatteredReads() {}
 
-  /** Works as {@link ShardReader#prefetch} does. */
+  /**
+   * Makes the coming gets of some keys cheaper, each of which is for a reader of its own, or for
+   * none. It waits for nothing and changes nothing.
+   */
   public static void prefetch(@Nullable ShardReader[] readers, TableId table, BytesVector keys) {
     Tables[] shards = new Tables[KEYS_AT_ONCE];
     int[] indexes = new int[KEYS_AT_ONCE];

@@ -6,7 +6,7 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableDirectory;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.memory.Budget;
-import io.tidemark.storage.segment.Stack;
+import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.Stamp;
@@ -21,9 +21,9 @@ public final class ShardState {
   public final Archives archives;
 
   final Tables tables;
-  final Chain chain;
+  final EpochChain chain;
   private final OpenEpoch open;
-  final Collector collector;
+  final GarbageCollector collector;
   private final PinWait pinWait;
   private TableDirectory directory = new TableDirectory();
   private final Amortiser measuring;
@@ -39,13 +39,13 @@ public final class ShardState {
   }
 
   ShardState(int shard, Budget budget, List<Stamp> pinsAndHorizon) {
-    chain = new Chain(pinsAndHorizon);
+    chain = new EpochChain(pinsAndHorizon);
     tables = new Tables(shard, budget.memory, chain.horizon().mark);
     open = new OpenEpoch(tables);
     measuring = new Amortiser(tables);
     dropping = new Amortiser(tables);
     repacking = new Amortiser(tables);
-    collector = new Collector(tables, chain);
+    collector = new GarbageCollector(tables, chain);
     pinWait = new PinWait(tables, chain, budget);
     spiller = new Spiller(this, budget);
     archives = new Archives(this);
@@ -60,11 +60,11 @@ public final class ShardState {
     }
   }
 
-  public Epoch head() {
+  public EpochState head() {
     return chain.head();
   }
 
-  public @Nullable Epoch find(Stamp stamp) {
+  public @Nullable EpochState find(Stamp stamp) {
     return chain.find(stamp);
   }
 
@@ -73,7 +73,7 @@ public final class ShardState {
   }
 
   /** Returns the segments, only to look at their sizes: they may be closed at any time. */
-  public Stack stack() {
+  public SegmentStack stack() {
     return tables.stack;
   }
 
@@ -83,7 +83,7 @@ public final class ShardState {
 
   public void addTo(Holdings holdings) {
     synchronized (tables) {
-      new Census(tables, chain).addTo(holdings);
+      new UsageCounter(tables, chain).addTo(holdings);
     }
   }
 
@@ -91,11 +91,11 @@ public final class ShardState {
     return open;
   }
 
-  public ShardReader reader(Epoch epoch) {
+  public ShardReader reader(EpochState epoch) {
     return new EpochReader(tables, epoch, true) {
       @Override
       public ShardReader changedSince(long earlierEpoch, boolean before) {
-        List<Epoch> earlier =
+        List<EpochState> earlier =
             chain.between(earlierEpoch - 1, Math.min(earlierEpoch, epoch.number()));
         if (earlier.isEmpty()) {
           throw new EpochGone(
@@ -108,7 +108,7 @@ public final class ShardState {
   }
 
   /** Returns the epochs from the horizon to the head. */
-  public List<Epoch> recentEpochs() {
+  public List<EpochState> recentEpochs() {
     synchronized (tables) {
       return chain.between(chain.horizon().number() - 1, Long.MAX_VALUE);
     }
@@ -117,7 +117,7 @@ public final class ShardState {
   public Horizon horizon() {
     synchronized (tables) {
       return new Horizon(
-          chain.horizon().number(), chain.pins().stream().mapToLong(Epoch::number).toArray());
+          chain.horizon().number(), chain.pins().stream().mapToLong(EpochState::number).toArray());
     }
   }
 
@@ -157,7 +157,7 @@ public final class ShardState {
             "shard %d cannot roll back to epoch %d: %s is committed"
                 .formatted(tables.shard, epoch, chain.horizon().stamp));
       }
-      List<Epoch> discarded = chain.between(epoch, Long.MAX_VALUE);
+      List<EpochState> discarded = chain.between(epoch, Long.MAX_VALUE);
       List<UndoRun> runs = tables.runsOf(discarded);
       tables.undo.takeOpenRuns();
       discarded.forEach(chain::discard);
@@ -236,7 +236,7 @@ public final class ShardState {
   }
 
   void measure() {
-    size = new Census(tables, chain).measure(collections);
+    size = new UsageCounter(tables, chain).measure(collections);
   }
 
   private void measureIfDue() {
@@ -266,7 +266,7 @@ public final class ShardState {
   private void advance(Stamp stamp) {
     List<UndoRun> runs = tables.undo.takeOpenRuns();
     runs.forEach(run -> directory.changed(run.table.id, tables.shard, stamp.epoch()));
-    chain.append(new Epoch(stamp, tables.undo.end(), tables.changes, runs));
+    chain.append(new EpochState(stamp, tables.undo.end(), tables.changes, runs));
     measureIfDue();
   }
 

@@ -1,9 +1,9 @@
 package io.tidemark.storage.shard;
 
 import io.tidemark.storage.format.Input;
+import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.format.Output;
 import io.tidemark.storage.format.Patch;
-import io.tidemark.storage.format.Words;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
@@ -106,11 +106,12 @@ final class ShortRows {
       changesOut[changeAt] = Varints.small(length);
       if (bytes == Row.COMPACT_BYTES) {
         long last = Row.lastCompactWord(row);
-        long first = Words.read(data, start, length);
-        long second = Words.readSecond(data, start, length);
+        long first = NativeWords.read(data, start, length);
+        long second = NativeWords.readSecond(data, start, length);
         long firstChange = first ^ Native.getLong(value);
         long secondChange =
-            second ^ (Native.getLong(last) & Words.ifTwo(oldLength) & Words.ifTwo(length));
+            second
+                ^ (Native.getLong(last) & NativeWords.ifTwo(oldLength) & NativeWords.ifTwo(length));
         if ((firstChange | secondChange | (length - oldLength)) == 0) {
           continue;
         }
@@ -118,14 +119,14 @@ final class ShortRows {
         Native.putLong(last, second);
         Native.putLong(value, first);
         changeAt = Patch.writeShort(changesOut, changeAt + 1, length, firstChange, secondChange);
-      } else if (length != oldLength || !Words.equal(value, data, start, length)) {
+      } else if (length != oldLength || !NativeWords.equal(value, data, start, length)) {
         save(row, bytes, version + shift, Row.header(version, keyLength, length));
         changeAt = Patch.write(changesOut, changeAt + 1, value, oldLength, data, start, length);
       } else {
         continue;
       }
       keysOut[keyAt] = Varints.small(keyLength);
-      Words.load(row + Row.HEADER_BYTES, keyLength, keysOut, keyAt + 1);
+      NativeWords.load(row + Row.HEADER_BYTES, keyLength, keysOut, keyAt + 1);
       keyAt += 1 + keyLength;
       version += bytes;
       growth += length - oldLength;

@@ -2,7 +2,7 @@ package io.tidemark.storage.shard;
 
 import io.tidemark.storage.memory.Budget;
 import io.tidemark.storage.segment.Segment;
-import io.tidemark.storage.segment.Stack;
+import io.tidemark.storage.segment.SegmentStack;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,7 @@ public final class Spiller {
    * Makes a shard from its segments, checks them all, and loads what fits. It takes over the
    * caller's hold on the stack, even if it fails.
    */
-  public static ShardState open(int shard, Budget budget, Stack stack) {
+  public static ShardState open(int shard, Budget budget, SegmentStack stack) {
     if (stack.segments().isEmpty()) {
       return new ShardState(shard, budget);
     }
@@ -51,7 +51,7 @@ public final class Spiller {
    * @param archive that of the pins which the checkpoint left out, or the segment's own file again
    * @throws EpochGone if the shard has been closed
    */
-  public Stack install(Checkpoint checkpoint, Segment segment, @Nullable Segment archive) {
+  public SegmentStack install(Checkpoint checkpoint, Segment segment, @Nullable Segment archive) {
     if (archive != null) {
       archive.indexAsArchive();
     }
@@ -60,8 +60,8 @@ public final class Spiller {
     }
     synchronized (tables) {
       tables.endRead(tables.beginRead(checkpoint.horizon));
-      Stack old = tables.stack;
-      Stack next = old.replacing(checkpoint.mergedCount, segment);
+      SegmentStack old = tables.stack;
+      SegmentStack next = old.replacing(checkpoint.mergedCount, segment);
       tables.excludingReaders(() -> {
         tables.stack = next;
         tables.diskMark = checkpoint.spills ? checkpoint.horizon.mark : 0;
@@ -93,7 +93,7 @@ public final class Spiller {
   /** Makes the tables whole for which there is room again. That may take two calls. */
   public void reload() {
     for (Table table = nextToLoad(); table != null; table = nextToLoad()) {
-      Stack stack;
+      SegmentStack stack;
       synchronized (tables) {
         stack = tables.stack.retain();
       }
@@ -119,7 +119,7 @@ public final class Spiller {
     }
   }
 
-  private void restore(Stack stack) {
+  private void restore(SegmentStack stack) {
     tables.stack = stack;
     tables.diskMark = state.chain.horizon().mark;
     stack.check(tables.shard);

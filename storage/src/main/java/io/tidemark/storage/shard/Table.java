@@ -1,7 +1,7 @@
 package io.tidemark.storage.shard;
 
 import io.tidemark.storage.TableId;
-import io.tidemark.storage.format.Words;
+import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.storage.table.Key;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Table {
   final TableId id;
   RowMap rows;
-  @Nullable History history;
+  @Nullable PinnedVersions history;
 
   /** Bytes of the newest keys and values. */
   long liveBytes;
@@ -76,7 +76,7 @@ final class Table {
     Row.setVersion(row, version);
     Row.setValueLength(row, valueLength);
     if (moves) {
-      int keptBytes = Words.padded(Math.min(oldLength, valueLength));
+      int keptBytes = NativeWords.padded(Math.min(oldLength, valueLength));
       Native.copyWords(Row.value(undo.entry(version)), Row.value(row), keptBytes);
     }
     liveBytes += Row.dataBytes(key.length(), valueLength) - Row.dataBytes(key.length(), oldLength);

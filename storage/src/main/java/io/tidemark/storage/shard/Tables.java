@@ -6,7 +6,7 @@ import io.tidemark.storage.NotInMemory;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.memory.Memory;
-import io.tidemark.storage.segment.Stack;
+import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.storage.table.Key;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
@@ -40,7 +40,7 @@ final class Tables {
   final UndoLog undo;
 
   /** Changed only while readers are excluded, as is {@link #diskMark}. */
-  volatile Stack stack = Stack.EMPTY;
+  volatile SegmentStack stack = SegmentStack.EMPTY;
 
   /**
    * The segments hold all versions below this one. It is zero while memory does not rely on them.
@@ -63,12 +63,12 @@ final class Tables {
   }
 
   /** Takes the shared lock, and returns what {@link #endRead} needs. */
-  long beginRead(Epoch epoch) {
+  long beginRead(EpochState epoch) {
     return beginRead(epoch, true);
   }
 
   /** A reader that must not block gives up on a writer that has lost its processor. */
-  long beginRead(Epoch epoch, boolean mayBlock) {
+  long beginRead(EpochState epoch, boolean mayBlock) {
     long ticket = lock.tryReadLock();
     for (int spins = 0; ticket == 0 && spins < MAX_SPINS; spins++) {
       Thread.onSpinWait();
@@ -186,7 +186,7 @@ final class Tables {
    * and the segments must be asked. A tombstone of version zero says only that the key was not in
    * memory. A clean one may be the answer to a later look at the disk, which tells a pin nothing.
    */
-  long visible(long newest, Epoch epoch) {
+  long visible(long newest, EpochState epoch) {
     long row = undo.visible(newest, epoch.mark);
     if (row == Row.NONE || !Row.isDeleted(row)) {
       return row;
@@ -196,7 +196,7 @@ final class Tables {
   }
 
   /** Returns the runs of these epochs and of the open one, oldest first. */
-  List<UndoRun> runsOf(List<Epoch> epochs) {
+  List<UndoRun> runsOf(List<EpochState> epochs) {
     return Stream.concat(
             epochs.stream().flatMap(epoch -> epoch.runs.stream()), undo.openRuns().stream())
         .toList();
@@ -221,8 +221,8 @@ final class Tables {
     old.free();
   }
 
-  void replaceHistory(Table table, @Nullable History next) {
-    History old = table.history;
+  void replaceHistory(Table table, @Nullable PinnedVersions next) {
+    PinnedVersions old = table.history;
     if (old != next) {
       excludingReaders(() -> table.history = next);
     }
@@ -247,7 +247,7 @@ final class Tables {
       all().forEach(this::drop);
       undo.free();
       stack.release();
-      stack = Stack.EMPTY;
+      stack = SegmentStack.EMPTY;
       diskMark = 0;
     }
   }

@@ -1,9 +1,9 @@
 package io.tidemark.storage.shard;
 
 import io.tidemark.storage.StorageFailure;
+import io.tidemark.storage.memory.FifoMemory;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.memory.Native;
-import io.tidemark.storage.memory.Tape;
 import io.tidemark.storage.table.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +21,7 @@ final class UndoLog {
   /** Over a year of changes as fast as one shard can take them. */
   private static final long MAX_RUN_START = Row.MAX_VERSION - Integer.MAX_VALUE;
 
-  private final Tape tape;
+  private final FifoMemory tape;
   private List<UndoRun> openRuns = new ArrayList<>();
   private @Nullable UndoRun lastRun;
 
@@ -29,7 +29,7 @@ final class UndoLog {
   private long start;
 
   UndoLog(Memory memory, long horizonMark) {
-    tape = new Tape(memory, START);
+    tape = new FifoMemory(memory, START);
     start = horizonMark;
   }
 

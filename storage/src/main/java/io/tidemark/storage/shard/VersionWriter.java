@@ -2,11 +2,11 @@ package io.tidemark.storage.shard;
 
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.format.Output;
+import io.tidemark.storage.segment.RecordReader;
 import io.tidemark.storage.segment.RecordWriter;
-import io.tidemark.storage.segment.Records;
-import io.tidemark.storage.table.Cursor;
-import io.tidemark.storage.table.Page;
 import io.tidemark.storage.table.Row;
+import io.tidemark.storage.table.RowPage;
+import io.tidemark.storage.table.ScanPosition;
 import io.tidemark.types.Stamp;
 import java.util.List;
 import java.util.function.Predicate;
@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 final class VersionWriter {
   final List<Stamp> stamps;
   private final Tables tables;
-  private final List<Epoch> epochs;
+  private final List<EpochState> epochs;
   private final long firstNewVersion;
 
   /**
@@ -26,10 +26,10 @@ final class VersionWriter {
    *
    * @param firstNewVersion earlier versions are in the segments that are read or kept
    */
-  VersionWriter(Tables tables, List<Epoch> epochs, long firstNewVersion) {
+  VersionWriter(Tables tables, List<EpochState> epochs, long firstNewVersion) {
     this.tables = tables;
     this.epochs = epochs;
-    this.stamps = epochs.stream().map(Epoch::stamp).toList();
+    this.stamps = epochs.stream().map(EpochState::stamp).toList();
     this.firstNewVersion = firstNewVersion;
   }
 
@@ -40,7 +40,7 @@ final class VersionWriter {
   }
 
   /** Returns the table's records as those of a segment that follows an epoch. */
-  Records.Blocks blocksOf(Table table, long after) {
+  RecordReader.Blocks blocksOf(Table table, long after) {
     Scan scan = newScan();
     Output page = new Output();
     RecordWriter records = new RecordWriter(page, after, stamps, () -> {});
@@ -55,17 +55,17 @@ final class VersionWriter {
   }
 
   private Scan newScan() {
-    return new Scan(new Cursor(KeyRange.ALL, null), epochs.getLast(), tables);
+    return new Scan(new ScanPosition(KeyRange.ALL, null), epochs.getLast(), tables);
   }
 
   private boolean writePage(Table table, Scan scan, RecordWriter records) {
     long ticket = tables.beginRead(epochs.getLast());
     try {
-      History history = table.history;
+      PinnedVersions history = table.history;
       if (history != null) {
         scan.nextVersions(table, history, (recent, older) -> write(recent, older, records));
       } else {
-        Page page = scan.next(table, Integer.MAX_VALUE);
+        RowPage page = scan.next(table, Integer.MAX_VALUE);
         long oldestMark = epochs.getFirst().mark;
         for (int i = records.writeShort(page, 0, firstNewVersion, oldestMark);
             i < page.size();
@@ -93,16 +93,16 @@ final class VersionWriter {
     if (isNew) {
       records.add(firstToSee(Row.version(recent)), recent);
     }
-    for (long row = history; row != Row.NONE; row = History.older(row)) {
+    for (long row = history; row != Row.NONE; row = PinnedVersions.older(row)) {
       // An epoch that falls between two kept versions saw a tombstone, which has been collected.
-      records.addDeletion(firstToSee(History.until(row)));
+      records.addDeletion(firstToSee(PinnedVersions.until(row)));
       records.add(firstToSee(Row.version(row)), row);
     }
     records.end();
   }
 
   private long firstToSee(long version) {
-    int rank = History.rank(epochs, version);
+    int rank = PinnedVersions.rank(epochs, version);
     return rank < stamps.size() ? stamps.get(rank).epoch() : Long.MAX_VALUE;
   }
 }

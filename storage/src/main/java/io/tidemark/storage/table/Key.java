@@ -1,7 +1,7 @@
 package io.tidemark.storage.table;
 
 import io.tidemark.storage.TableId;
-import io.tidemark.storage.format.Words;
+import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.BytesVector;
 import java.util.Arrays;
@@ -40,12 +40,12 @@ public final class Key {
   static int hash(long seed, byte[] data, int at, int length) {
     long state = seed + length * FINISH;
     if (length > 0) {
-      state = fold(state ^ Words.read(data, at, length), STEP);
+      state = fold(state ^ NativeWords.read(data, at, length), STEP);
     }
     // Most keys are one word, and even a loop that is not entered costs them time.
     if (length > Long.BYTES) {
       for (int done = Long.BYTES; done < length; done += Long.BYTES) {
-        state = fold(state ^ Words.read(data, at + done, length - done), STEP);
+        state = fold(state ^ NativeWords.read(data, at + done, length - done), STEP);
       }
     }
     return (int) ((state * FINISH) >>> 33);
@@ -87,7 +87,8 @@ public final class Key {
 
   public boolean matches(byte[] other, int at, int otherLength) {
     return otherLength == length
-        && (length == 0 || Words.read(other, at, length) == Words.read(data, offset, length))
+        && (length == 0
+            || NativeWords.read(other, at, length) == NativeWords.read(data, offset, length))
         && Arrays.equals(data, offset, offset + length, other, at, at + length);
   }
 
@@ -98,10 +99,10 @@ public final class Key {
   /** Becomes a copy of a row's key. */
   public Key setFrom(long row) {
     int bytes = Row.keyLength(row);
-    if (copied.length < bytes + Words.LOAD_SLACK_BYTES) {
-      copied = new byte[bytes + Words.LOAD_SLACK_BYTES];
+    if (copied.length < bytes + NativeWords.LOAD_SLACK_BYTES) {
+      copied = new byte[bytes + NativeWords.LOAD_SLACK_BYTES];
     }
-    Words.load(Row.key(row), bytes, copied, 0);
+    NativeWords.load(Row.key(row), bytes, copied, 0);
     return set(copied, 0, bytes);
   }
 
@@ -109,7 +110,7 @@ public final class Key {
   int compareTo(long row) {
     int shared = Math.min(length, Row.keyLength(row));
     for (int at = 0; at < shared; at += Long.BYTES) {
-      long word = Words.read(data, offset + at, length - at);
+      long word = NativeWords.read(data, offset + at, length - at);
       int order = Row.compareWords(word, Native.getLong(Row.key(row) + at));
       if (order != 0) {
         return order;
@@ -125,7 +126,7 @@ public final class Key {
   /** Returns one of the key's words as a number that sorts as the word's bytes do. */
   public long sortWord(int index) {
     int at = index * Long.BYTES;
-    long word = at < length ? Words.read(data, offset + at, length - at) : 0;
+    long word = at < length ? NativeWords.read(data, offset + at, length - at) : 0;
     return Long.reverseBytes(word) ^ Long.MIN_VALUE;
   }
 

@@ -161,7 +161,7 @@ final class KeyIndex {
   }
 
   /** Adds rows to the page, from one key up to but not including another. */
-  void collect(Key from, boolean inclusive, @Nullable Key to, Page page) {
+  void collect(Key from, boolean inclusive, @Nullable Key to, RowPage page) {
     int groupAt = root.find(from);
     int branch = groups.get(groupAt).find(from);
     int found = search(groups.get(groupAt).target(branch), from);
@@ -183,7 +183,7 @@ final class KeyIndex {
   }
 
   /** Adds the same rows from the other end. */
-  void collectBackward(Key from, @Nullable Key to, Page page) {
+  void collectBackward(Key from, @Nullable Key to, RowPage page) {
     for (int groupAt = to == null ? groups.size() - 1 : root.find(to); groupAt >= 0; groupAt--) {
       Branches group = groups.get(groupAt);
       for (int branch = to == null ? group.size() - 1 : group.find(to); branch >= 0; branch--) {

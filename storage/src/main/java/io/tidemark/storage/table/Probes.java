@@ -1,6 +1,6 @@
 package io.tidemark.storage.table;
 
-import io.tidemark.storage.format.Words;
+import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.types.BytesVector;
 import java.util.Arrays;
@@ -79,7 +79,7 @@ public final class Probes {
    * before the mark. Returns the index of the first other key.
    */
   public int addShortValues(int from, int to, long mark, BytesVector values) {
-    values.reserveBytes((to - from) * Row.MAX_SHORT_VALUE + Words.LOAD_SLACK_BYTES);
+    values.reserveBytes((to - from) * Row.MAX_SHORT_VALUE + NativeWords.LOAD_SLACK_BYTES);
     int at = values.used;
     int shift = values.size - from;
     int i = from;
@@ -93,7 +93,7 @@ public final class Probes {
           || !Row.hasShortKey(row, header, keys.data, keys.starts[i], keyLength)) {
         break;
       }
-      Words.load(Row.shortValue(row, keyLength), length, values.data, at);
+      NativeWords.load(Row.shortValue(row, keyLength), length, values.data, at);
       values.starts[shift + i] = at;
       values.lengths[shift + i] = length;
       at += length;

@@ -1,6 +1,6 @@
 package io.tidemark.storage.table;
 
-import io.tidemark.storage.format.Words;
+import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.storage.memory.Prefetch;
@@ -86,12 +86,13 @@ public final class Row {
   /** As {@link #bytes(int, int)}, for a short row. */
   public static int shortBytes(int keyLength, int valueLength) {
     return Math.max(
-        COMPACT_BYTES, HEADER_BYTES + Words.padded(keyLength) + Words.padded(valueLength));
+        COMPACT_BYTES,
+        HEADER_BYTES + NativeWords.padded(keyLength) + NativeWords.padded(valueLength));
   }
 
   /** Returns the address of a short row's value. */
   public static long shortValue(long row, int keyLength) {
-    return row + HEADER_BYTES + Words.padded(keyLength);
+    return row + HEADER_BYTES + NativeWords.padded(keyLength);
   }
 
   /**
@@ -104,7 +105,7 @@ public final class Row {
   /** Tells whether a cell holds this key, whose length must be that of a short row's. */
   public static boolean hasShortKey(long cell, long header, byte[] data, int at, int length) {
     return keyLengthIn(header) == length
-        && Native.getLong(cell + HEADER_BYTES) == Words.read(data, at, length)
+        && Native.getLong(cell + HEADER_BYTES) == NativeWords.read(data, at, length)
         && (length <= Long.BYTES
             || (hasKeyWord(cell, 1, data, at, length)
                 && (length <= 2 * Long.BYTES || hasKeyWord(cell, 2, data, at, length))));
@@ -112,7 +113,8 @@ public final class Row {
 
   private static boolean hasKeyWord(long cell, int word, byte[] data, int at, int length) {
     int done = word * Long.BYTES;
-    return Native.getLong(cell + HEADER_BYTES + done) == Words.read(data, at + done, length - done);
+    return Native.getLong(cell + HEADER_BYTES + done)
+        == NativeWords.read(data, at + done, length - done);
   }
 
   public static long version(long row) {
@@ -163,9 +165,9 @@ public final class Row {
     return Math.max(
         COMPACT_BYTES,
         HEADER_BYTES
-            + Words.padded(keyLength)
+            + NativeWords.padded(keyLength)
             + (keyLength >= LONG_KEY ? Long.BYTES : 0)
-            + Words.padded(valueLength)
+            + NativeWords.padded(valueLength)
             + (valueLength > MAX_HEADER_VALUE ? Long.BYTES : 0));
   }
 
@@ -200,7 +202,7 @@ public final class Row {
   }
 
   static boolean hasKey(long cell, byte[] data, int at, int length) {
-    return keyLength(cell) == length && Words.equal(key(cell), data, at, length);
+    return keyLength(cell) == length && NativeWords.equal(key(cell), data, at, length);
   }
 
   /** Fetches each cell's first cache line, and then the next one if its row goes on there. */
@@ -209,7 +211,8 @@ public final class Row {
     long sum = 0;
     for (int i = from; i < to; i++) {
       long header = header(cells[i]);
-      int payload = Words.padded(keyLengthIn(header)) + Words.padded(valueLengthIn(header));
+      int payload =
+          NativeWords.padded(keyLengthIn(header)) + NativeWords.padded(valueLengthIn(header));
       sum += Native.getLong(cells[i] + Math.min(payload, USUAL_BYTES));
     }
     Prefetch.consume(sum);
@@ -225,7 +228,7 @@ public final class Row {
   static void initialize(long row, Key key) {
     Native.putLong(row, Math.min(key.length, LONG_KEY));
     Native.putLong(row + HEADER_BYTES, key.length);
-    Words.store(key.data, key.offset, key.length, key(row));
+    NativeWords.store(key.data, key.offset, key.length, key(row));
   }
 
   static int compareKeys(long left, long right) {
@@ -244,12 +247,12 @@ public final class Row {
   }
 
   private static long afterKey(long row) {
-    return key(row) + Words.padded(keyLength(row));
+    return key(row) + NativeWords.padded(keyLength(row));
   }
 
   private static void add(long address, int length, BytesVector vector) {
-    vector.reserveBytes(length + Words.LOAD_SLACK_BYTES);
-    Words.load(address, length, vector.data, vector.used);
+    vector.reserveBytes(length + NativeWords.LOAD_SLACK_BYTES);
+    NativeWords.load(address, length, vector.data, vector.used);
     vector.take(vector.size++, length);
   }
 }

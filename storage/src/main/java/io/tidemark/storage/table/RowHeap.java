@@ -1,9 +1,9 @@
 package io.tidemark.storage.table;
 
 import io.tidemark.storage.StorageFailure;
+import io.tidemark.storage.memory.FifoMemory;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.memory.Native;
-import io.tidemark.storage.memory.Tape;
 import java.util.Arrays;
 
 /** The memory of one map's rows. A reference is 32 bits, and freed cells are used again by size. */
@@ -17,7 +17,7 @@ final class RowHeap {
   /** Where a free cell holds the next one's reference. */
   private static final int LINK = 2 * Long.BYTES;
 
-  private final Tape tape;
+  private final FifoMemory tape;
 
   /** For each size in words, a list that is linked through its cells. */
   private final int[] freeCells = new int[MAX_REUSED_WORDS + 1];
@@ -25,7 +25,7 @@ final class RowHeap {
   private long usedBytes;
 
   RowHeap(Memory memory) {
-    tape = new Tape(memory, 0);
+    tape = new FifoMemory(memory, 0);
     Arrays.fill(freeCells, NO_CELL);
   }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowMap {
   private static final int MIN_WASTED_BYTES = 4096;
 
-  private static final int COMPACT_ROWS_PER_PAGE = 4 * Page.MAX_ROWS;
+  private static final int COMPACT_ROWS_PER_PAGE = 4 * RowPage.MAX_ROWS;
 
   final long seed;
   final RowHeap heap;
@@ -50,7 +50,7 @@ public final class RowMap {
 
   /** Returns up to this many rows, chosen by their hashes. */
   public LongStream sample(int count) {
-    Page page = new Page();
+    RowPage page = new RowPage();
     page.reset(count);
     page.fill(index, 0, heap);
     return IntStream.range(0, page.size()).mapToLong(page::row);
@@ -125,10 +125,10 @@ public final class RowMap {
 
   /** Hands over all rows in scan order. Nobody may change the map meanwhile. */
   public void forEach(LongConsumer action) {
-    Page page = new Page();
-    Cursor cursor = new Cursor(KeyRange.ALL, null);
+    RowPage page = new RowPage();
+    ScanPosition cursor = new ScanPosition(KeyRange.ALL, null);
     do {
-      collect(cursor, Page.MAX_ROWS, page);
+      collect(cursor, RowPage.MAX_ROWS, page);
       for (int i = 0; i < page.size(); i++) {
         action.accept(page.row(i));
       }
@@ -140,13 +140,13 @@ public final class RowMap {
    * writer waits meanwhile, so each page's slots are fetched together.
    */
   public void fillFrom(RowMap other, LongPredicate isKept) {
-    Page page = new Page();
-    Cursor cursor = new Cursor(KeyRange.ALL, null);
+    RowPage page = new RowPage();
+    ScanPosition cursor = new ScanPosition(KeyRange.ALL, null);
     Key key = newKey();
-    long[] rows = new long[Page.MAX_ROWS];
-    long[] homes = new long[Page.MAX_ROWS];
+    long[] rows = new long[RowPage.MAX_ROWS];
+    long[] homes = new long[RowPage.MAX_ROWS];
     do {
-      other.collect(cursor, Page.MAX_ROWS, page);
+      other.collect(cursor, RowPage.MAX_ROWS, page);
       int count = 0;
       for (int i = 0; i < page.size(); i++) {
         if (isKept.test(page.row(i))) {
@@ -166,7 +166,7 @@ public final class RowMap {
   }
 
   /** Fills the page with the rows that follow the cursor, and prefetches them. */
-  public void collect(Cursor cursor, int limit, Page page) {
+  public void collect(ScanPosition cursor, int limit, RowPage page) {
     page.reset(limit);
     byte[] after = cursor.after;
     if (order != null) {
@@ -182,7 +182,7 @@ public final class RowMap {
   }
 
   /** Fills the page with the last rows in a range of an ordered table, the greatest key first. */
-  public void collectBackward(KeyRange range, int limit, Page page) {
+  public void collectBackward(KeyRange range, int limit, RowPage page) {
     page.reset(limit);
     byte[] to = range.to();
     requireNonNull(order)
@@ -200,7 +200,7 @@ public final class RowMap {
 
   /** Returns how many rows a scan should take at once. */
   public int rowsPerPage() {
-    return isMostlyCompact() ? COMPACT_ROWS_PER_PAGE : Page.MAX_ROWS;
+    return isMostlyCompact() ? COMPACT_ROWS_PER_PAGE : RowPage.MAX_ROWS;
   }
 
   private boolean isMostlyCompact() {

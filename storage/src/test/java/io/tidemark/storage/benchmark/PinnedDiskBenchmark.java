@@ -5,7 +5,7 @@ import io.tidemark.fakes.Simulation;
 import io.tidemark.storage.Retention;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.Store;
-import io.tidemark.storage.node.Limits;
+import io.tidemark.storage.node.StoreLimits;
 import io.tidemark.storage.node.StoreOpener;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.NodeId;
@@ -38,9 +38,9 @@ public final class PinnedDiskBenchmark {
   private Store store;
   private Stamp head = Stamp.ORIGIN;
 
-  private PinnedDiskBenchmark(Limits full) {
-    Limits scaled =
-        new Limits(
+  private PinnedDiskBenchmark(StoreLimits full) {
+    StoreLimits scaled =
+        new StoreLimits(
             full.memoryBytes() / SCALE, full.minLogBytes() / SCALE, full.burstLogBytes() / SCALE);
     machine =
         simulation.addNode(
@@ -50,7 +50,7 @@ public final class PinnedDiskBenchmark {
   }
 
   public static void main(String[] args) {
-    new PinnedDiskBenchmark(Limits.of(Long.parseLong(args[1]) * 1_000_000))
+    new PinnedDiskBenchmark(StoreLimits.of(Long.parseLong(args[1]) * 1_000_000))
         .run(Integer.parseInt(args[0]));
   }
 

@@ -57,8 +57,8 @@ class RowMapTest {
         String to = random.nextBoolean() ? from + "5" : from + "~";
         KeyRange range = new KeyRange(from.getBytes(UTF_8), to.getBytes(UTF_8));
         NavigableSet<String> expected = texts.subSet(from, true, to, false);
-        Page page = new Page();
-        map.collect(new Cursor(range, null), 100, page);
+        RowPage page = new RowPage();
+        map.collect(new ScanPosition(range, null), 100, page);
         assertThat(keysOf(page)).isEqualTo(expected.stream().limit(100).toList());
         map.collectBackward(range, 100, page);
         assertThat(keysOf(page)).isEqualTo(expected.reversed().stream().limit(100).toList());
@@ -75,7 +75,7 @@ class RowMapTest {
         + random.nextInt(1 << random.nextInt(1, 14));
   }
 
-  private static List<String> keysOf(Page page) {
+  private static List<String> keysOf(RowPage page) {
     return IntStream.range(0, page.size())
         .mapToObj(i -> new String(Row.keyBytes(page.row(i)), UTF_8))
         .toList();

@@ -1,6 +1,6 @@
 package io.tidemark.systemtests.format;
 
-import io.tidemark.runtime.Schema;
+import io.tidemark.runtime.codec.Schema;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;

@@ -1,6 +1,6 @@
 package io.tidemark.systemtests.format;
 
-import io.tidemark.runtime.Schema;
+import io.tidemark.runtime.codec.Schema;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

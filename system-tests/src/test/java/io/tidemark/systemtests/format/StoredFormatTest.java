@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.tidemark.runtime.Codec;
-import io.tidemark.runtime.Stored;
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.runtime.codec.Stored;
 import io.tidemark.testkit.Commands;
 import java.io.IOException;
 import java.nio.file.Files;

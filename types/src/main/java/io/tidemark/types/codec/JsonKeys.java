@@ -2,9 +2,9 @@ package io.tidemark.types.codec;
 
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
+import io.tidemark.types.Json;
+import io.tidemark.types.JsonWriter;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.json.Json;
-import io.tidemark.types.json.JsonWriter;
 import java.util.Arrays;
 import java.util.List;
 

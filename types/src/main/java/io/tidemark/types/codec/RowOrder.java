@@ -5,11 +5,11 @@ import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.Interval;
+import io.tidemark.types.Json;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.Vector;
-import io.tidemark.types.json.Json;
 import java.util.Arrays;
 import java.util.List;
 

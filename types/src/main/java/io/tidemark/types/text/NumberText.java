@@ -10,6 +10,7 @@ import io.tidemark.types.NonFinite;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.TypeNames;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;

@@ -8,6 +8,7 @@ import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.Utf8;
 import io.tidemark.types.Vector;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;

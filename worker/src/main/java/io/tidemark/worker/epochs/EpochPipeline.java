@@ -15,9 +15,9 @@ import io.tidemark.query.ShardRequests;
 import io.tidemark.storage.Delta;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
-import io.tidemark.worker.DataMessage;
-import io.tidemark.worker.Tenure;
-import io.tidemark.worker.WorkerContext;
+import io.tidemark.worker.context.GenerationScope;
+import io.tidemark.worker.context.WorkerContext;
+import io.tidemark.worker.exchange.DataMessage;
 import io.tidemark.worker.exchange.Exchange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,12 +52,12 @@ public final class EpochPipeline {
   private final Map<Long, List<Consumer<Exchange>>> earlyRows = new HashMap<>();
 
   /** Those that are not sealed yet, oldest first. */
-  private final Deque<Epoch> epochs = new ArrayDeque<>();
+  private final Deque<WorkerEpoch> epochs = new ArrayDeque<>();
 
   private final Deque<EpochResult> uncommitted = new ArrayDeque<>();
 
   /** The epoch that no barrier has closed yet. Null while this worker is no member. */
-  private @Nullable Epoch open;
+  private @Nullable WorkerEpoch open;
 
   /** The newest epoch whose barrier this worker has acted on. */
   private long opened;
@@ -114,7 +114,7 @@ public final class EpochPipeline {
           .add(exchange -> exchange.receive(sender, message));
       return;
     }
-    for (Epoch epoch : epochs) {
+    for (WorkerEpoch epoch : epochs) {
       if (epoch.stamp().epoch() == number) {
         epoch.exchange.receive(sender, message);
       }
@@ -146,7 +146,7 @@ public final class EpochPipeline {
    * has yet to do with the others.
    */
   public ToCoordinator.Work work(List<NodeId> awaitedLeaders, @Nullable String owedStep) {
-    Epoch oldest = epochs.peekFirst();
+    WorkerEpoch oldest = epochs.peekFirst();
     ToCoordinator.Wait waitingFor =
         !uncommitted.isEmpty()
             ? ToCoordinator.Wait.forDeltas(awaitedLeaders)
@@ -171,7 +171,7 @@ public final class EpochPipeline {
         activity(waitingFor.nodes(), owedStep));
   }
 
-  private static ToCoordinator.Wait awaited(Epoch epoch, List<NodeId> awaitedLeaders) {
+  private static ToCoordinator.Wait awaited(WorkerEpoch epoch, List<NodeId> awaitedLeaders) {
     if (epoch.partsLeft > 0) {
       return ToCoordinator.Wait.NONE;
     }
@@ -190,7 +190,7 @@ public final class EpochPipeline {
               ? Objects.requireNonNullElse(owedStep, "waiting for the commit")
               : "waiting for deltas");
     }
-    Epoch oldest = epochs.peekFirst();
+    WorkerEpoch oldest = epochs.peekFirst();
     if (!waitingFor.isEmpty()) {
       return new ToCoordinator.Activity("waiting for barriers");
     }
@@ -218,7 +218,7 @@ public final class EpochPipeline {
   private void open(ToWorker.Barrier barrier) {
     EpochPlan plan = barrier.next();
     Assignment assignment = barrier.assignment();
-    Epoch closing = open;
+    WorkerEpoch closing = open;
     if (closing != null) {
       closing.timeMicros = barrier.timeMicros();
     }
@@ -230,10 +230,10 @@ public final class EpochPipeline {
       pumps.forEach(pump -> pump.stop(plan.stamp()));
       return;
     }
-    Duties duties =
-        assignment == null ? requireNonNull(closing).duties : Duties.of(assignment, member);
-    Epoch epoch =
-        new Epoch(
+    MemberDuties duties =
+        assignment == null ? requireNonNull(closing).duties : MemberDuties.of(assignment, member);
+    WorkerEpoch epoch =
+        new WorkerEpoch(
             plan,
             program(plan.catalog()),
             duties,
@@ -253,11 +253,11 @@ public final class EpochPipeline {
         .forEach(delivery -> delivery.accept(epoch.exchange));
   }
 
-  private Program program(@Nullable Catalog catalog) {
+  private CompiledCatalog program(@Nullable Catalog catalog) {
     return catalog == null
             || (open != null && open.program.catalog().version() == catalog.version())
         ? requireNonNull(open).program
-        : new Program(
+        : new CompiledCatalog(
             catalog,
             shards,
             pumps.size(),
@@ -266,14 +266,14 @@ public final class EpochPipeline {
   }
 
   /** Returns whether the former leaders' last deltas have been applied here. */
-  private boolean hasInherited(Epoch epoch) {
+  private boolean hasInherited(WorkerEpoch epoch) {
     return IntStream.of(epoch.inherited)
         .allMatch(shard -> replicas.standsAt(shard, epoch.stamp().epoch() - 1));
   }
 
   /** Starts the oldest epoch's next stage if all its input is here. */
   public void advance() {
-    Epoch epoch = epochs.peekFirst();
+    WorkerEpoch epoch = epochs.peekFirst();
     if (epoch == null
         || epoch.partsLeft > 0
         || !epoch.exchange.isComplete(epoch.stage)
@@ -295,7 +295,7 @@ public final class EpochPipeline {
 
     // The stage ends with its last shard, and waits for no lane that has been busy elsewhere.
     epoch.partsLeft = Math.max(1, run.shardCount());
-    Tenure tenure = context.tenure();
+    GenerationScope tenure = context.tenure();
     for (int i = 0; i < pumps.size(); i++) {
       int lane = i;
       tenure.run(
@@ -314,13 +314,13 @@ public final class EpochPipeline {
     }
   }
 
-  private WriteSequencer.@Nullable Turn writesFor(Epoch epoch) {
+  private WriteSequencer.@Nullable Turn writesFor(WorkerEpoch epoch) {
     epoch.writes =
         epoch.duties.leads(Dataflow.SINGLETON_SHARD) ? writes.take(epoch.stamp().epoch()) : null;
     return epoch.writes;
   }
 
-  private void collect(Epoch epoch, Dataflow.Output output) {
+  private void collect(WorkerEpoch epoch, Dataflow.Output output) {
     if (!output.parcels().isEmpty()) {
       epoch.exchange.add(epoch.stage, output.parcels());
     }
@@ -328,7 +328,7 @@ public final class EpochPipeline {
   }
 
   /** Takes the last of a lane's output for a stage, and ends the stage with its last part. */
-  private void finishLane(Epoch epoch, int parts, Dataflow.Output output) {
+  private void finishLane(WorkerEpoch epoch, int parts, Dataflow.Output output) {
     collect(epoch, output);
     epoch.partsLeft -= parts;
     if (epoch.partsLeft > 0) {
@@ -346,14 +346,14 @@ public final class EpochPipeline {
 
   private final class SourceOutput implements SourcePump.Listener {
     @Override
-    public void produced(Epoch epoch, Dataflow.Output output) {
+    public void produced(WorkerEpoch epoch, Dataflow.Output output) {
       collect(epoch, output);
       epoch.exchange.flush(0);
     }
 
     @Override
     public void reachedBarrier(
-        Epoch epoch, Dataflow.Output output, List<EpochResult.Reading> readings, int events) {
+        WorkerEpoch epoch, Dataflow.Output output, List<EpochResult.Reading> readings, int events) {
       readings.stream()
           .filter(reading -> !reading.offsets().isEmpty() || reading.failure() != null)
           .forEach(epoch.readings::add);

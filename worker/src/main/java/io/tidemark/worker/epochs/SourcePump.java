@@ -7,10 +7,10 @@ import io.tidemark.protocol.EpochResult;
 import io.tidemark.storage.Store;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
-import io.tidemark.worker.Lane;
-import io.tidemark.worker.Overruns;
-import io.tidemark.worker.WorkerContext;
-import io.tidemark.worker.sources.Intake;
+import io.tidemark.worker.context.Lane;
+import io.tidemark.worker.context.Overruns;
+import io.tidemark.worker.context.WorkerContext;
+import io.tidemark.worker.sources.WorkerSources;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
@@ -53,7 +53,7 @@ final class SourcePump {
   /** Whether a step is in the lane's queue. */
   private final AtomicBoolean awake = new AtomicBoolean();
 
-  private @Nullable Epoch open;
+  private @Nullable WorkerEpoch open;
   private long maxEpochBytes;
   private long flushedBytes;
   private boolean timerSet;
@@ -62,10 +62,10 @@ final class SourcePump {
 
   /** Gets a pump's output, on the control loop. */
   interface Listener {
-    void produced(Epoch epoch, Dataflow.Output output);
+    void produced(WorkerEpoch epoch, Dataflow.Output output);
 
     void reachedBarrier(
-        Epoch epoch, Dataflow.Output output, List<EpochResult.Reading> readings, int events);
+        WorkerEpoch epoch, Dataflow.Output output, List<EpochResult.Reading> readings, int events);
   }
 
   SourcePump(WorkerContext context, int index, Listener listener) {
@@ -78,11 +78,11 @@ final class SourcePump {
   /**
    * Ends the open epoch, if there is one, and goes on with the next, which is to last this long.
    */
-  void turn(Epoch next, Duration length) {
+  void turn(WorkerEpoch next, Duration length) {
     // Events that wait in a broker for their fetch to fill would miss the barrier, by an epoch.
     long lastCallNanos = context.clock().nanos() + length.minus(LAST_FETCH).toNanos();
     runOnLane(() -> {
-      Epoch closing = open;
+      WorkerEpoch closing = open;
       readWhatHasArrived();
       lane.intake()
           .turnTo(
@@ -112,7 +112,7 @@ final class SourcePump {
   /** Ends the open epoch, which is this worker's last as a member. */
   void stop(Stamp next) {
     runOnLane(() -> {
-      lane.intake().turnTo(next, Intake::clear);
+      lane.intake().turnTo(next, WorkerSources::clear);
       finish(requireNonNull(open));
       open = null;
     });
@@ -132,7 +132,7 @@ final class SourcePump {
         && context.clock().nanos() - startNanos < LAST_READS_NANOS);
   }
 
-  private void finish(Epoch closing) {
+  private void finish(WorkerEpoch closing) {
     Dataflow.Output output = closing.program.forSources(index).flush();
     List<EpochResult.Reading> readings = lane.intake().takeReadings(closing.stamp());
     int read = events;
@@ -152,7 +152,7 @@ final class SourcePump {
   }
 
   /** Where members outnumber partitions, a reader also fills the room of those that read none. */
-  private int membersPerReader(Epoch epoch) {
+  private int membersPerReader(WorkerEpoch epoch) {
     int partitions = epoch.plan.feeds().stream().mapToInt(feed -> feed.starts().length).sum();
     return Math.clamp(epoch.duties.members() / Math.max(1, partitions), 1, MOST_MEMBERS_PER_READER);
   }
@@ -174,8 +174,8 @@ final class SourcePump {
   }
 
   private void poll() {
-    Epoch epoch = open;
-    Intake intake = epoch == null ? null : lane.intake().enter(epoch.stamp());
+    WorkerEpoch epoch = open;
+    WorkerSources intake = epoch == null ? null : lane.intake().enter(epoch.stamp());
     if (epoch == null || intake == null) {
       return;
     }
@@ -210,7 +210,7 @@ final class SourcePump {
     }
   }
 
-  private int read(Intake intake, Epoch epoch, Dataflow dataflow, long bytes) {
+  private int read(WorkerSources intake, WorkerEpoch epoch, Dataflow dataflow, long bytes) {
     int live =
         bytes <= maxEpochBytes && events < epoch.plan.eventBudget()
             ? intake.poll(dataflow, epoch.plan.eventBudget() - events, roomAfter(bytes))

@@ -4,8 +4,8 @@ import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.Shard;
-import io.tidemark.worker.Overruns;
-import io.tidemark.worker.WorkerContext;
+import io.tidemark.worker.context.Overruns;
+import io.tidemark.worker.context.WorkerContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StageRun {
   private final WorkerContext context;
-  private final Epoch epoch;
+  private final WorkerEpoch epoch;
   private final int stage;
   private final int[] shards;
   private final Map<Integer, List<byte[]>> parcels;
@@ -36,7 +36,7 @@ final class StageRun {
 
   StageRun(
       WorkerContext context,
-      Epoch epoch,
+      WorkerEpoch epoch,
       int[] shards,
       Map<Integer, List<byte[]>> parcels,
       WriteSequencer.@Nullable Turn writes) {

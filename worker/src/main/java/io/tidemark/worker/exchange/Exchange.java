@@ -5,7 +5,6 @@ import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
-import io.tidemark.worker.DataMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +25,7 @@ public final class Exchange {
   private final Map<Integer, Map<Integer, List<byte[]>>> parcelsByStage = new HashMap<>();
 
   /** One stage's output on one hop. */
-  private record Passage(Outbound out, Tally tally, Inbound in) {}
+  private record Passage(StageSender out, BarrierCollector tally, StageReceiver in) {}
 
   public Exchange(Network network, List<Routes.Hop> hops, Stamp stamp) {
     this.network = network;
@@ -36,7 +35,7 @@ public final class Exchange {
 
   /** Takes output of a stage of this member. */
   public void add(int stage, List<Dataflow.Parcel> parcels) {
-    Outbound out = passages(stage).getFirst().out;
+    StageSender out = passages(stage).getFirst().out;
     parcels.forEach(parcel -> out.add(parcel.stage(), parcel.shard(), parcel.rows()));
   }
 
@@ -54,7 +53,7 @@ public final class Exchange {
     List<Passage> passages = passages(message.leg().stage());
     int hop = message.leg().hop();
     Passage passage = passages.get(hop);
-    Outbound onward = hop + 1 < passages.size() ? passages.get(hop + 1).out : null;
+    StageSender onward = hop + 1 < passages.size() ? passages.get(hop + 1).out : null;
     switch (message) {
       case DataMessage.Rows rows -> {
         rows.parcels().forEach(onward == null ? this::keep : onward::add);
@@ -122,8 +121,8 @@ public final class Exchange {
   private Passage open(int stage, int number) {
     Routes.Hop hop = hops.get(number);
     return new Passage(
-        new Outbound(network, hop, new DataMessage.Leg(stamp, stage, number)),
-        new Tally(network, hop.own()),
-        new Inbound(hop.heard()));
+        new StageSender(network, hop, new DataMessage.Leg(stamp, stage, number)),
+        new BarrierCollector(network, hop.own()),
+        new StageReceiver(hop.heard()));
   }
 }

@@ -31,11 +31,11 @@ public final class Routes {
    * @param heard where it receives
    * @param receiverByShard positions among the receivers of its own circle
    */
-  public record Hop(Circle own, List<Circle> heard, int[] receiverByShard) {}
+  public record Hop(HopPeers own, List<HopPeers> heard, int[] receiverByShard) {}
 
   public static List<Hop> of(Assignment assignment, NodeId self) {
     if (assignment.grid().isDirect()) {
-      Circle all = new Circle(assignment.memberNodes(), assignment.memberNodes(), null);
+      HopPeers all = new HopPeers(assignment.memberNodes(), assignment.memberNodes(), null);
       return List.of(lastHop(assignment, all));
     }
     Set<NodeId> members = new HashSet<>(assignment.memberNodes());
@@ -48,7 +48,7 @@ public final class Routes {
         groups.stream().map(Group::present).filter(g -> g.contains(self)).findFirst().orElseThrow();
     return List.of(
         columnHop(assignment, groups, members, self),
-        lastHop(assignment, new Circle(own, own, own.getLast())));
+        lastHop(assignment, new HopPeers(own, own, own.getLast())));
   }
 
   private record Group(List<NodeId> seats, List<NodeId> present) {
@@ -68,7 +68,7 @@ public final class Routes {
       Assignment assignment, List<Group> groups, Set<NodeId> members, NodeId self) {
     int smallest = groups.stream().mapToInt(group -> group.seats.size()).min().orElseThrow();
     int width = Math.max(2, smallest / SEATS_PER_RELAY);
-    List<Circle> columns = new ArrayList<>();
+    List<HopPeers> columns = new ArrayList<>();
     for (int i = 0; i < width; i++) {
       int column = i;
       List<NodeId> senders =
@@ -80,7 +80,7 @@ public final class Routes {
               .toList();
       if (!senders.isEmpty()) {
         columns.add(
-            new Circle(
+            new HopPeers(
                 senders,
                 groups.stream().map(group -> group.relay(column, members)).toList(),
                 senders.get(column * senders.size() / width)));
@@ -98,7 +98,7 @@ public final class Routes {
         byShard(assignment, leader -> requireNonNull(groupOf.get(leader))));
   }
 
-  private static Hop lastHop(Assignment assignment, Circle circle) {
+  private static Hop lastHop(Assignment assignment, HopPeers circle) {
     Map<NodeId, Integer> positions = new HashMap<>();
     circle.receivers().forEach(node -> positions.put(node, positions.size()));
     return new Hop(

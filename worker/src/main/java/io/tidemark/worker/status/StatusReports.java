@@ -1,15 +1,13 @@
 package io.tidemark.worker.status;
 
 import io.tidemark.protocol.Placement;
-import io.tidemark.protocol.Tempo;
+import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Ticker;
 import io.tidemark.storage.Store;
 import io.tidemark.storage.Usage;
-import io.tidemark.worker.Utilisation;
-import io.tidemark.worker.Worker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -33,8 +31,8 @@ public final class StatusReports {
 
   private final Clock clock;
   private final Loop control;
-  private final Uplink uplink;
-  private final Worker.Settings settings;
+  private final CoordinatorLink uplink;
+  private final WorkerSettings settings;
   private final Utilisation utilisation;
   private final Supplier<Standing> standing;
   private final Ticker beats;
@@ -58,8 +56,8 @@ public final class StatusReports {
   public StatusReports(
       Clock clock,
       Loop control,
-      Uplink uplink,
-      Worker.Settings settings,
+      CoordinatorLink uplink,
+      WorkerSettings settings,
       Utilisation utilisation,
       Supplier<Standing> standing) {
     this.clock = clock;
@@ -93,7 +91,7 @@ public final class StatusReports {
     sentNanos = clock.nanos();
     Standing now = standing.get();
     Placement placement = now.placement();
-    Tempo tempo = placement.grid().tempo();
+    Timings tempo = placement.grid().tempo();
     storagePause = tempo.heartbeat().multipliedBy(HEARTBEATS_PER_STORAGE_REPORT);
     heartbeat =
         placement.version() == 0

@@ -4,15 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.Assignment;
-import io.tidemark.protocol.Grid;
 import io.tidemark.protocol.Lineage;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardPlacement;
+import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
-import io.tidemark.worker.DataMessage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -78,7 +77,8 @@ class ExchangeTest {
               new TreeMap<>(),
               1,
               nodes.stream().map(node -> new ShardPlacement(node, List.of(), List.of())).toList(),
-              Grid.DIRECT.next(seated, seated.size() < 30 && random.nextBoolean() ? 30 : 1));
+              WorkerGroups.DIRECT.next(
+                  seated, seated.size() < 30 && random.nextBoolean() ? 30 : 1));
       for (NodeId node : nodes) {
         exchanges.put(
             node,

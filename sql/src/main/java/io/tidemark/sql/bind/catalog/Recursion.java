@@ -5,15 +5,16 @@ import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
-import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Scope;
+import io.tidemark.sql.bind.Terms;
 import io.tidemark.sql.grammar.SqlParser.CommonTableContext;
 import io.tidemark.sql.grammar.SqlParser.NamedTableContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.grammar.SqlParser.SetExpressionContext;
 import io.tidemark.sql.grammar.SqlParser.SetOperationContext;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.HashMap;
@@ -72,28 +73,29 @@ public final class Recursion {
       throw Errors.syntax("each UNION query must have the same number of columns");
     }
     ColumnRef count = binding.ids().next(SqlType.BIGINT);
-    Node check =
-        new Node.Filter(
-            new Node.Aggregate(
+    LogicalNode check =
+        new LogicalNode.Filter(
+            new LogicalNode.Aggregate(
                 step(2, table, scope).node(),
                 List.of(),
-                Map.of(count, Node.Aggregation.COUNT_ROWS)),
+                Map.of(count, LogicalNode.Aggregation.COUNT_ROWS)),
             List.of(
                 Terms.call(
                     ">",
                     Terms.atMost(count, 0, "WITH RECURSIVE of several steps"),
                     Terms.integer(0))));
     List<ColumnRef> columns = binding.ids().next(types);
-    List<Node.Branch> branches =
+    List<LogicalNode.Branch> branches =
         List.of(
-            new Node.Branch(first.node(), first.values()),
-            new Node.Branch(
+            new LogicalNode.Branch(first.node(), first.values()),
+            new LogicalNode.Branch(
                 second.node(),
                 Streams.zip(second.values().stream(), types.stream(), binding.typing()::implicit)
                     .toList()),
-            new Node.Branch(check, types.stream().map(Exprs::nullOf).toList()));
+            new LogicalNode.Branch(check, types.stream().map(Exprs::nullOf).toList()));
     return new BoundQuery(
-        new Node.Union(branches, columns), Output.withValues(first.outputs(), columns));
+        new LogicalNode.Union(branches, columns),
+        OutputColumn.withValues(first.outputs(), columns));
   }
 
   private BoundQuery step(int number, CommonTableContext table, Scope scope) {

@@ -1,23 +1,24 @@
 package io.tidemark.sql.bind.catalog;
 
-import static io.tidemark.sql.bind.catalog.Terms.call;
-import static io.tidemark.sql.bind.catalog.Terms.integer;
+import static io.tidemark.sql.bind.Terms.call;
+import static io.tidemark.sql.bind.Terms.integer;
 
-import io.tidemark.expression.Functions;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Namespace;
-import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.OutputColumn;
+import io.tidemark.sql.bind.Terms;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.grammar.SqlParser.CallContext;
 import io.tidemark.sql.grammar.SqlParser.ExpressionContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.grammar.SqlParser.SelectContext;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.types.CatalogType;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
@@ -45,7 +46,7 @@ public final class SetFunctions {
   private SetFunctions() {}
 
   /** The rows of a FROM clause, repeated for each position in the select list's arrays. */
-  public record Expanded(Node node, Namespace names) {}
+  public record Expanded(LogicalNode node, Namespace names) {}
 
   /** Binds a call in FROM, if it is of such a function. One column is named {@code alias}. */
   public static Optional<BoundQuery> inFrom(
@@ -59,9 +60,9 @@ public final class SetFunctions {
           // The catalog shows no options.
           case "pg_options_to_table/1" ->
               new BoundQuery(
-                  new Node.Values(List.of(), List.of(position)),
+                  new LogicalNode.Values(List.of(), List.of(position)),
                   Stream.of("option_name", "option_value")
-                      .map(column -> new Output(column, Exprs.nullOf(SqlType.TEXT)))
+                      .map(column -> new OutputColumn(column, Exprs.nullOf(SqlType.TEXT)))
                       .toList());
           default -> null;
         };
@@ -86,11 +87,11 @@ public final class SetFunctions {
             .toList();
     ColumnRef position = binding.ids().next(SqlType.INTEGER);
     Namespace.Table hidden =
-        new Namespace.Table(POSITION, List.of(new Output(POSITION, position)), List.of());
+        new Namespace.Table(POSITION, List.of(new OutputColumn(POSITION, position)), List.of());
     return new Expanded(
         upTo(
             Functions.call("greatest", lengths),
-            Nodes.cross(from.node(), positions(position)),
+            LogicalNodes.cross(from.node(), positions(position)),
             position),
         from.names().plus(new Namespace(List.of(hidden), List.of())));
   }
@@ -149,15 +150,15 @@ public final class SetFunctions {
     }
   }
 
-  private static Node positions(ColumnRef position) {
-    return new Node.Values(
+  private static LogicalNode positions(ColumnRef position) {
+    return new LogicalNode.Values(
         IntStream.rangeClosed(1, MAX_ELEMENTS).mapToObj(i -> List.of(integer(i))).toList(),
         List.of(position));
   }
 
-  private static Node upTo(Expr last, Node rows, ColumnRef position) {
+  private static LogicalNode upTo(Expr last, LogicalNode rows, ColumnRef position) {
     Expr checked =
         Terms.atMost(last, MAX_ELEMENTS, "a function that returns over " + MAX_ELEMENTS + " rows");
-    return new Node.Filter(rows, List.of(call("<=", position, checked)));
+    return new LogicalNode.Filter(rows, List.of(call("<=", position, checked)));
   }
 }

@@ -12,11 +12,13 @@ import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Namespace;
-import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.TypeBinder;
 import io.tidemark.sql.bind.catalog.SetFunctions;
 import io.tidemark.sql.bind.scalar.Clause;
+import io.tidemark.sql.bind.scalar.RowFunctions;
+import io.tidemark.sql.bind.scalar.Series;
 import io.tidemark.sql.grammar.SqlParser.AliasContext;
 import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
 import io.tidemark.sql.grammar.SqlParser.DerivedTableContext;
@@ -30,8 +32,8 @@ import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.sql.grammar.SqlParser.SelectContext;
 import io.tidemark.sql.grammar.SqlParser.TableFunctionContext;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.sql.logical.SessionFunctions;
 import io.tidemark.sql.subquery.LateralJoins;
 import io.tidemark.sql.subquery.Subqueries;
@@ -59,7 +61,7 @@ final class FromBinder {
   private boolean hasLateral;
 
   /** Rows, and the names of their columns. */
-  record Bound(Node node, Namespace names) {}
+  record Bound(LogicalNode node, Namespace names) {}
 
   FromBinder(QueryBinder queries, Scope scope) {
     this.queries = queries;
@@ -81,7 +83,7 @@ final class FromBinder {
 
   private Bound bind(List<FromContext> items) {
     Bound all =
-        items.isEmpty() ? new Bound(Nodes.ONE_ROW, Namespace.EMPTY) : bind(items.getFirst());
+        items.isEmpty() ? new Bound(LogicalNodes.ONE_ROW, Namespace.EMPTY) : bind(items.getFirst());
     for (int i = 1; i < items.size(); i++) {
       preceding.add(all.names());
       all = cross(all, bind(items.get(i)));
@@ -101,7 +103,7 @@ final class FromBinder {
       preceding.add(bound.names());
       bound = join(bound, join.from() != null ? bind(join.from()) : bind(join.fromPrimary()), join);
       preceding.removeLast();
-      Nodes.checkSize(bound.node());
+      LogicalNodes.checkSize(bound.node());
     }
     return bound;
   }
@@ -138,7 +140,7 @@ final class FromBinder {
         queries
             .expressions(lateralScope(), Clause.plain("functions in FROM"))
             .bind(call.expressions());
-    SubqueryJoins joins = binding.subqueries().over(Nodes.ONE_ROW);
+    SubqueryJoins joins = binding.subqueries().over(LogicalNodes.ONE_ROW);
     List<Expr> resolved = Expr.map(arguments, joins::resolve);
     List<Column> fields =
         call.columnDefinition().stream()
@@ -152,7 +154,7 @@ final class FromBinder {
             .or(() -> RowFunctions.inFrom(function, resolved, name, fields, numbered, binding))
             .map(own ->
                 new BoundQuery(
-                    joins.node().equals(Nodes.ONE_ROW)
+                    joins.node().equals(LogicalNodes.ONE_ROW)
                         ? own.node()
                         : LateralJoins.of(
                             JoinKind.INNER, joins.node(), own.node(), List.of(), binding.ids()),
@@ -170,7 +172,7 @@ final class FromBinder {
   }
 
   /** Any other function gives one row with its value. */
-  private BoundQuery oneRow(String function, List<Expr> arguments, Node row, String name) {
+  private BoundQuery oneRow(String function, List<Expr> arguments, LogicalNode row, String name) {
     Expr value;
     try {
       value = binding.typing().call(function, arguments);
@@ -180,18 +182,21 @@ final class FromBinder {
     if (!SessionFunctions.isImmutable(function) && binding.definesView()) {
       throw SqlException.unsupported(function + "() in the FROM of a materialized view");
     }
-    return new BoundQuery(row, List.of(new Output(name, value))).materialized(binding);
+    return new BoundQuery(row, List.of(new OutputColumn(name, value))).materialized(binding);
   }
 
-  private static Bound aliased(Node node, List<Output> columns, AliasContext alias) {
+  private static Bound aliased(LogicalNode node, List<OutputColumn> columns, AliasContext alias) {
     return new Bound(node, namespace("", alias, columns, List.of()));
   }
 
   private static Namespace namespace(
-      String ownName, @Nullable AliasContext alias, List<Output> columns, List<Expr> primaryKey) {
+      String ownName,
+      @Nullable AliasContext alias,
+      List<OutputColumn> columns,
+      List<Expr> primaryKey) {
     String name = alias == null ? ownName : alias.name().getText();
     List<String> columnNames = Names.of(alias == null ? null : alias.nameList());
-    return Namespace.of(name, Output.renamed(columns, columnNames, name), primaryKey);
+    return Namespace.of(name, OutputColumn.renamed(columns, columnNames, name), primaryKey);
   }
 
   Bound named(QualifiedNameContext written, @Nullable AliasContext alias) {
@@ -208,10 +213,11 @@ final class FromBinder {
     Relation relation = binding.readable(written);
     if (relation instanceof Relation.PlainView view) {
       BoundQuery query = binding.inputs().inside(view, () -> queryOf(view));
-      List<Output> visible = binding.inputs().visible(view, Output.of(view, query.columns()));
+      List<OutputColumn> visible =
+          binding.inputs().visible(view, OutputColumn.of(view, query.columns()));
       boolean guarded = !binding.definesView() && binding.catalog().grants().mention(view.id());
       return new Bound(
-          guarded ? new Node.Barrier(query.node()) : query.node(),
+          guarded ? new LogicalNode.Barrier(query.node()) : query.node(),
           namespace(name, alias, visible, List.of()));
     }
 
@@ -220,11 +226,12 @@ final class FromBinder {
         relation instanceof Relation.Table table
             ? table.primaryKey().stream().<Expr>map(columns::get).toList()
             : List.of();
-    List<Output> visible = binding.inputs().visible(relation, Output.of(relation, columns));
+    List<OutputColumn> visible =
+        binding.inputs().visible(relation, OutputColumn.of(relation, columns));
     return new Bound(
         relation.equals(SkippedRows.OF_ALL_VIEWS)
             ? SkippedRowsUnion.of(columns, binding)
-            : new Node.Scan(relation.id(), columns),
+            : new LogicalNode.Scan(relation.id(), columns),
         namespace(name, alias, visible, primaryKey));
   }
 
@@ -236,8 +243,8 @@ final class FromBinder {
   }
 
   private Bound cross(Bound left, Bound right) {
-    Node product = join("inner", left, right, List.of());
-    Nodes.checkSize(product);
+    LogicalNode product = join("inner", left, right, List.of());
+    LogicalNodes.checkSize(product);
     return new Bound(product, left.names().plus(right.names()));
   }
 
@@ -265,9 +272,10 @@ final class FromBinder {
     return new Bound(binding.subqueries().over(cross(left, right).node()).where(on), names);
   }
 
-  private Node join(String side, Bound left, Bound right, List<Expr> on) {
+  private LogicalNode join(String side, Bound left, Bound right, List<Expr> on) {
     if (hasLateral
-        && !Collections.disjoint(Nodes.correlations(right.node()), Nodes.columns(left.node()))) {
+        && !Collections.disjoint(
+            LogicalNodes.correlations(right.node()), LogicalNodes.columns(left.node()))) {
       if (side.equals("right") || side.equals("full")) {
         throw Errors.of(
             SqlState.INVALID_COLUMN_REFERENCE,
@@ -277,22 +285,25 @@ final class FromBinder {
       return LateralJoins.of(kind, left.node(), right.node(), on, binding.ids());
     }
     return switch (side) {
-      case "left" -> new Node.Join(JoinKind.LEFT, left.node(), right.node(), on);
-      case "right" -> new Node.Join(JoinKind.LEFT, right.node(), left.node(), on);
-      case "full" -> new Node.Join(JoinKind.FULL, left.node(), right.node(), on);
-      default -> new Node.Join(JoinKind.INNER, left.node(), right.node(), on);
+      case "left" -> new LogicalNode.Join(JoinKind.LEFT, left.node(), right.node(), on);
+      case "right" -> new LogicalNode.Join(JoinKind.LEFT, right.node(), left.node(), on);
+      case "full" -> new LogicalNode.Join(JoinKind.FULL, left.node(), right.node(), on);
+      default -> new LogicalNode.Join(JoinKind.INNER, left.node(), right.node(), on);
     };
   }
 
   private static List<String> commonNames(Bound left, Bound right) {
-    List<String> rightNames = right.names().columns().stream().map(Output::name).toList();
-    return left.names().columns().stream().map(Output::name).filter(rightNames::contains).toList();
+    List<String> rightNames = right.names().columns().stream().map(OutputColumn::name).toList();
+    return left.names().columns().stream()
+        .map(OutputColumn::name)
+        .filter(rightNames::contains)
+        .toList();
   }
 
   /** Each named pair of columns becomes one column, and those come first. */
   private Bound using(String side, Bound left, Bound right, List<String> names) {
     List<Expr> on = new ArrayList<>();
-    List<Output> merged = new ArrayList<>();
+    List<OutputColumn> merged = new ArrayList<>();
     for (String name : names) {
       List<Expr> pair = List.of(usingColumn(left, name, "left"), usingColumn(right, name, "right"));
       List<Expr> unified = binding.typing().unify(pair, "JOIN/USING");
@@ -303,12 +314,12 @@ final class FromBinder {
             case "full" -> Exprs.coalesce(unified.getFirst(), unified.getLast());
             default -> unified.getFirst();
           };
-      merged.add(new Output(name, value));
+      merged.add(new OutputColumn(name, value));
     }
     Names.requireDistinct(names);
     BoundQuery joined = new BoundQuery(join(side, left, right, on), merged).materialized(binding);
     Namespace both = left.names().plus(right.names());
-    Stream<Output> others = both.columns().stream().filter(c -> !names.contains(c.name()));
+    Stream<OutputColumn> others = both.columns().stream().filter(c -> !names.contains(c.name()));
     return new Bound(
         joined.node(),
         new Namespace(both.tables(), Stream.concat(joined.outputs().stream(), others).toList()));

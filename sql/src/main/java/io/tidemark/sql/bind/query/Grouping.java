@@ -7,11 +7,11 @@ import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Namespace;
-import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.scalar.Aggregates;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Extension;
-import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.subquery.SubqueryJoins;
 import io.tidemark.types.SqlState;
 import java.util.LinkedHashMap;
@@ -23,7 +23,7 @@ import java.util.Set;
 final class Grouping {
   private final Namespace input;
   private final Map<Expr, ColumnRef> keys = new LinkedHashMap<>();
-  private final Node node;
+  private final LogicalNode node;
 
   /** {@code readers} are all the expressions that will be rewritten. */
   Grouping(
@@ -36,7 +36,7 @@ final class Grouping {
     List<Expr> values = Exprs.concat(groupBy, dependentColumns(groupBy, readers));
     SubqueryJoins joins = binding.subqueries().over(from.node());
     List<Expr> resolved = Expr.map(values, joins::resolve);
-    Map<ColumnRef, Node.Aggregation> calls = new LinkedHashMap<>();
+    Map<ColumnRef, LogicalNode.Aggregation> calls = new LinkedHashMap<>();
     aggregates.results().forEach((call, column) -> calls.put(column, call.map(joins::resolve)));
     List<Expr> sorted = aggregates.beforeGrouping().values();
     Map<Expr, Expr> sortedValues = Exprs.zip(sorted, Expr.map(sorted, joins::resolve));
@@ -44,14 +44,14 @@ final class Grouping {
     keys.putAll(Exprs.zip(values, extension.columnsFor(resolved)));
     List<ColumnRef> groups = keys.values().stream().distinct().toList();
     aggregates.groupedArguments().forEach(this::rewrite);
-    Node rows =
+    LogicalNode rows =
         aggregates
             .beforeGrouping()
             .over(extension.node(), groups, value -> requireNonNull(sortedValues.get(value)));
-    this.node = new Node.Aggregate(rows, groups, calls);
+    this.node = new LogicalNode.Aggregate(rows, groups, calls);
   }
 
-  Node node() {
+  LogicalNode node() {
     return node;
   }
 
@@ -74,7 +74,7 @@ final class Grouping {
     Set<ColumnRef> read = Exprs.columns(readers);
     return input.tables().stream()
         .filter(table -> !table.primaryKey().isEmpty() && groupBy.containsAll(table.primaryKey()))
-        .flatMap(table -> Output.values(table.columns()).stream())
+        .flatMap(table -> OutputColumn.values(table.columns()).stream())
         .filter(read::contains)
         .toList();
   }

@@ -16,7 +16,7 @@ import io.tidemark.sql.grammar.SqlParser.OrderByContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Extension;
-import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.Sorts;
 import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.sql.subquery.Subqueries;
@@ -65,16 +65,17 @@ record Ordering(
       throw SqlException.unsupported("a subquery in the ORDER BY of a set operation or VALUES");
     }
     Extension extension = new Extension(unordered.node(), binding.ids());
-    List<Node.Order> order = SortItem.order(items, extension::columnFor);
+    List<LogicalNode.Order> order = SortItem.order(items, extension::columnFor);
     return new BoundQuery(sort(extension.node(), order, scope, queries), unordered.outputs());
   }
 
-  Node sort(Node input, List<Node.Order> order, Scope scope, QueryBinder queries) {
+  LogicalNode sort(
+      LogicalNode input, List<LogicalNode.Order> order, Scope scope, QueryBinder queries) {
     Binding binding = queries.binding();
     ExpressionBinder counts = queries.expressions(scope, Clause.plain("LIMIT or OFFSET"));
     Expr skipped = offset == null ? null : counts.bind(offset.expression());
-    Node.Sort sort =
-        new Node.Sort(
+    LogicalNode.Sort sort =
+        new LogicalNode.Sort(
             input,
             order,
             rowCount(

@@ -8,7 +8,7 @@ import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Namespace;
-import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.catalog.Recursion;
 import io.tidemark.sql.bind.scalar.Clause;
@@ -25,8 +25,8 @@ import io.tidemark.sql.grammar.SqlParser.SetOperationContext;
 import io.tidemark.sql.grammar.SqlParser.TableTermContext;
 import io.tidemark.sql.grammar.SqlParser.ValuesTermContext;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.sql.logical.Sorts;
 import io.tidemark.sql.subquery.Subqueries;
 import io.tidemark.sql.subquery.SubqueryJoins;
@@ -72,7 +72,7 @@ public final class QueryBinder {
               new SelectBinder(this, term.select(), scope).bind(ordering);
           default -> ordering.applyTo(bind(query.setExpression(), scope), scope, this);
         };
-    Nodes.checkSize(bound.node());
+    LogicalNodes.checkSize(bound.node());
     return bound;
   }
 
@@ -102,7 +102,7 @@ public final class QueryBinder {
     boolean isShared = shared.computeIfAbsent(table, _ -> countUses(table.getParent(), name) > 1);
     return new BoundQuery(
         isShared ? Sorts.withoutTies(query.node()) : query.node(),
-        Output.renamed(query.outputs(), Names.of(table.nameList()), name));
+        OutputColumn.renamed(query.outputs(), Names.of(table.nameList()), name));
   }
 
   private static int countUses(ParseTree tree, String name) {
@@ -168,9 +168,9 @@ public final class QueryBinder {
   /** Makes a query of rows with equal types. */
   public BoundQuery table(List<List<Expr>> rows) {
     List<ColumnRef> columns = binding.ids().next(Exprs.types(rows.getFirst()));
-    List<Output> outputs =
+    List<OutputColumn> outputs =
         IntStream.range(0, columns.size())
-            .mapToObj(i -> new Output("column" + (i + 1), columns.get(i)))
+            .mapToObj(i -> new OutputColumn("column" + (i + 1), columns.get(i)))
             .toList();
     boolean constant =
         rows.stream()
@@ -178,16 +178,16 @@ public final class QueryBinder {
             .allMatch(cell -> Exprs.isConstant(cell) && !Subqueries.occurIn(cell));
     return new BoundQuery(
         constant
-            ? new Node.Values(rows, columns)
-            : new Node.Union(rows.stream().map(this::computedRow).toList(), columns),
+            ? new LogicalNode.Values(rows, columns)
+            : new LogicalNode.Union(rows.stream().map(this::computedRow).toList(), columns),
         outputs);
   }
 
-  private Node.Branch computedRow(List<Expr> row) {
+  private LogicalNode.Branch computedRow(List<Expr> row) {
     binding.countTable();
-    SubqueryJoins joins = binding.subqueries().over(Nodes.ONE_ROW);
+    SubqueryJoins joins = binding.subqueries().over(LogicalNodes.ONE_ROW);
     List<Expr> values = Expr.map(row, joins::resolve);
-    return new Node.Branch(joins.node(), values);
+    return new LogicalNode.Branch(joins.node(), values);
   }
 
   private static List<List<Expr>> transpose(List<List<Expr>> rows) {

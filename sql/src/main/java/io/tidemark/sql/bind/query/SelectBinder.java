@@ -10,12 +10,13 @@ import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Namespace;
-import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.scalar.Aggregates;
 import io.tidemark.sql.bind.scalar.Clause;
 import io.tidemark.sql.bind.scalar.ExpressionBinder;
 import io.tidemark.sql.bind.scalar.OutputNames;
+import io.tidemark.sql.bind.scalar.RowFunctions;
 import io.tidemark.sql.bind.scalar.SortItem;
 import io.tidemark.sql.bind.scalar.Windows;
 import io.tidemark.sql.grammar.SqlParser.ExpressionContext;
@@ -24,11 +25,11 @@ import io.tidemark.sql.grammar.SqlParser.SelectContext;
 import io.tidemark.sql.grammar.SqlParser.TargetContext;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Extension;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.sql.subquery.Subqueries;
 import io.tidemark.sql.subquery.SubqueryJoins;
-import io.tidemark.sql.syntax.Limits;
+import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -53,7 +54,7 @@ final class SelectBinder {
   private final Windows windows;
 
   /** The rows so far. */
-  private Node node = Nodes.ONE_ROW;
+  private LogicalNode node = LogicalNodes.ONE_ROW;
 
   /** What each bound expression has become over {@link #node}. */
   private final Map<Expr, Expr> current = new LinkedHashMap<>();
@@ -73,7 +74,7 @@ final class SelectBinder {
     Scope scope = outer.nest(from.names());
     ExpressionBinder expressions =
         queries.expressions(scope, new Clause("SELECT", aggregates, windows));
-    List<Output> outputs = targets(scope, expressions);
+    List<OutputColumn> outputs = targets(scope, expressions);
     node = from.node();
     if (select.where != null) {
       filter(expressions.in(Clause.plain("WHERE")).condition(select.where));
@@ -87,7 +88,7 @@ final class SelectBinder {
     List<Expr> groupBy = each(select.groupBy, key -> targets.groupValue(key, from.names()));
     List<Expr> distinctOn = each(select.distinctOn, key -> targets.sortValue(key, "DISTINCT ON"));
 
-    track(Output.values(outputs));
+    track(OutputColumn.values(outputs));
     track(SortItem.values(order));
     track(distinctOn);
     track(windows.values());
@@ -100,23 +101,23 @@ final class SelectBinder {
     if (!distinctOn.isEmpty()) {
       keepFirstOfEach(distinctOn, order);
     } else if (select.distinct != null) {
-      distinct(Output.values(outputs), order);
+      distinct(OutputColumn.values(outputs), order);
     }
     materialize(SortItem.values(order));
     return new BoundQuery(
         ordering.sort(node, SortItem.order(order, this::columnOf), outer, queries),
-        Output.withValues(outputs, Expr.map(Output.values(outputs), this::valueOf)));
+        OutputColumn.withValues(outputs, Expr.map(OutputColumn.values(outputs), this::valueOf)));
   }
 
-  private List<Output> targets(Scope scope, ExpressionBinder expressions) {
-    List<Output> outputs = new ArrayList<>();
+  private List<OutputColumn> targets(Scope scope, ExpressionBinder expressions) {
+    List<OutputColumn> outputs = new ArrayList<>();
     for (TargetContext target : select.target()) {
       if (target.expression() != null) {
         Expr value = expressions.bind(target.expression());
         ParserRuleContext alias = target.label() != null ? target.label() : target.bareLabel();
         String name =
             alias != null ? alias.getText() : OutputNames.of(target.expression(), binding);
-        outputs.add(new Output(name, value));
+        outputs.add(new OutputColumn(name, value));
       } else if (target.qualifiedName() != null) {
         outputs.addAll(scope.table(Names.parts(target.qualifiedName())).columns());
       } else if (select.from().isEmpty()) {
@@ -124,8 +125,8 @@ final class SelectBinder {
       } else {
         outputs.addAll(scope.names().columns());
       }
-      if (outputs.size() > Limits.COLUMNS) {
-        throw Limits.tooLarge(Limits.COLUMNS, "columns");
+      if (outputs.size() > StatementLimits.COLUMNS) {
+        throw StatementLimits.tooLarge(StatementLimits.COLUMNS, "columns");
       }
     }
     return outputs;
@@ -159,8 +160,8 @@ final class SelectBinder {
   /** Repeats the rows for the functions in some values that return rows, and rewrites those. */
   private List<Expr> unnest(List<Expr> values) {
     RowFunctions.Expansion expansion = new RowFunctions.Expansion(node, values, binding.ids());
-    if (expansion.node() instanceof Node.Unnest rows
-        && Nodes.expressions(rows).anyMatch(Subqueries::occurIn)) {
+    if (expansion.node() instanceof LogicalNode.Unnest rows
+        && LogicalNodes.expressions(rows).anyMatch(Subqueries::occurIn)) {
       throw SqlException.unsupported("a subquery in a GROUP BY function that returns rows");
     }
     node = expansion.node();
@@ -182,7 +183,7 @@ final class SelectBinder {
   private void keepFirst(Windows.Window window) {
     materialize(window.values());
     node =
-        new Node.Rank(
+        new LogicalNode.Rank(
             node,
             window.partition().stream().map(this::columnOf).distinct().toList(),
             SortItem.order(window.order(), this::columnOf),
@@ -190,7 +191,7 @@ final class SelectBinder {
             0,
             1,
             binding.ids().next(SqlType.BIGINT));
-    Nodes.checkSize(node);
+    LogicalNodes.checkSize(node);
   }
 
   private void keepFirstOfEach(List<Expr> distinctOn, List<SortItem> order) {
@@ -213,7 +214,7 @@ final class SelectBinder {
           "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
     }
     materialize(Exprs.concat(outputs, SortItem.values(order)));
-    node = Nodes.distinct(node, outputs.stream().map(this::columnOf).toList());
+    node = LogicalNodes.distinct(node, outputs.stream().map(this::columnOf).toList());
   }
 
   private void track(List<Expr> values) {

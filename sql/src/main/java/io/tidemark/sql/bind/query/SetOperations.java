@@ -1,7 +1,7 @@
 package io.tidemark.sql.bind.query;
 
 import com.google.common.collect.Streams;
-import io.tidemark.expression.Functions;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
@@ -9,10 +9,10 @@ import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
-import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Map;
@@ -36,10 +36,12 @@ final class SetOperations {
                 right.values().stream(),
                 (first, second) -> binding.typing().unify(List.of(first, second), operator))
             .toList();
-    Node.Branch first = new Node.Branch(left.node(), pairs.stream().map(List::getFirst).toList());
-    Node.Branch second = new Node.Branch(right.node(), pairs.stream().map(List::getLast).toList());
+    LogicalNode.Branch first =
+        new LogicalNode.Branch(left.node(), pairs.stream().map(List::getFirst).toList());
+    LogicalNode.Branch second =
+        new LogicalNode.Branch(right.node(), pairs.stream().map(List::getLast).toList());
     List<ColumnRef> columns = binding.ids().next(Exprs.types(first.values()));
-    Node rows =
+    LogicalNode rows =
         switch (operator) {
           case "UNION" -> union(first, second, columns);
           case "INTERSECT" ->
@@ -52,49 +54,56 @@ final class SetOperations {
                   : compare(JoinKind.ANTI, first, second, columns);
         };
     return new BoundQuery(
-        all ? rows : Nodes.distinct(rows, columns), Output.withValues(left.outputs(), columns));
+        all ? rows : LogicalNodes.distinct(rows, columns),
+        OutputColumn.withValues(left.outputs(), columns));
   }
 
-  private static Node union(Node.Branch first, Node.Branch second, List<ColumnRef> columns) {
+  private static LogicalNode union(
+      LogicalNode.Branch first, LogicalNode.Branch second, List<ColumnRef> columns) {
     // A long chain stays one wide operator.
-    List<Node.Branch> earlier =
-        first.input() instanceof Node.Union union && first.values().equals(union.columns())
+    List<LogicalNode.Branch> earlier =
+        first.input() instanceof LogicalNode.Union union && first.values().equals(union.columns())
             ? union.branches()
             : List.of(first);
-    return new Node.Union(Stream.concat(earlier.stream(), Stream.of(second)).toList(), columns);
+    return new LogicalNode.Union(
+        Stream.concat(earlier.stream(), Stream.of(second)).toList(), columns);
   }
 
-  private Node compare(
-      JoinKind kind, Node.Branch first, Node.Branch second, List<ColumnRef> columns) {
+  private LogicalNode compare(
+      JoinKind kind, LogicalNode.Branch first, LogicalNode.Branch second, List<ColumnRef> columns) {
     List<ColumnRef> rightKeys = binding.ids().next(Exprs.types(columns));
-    Node left = Nodes.extend(first.input(), Exprs.zip(columns, first.values()));
-    Node right = Nodes.extend(second.input(), Exprs.zip(rightKeys, second.values()));
-    return new Node.Join(kind, left, right, Exprs.notDistinct(columns, rightKeys));
+    LogicalNode left = LogicalNodes.extend(first.input(), Exprs.zip(columns, first.values()));
+    LogicalNode right = LogicalNodes.extend(second.input(), Exprs.zip(rightKeys, second.values()));
+    return new LogicalNode.Join(kind, left, right, Exprs.notDistinct(columns, rightKeys));
   }
 
   /** With ALL, the numbers of a row's copies on both sides tell how often it is in the result. */
-  private Node count(
-      boolean intersects, Node.Branch first, Node.Branch second, List<ColumnRef> columns) {
+  private LogicalNode count(
+      boolean intersects,
+      LogicalNode.Branch first,
+      LogicalNode.Branch second,
+      List<ColumnRef> columns) {
     ColumnRef isFirst = binding.ids().next(SqlType.BOOLEAN);
-    Node both =
-        new Node.Union(
+    LogicalNode both =
+        new LogicalNode.Union(
             List.of(tagged(first, Exprs.TRUE), tagged(second, Exprs.FALSE)),
             Exprs.concat(columns, List.of(isFirst)));
     List<ColumnRef> counts = binding.ids().next(List.of(SqlType.BIGINT, SqlType.BIGINT));
-    List<Node.Aggregation> calls =
+    List<LogicalNode.Aggregation> calls =
         Stream.of(isFirst, Exprs.not(isFirst))
-            .map(side -> new Node.Aggregation(AggregateCall.Function.COUNT, null, false, side))
+            .map(side ->
+                new LogicalNode.Aggregation(AggregateCall.Function.COUNT, null, false, side))
             .toList();
     ColumnRef times = binding.ids().next(SqlType.BIGINT);
-    Node counted =
-        Nodes.extend(
-            new Node.Aggregate(both, columns, Exprs.zip(counts, calls)),
+    LogicalNode counted =
+        LogicalNodes.extend(
+            new LogicalNode.Aggregate(both, columns, Exprs.zip(counts, calls)),
             Map.of(times, Functions.call(intersects ? "least" : "-", List.copyOf(counts))));
-    return new Node.Repeat(
-        Nodes.filter(counted, List.of(Exprs.test(">", times, Exprs.bigint(0)))), times);
+    return new LogicalNode.Repeat(
+        LogicalNodes.filter(counted, List.of(Exprs.test(">", times, Exprs.bigint(0)))), times);
   }
 
-  private static Node.Branch tagged(Node.Branch branch, Expr tag) {
-    return new Node.Branch(branch.input(), Exprs.concat(branch.values(), List.of(tag)));
+  private static LogicalNode.Branch tagged(LogicalNode.Branch branch, Expr tag) {
+    return new LogicalNode.Branch(branch.input(), Exprs.concat(branch.values(), List.of(tag)));
   }
 }

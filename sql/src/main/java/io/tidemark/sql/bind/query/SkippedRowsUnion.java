@@ -7,7 +7,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.ViewError;
 import io.tidemark.sql.bind.Binding;
-import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,25 +16,25 @@ import java.util.List;
 final class SkippedRowsUnion {
   private SkippedRowsUnion() {}
 
-  static Node of(List<ColumnRef> columns, Binding binding) {
-    List<Node.Branch> branches = new ArrayList<>();
+  static LogicalNode of(List<ColumnRef> columns, Binding binding) {
+    List<LogicalNode.Branch> branches = new ArrayList<>();
     for (Relation.View view : binding.catalog().views().filter(SkippedRows::areKept).toList()) {
       if (view.building()) {
         continue;
       }
       Relation table = SkippedRows.of(view.id());
       List<ColumnRef> own = binding.ids().next(table.types());
-      branches.add(branch(view, new Node.Scan(table.id(), own), own));
+      branches.add(branch(view, new LogicalNode.Scan(table.id(), own), own));
       if (view.inheritance() != null && !view.inheritance().skipped().isEmpty()) {
         List<ColumnRef> earlier = binding.ids().next(table.types());
         List<List<Expr>> rows =
             view.inheritance().skipped().stream().map(SkippedRowsUnion::row).toList();
-        branches.add(branch(view, new Node.Values(rows, earlier), earlier));
+        branches.add(branch(view, new LogicalNode.Values(rows, earlier), earlier));
       }
     }
     return branches.isEmpty()
-        ? new Node.Values(List.of(), columns)
-        : new Node.Union(branches, columns);
+        ? new LogicalNode.Values(List.of(), columns)
+        : new LogicalNode.Union(branches, columns);
   }
 
   private static List<Expr> row(ViewError error) {
@@ -43,13 +43,15 @@ final class SkippedRowsUnion {
         text(error.state().code()), text(error.message() + others), text(error.example()));
   }
 
-  private static Node.Branch branch(Relation view, Node rows, List<ColumnRef> stored) {
+  private static LogicalNode.Branch branch(
+      Relation view, LogicalNode rows, List<ColumnRef> stored) {
     Expr row =
         new Expr.Call(
             "replace",
             List.of(stored.getLast(), text(EventNotes.MARK), text(" in ")),
             SqlType.TEXT);
-    return new Node.Branch(rows, List.of(text(view.name()), stored.get(0), stored.get(1), row));
+    return new LogicalNode.Branch(
+        rows, List.of(text(view.name()), stored.get(0), stored.get(1), row));
   }
 
   private static Expr text(String value) {

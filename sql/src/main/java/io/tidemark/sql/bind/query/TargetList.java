@@ -4,7 +4,7 @@ import com.google.common.primitives.Ints;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Namespace;
-import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.bind.scalar.Clause;
 import io.tidemark.sql.bind.scalar.ExpressionBinder;
@@ -16,11 +16,11 @@ import java.util.Optional;
 
 /** A query's outputs, to which ORDER BY, DISTINCT ON and GROUP BY can refer by name or position. */
 final class TargetList {
-  private final List<Output> outputs;
+  private final List<OutputColumn> outputs;
   private final ExpressionBinder expressions;
   private final Typing typing;
 
-  TargetList(List<Output> outputs, ExpressionBinder expressions, Typing typing) {
+  TargetList(List<OutputColumn> outputs, ExpressionBinder expressions, Typing typing) {
     this.outputs = outputs;
     this.expressions = expressions;
     this.typing = typing;
@@ -65,7 +65,11 @@ final class TargetList {
 
   private Optional<Expr> byName(String name, String clause) {
     List<Expr> values =
-        outputs.stream().filter(o -> o.name().equals(name)).map(Output::value).distinct().toList();
+        outputs.stream()
+            .filter(o -> o.name().equals(name))
+            .map(OutputColumn::value)
+            .distinct()
+            .toList();
     if (values.size() > 1) {
       throw Errors.of(SqlState.AMBIGUOUS_COLUMN, "%s \"%s\" is ambiguous", clause, name);
     }

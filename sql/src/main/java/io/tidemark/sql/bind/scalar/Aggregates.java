@@ -1,19 +1,19 @@
 package io.tidemark.sql.bind.scalar;
 
 import com.google.common.base.Ascii;
-import io.tidemark.expression.Functions;
-import io.tidemark.expression.Signature;
+import io.tidemark.expression.function.Functions;
+import io.tidemark.expression.function.Signature;
 import io.tidemark.plan.AggregateCall.Function;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Typing;
-import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.text.TypeNames;
+import io.tidemark.types.TypeNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -30,18 +30,19 @@ public final class Aggregates {
       Set.of("count", "sum", "min", "max", "avg", "bool_and", "bool_or", "every");
 
   private final Binding binding;
-  private final Map<Node.Aggregation, ColumnRef> results = new LinkedHashMap<>();
+  private final Map<LogicalNode.Aggregation, ColumnRef> results = new LinkedHashMap<>();
 
   private final Windows beforeGrouping;
   private final List<Expr> grouped = new ArrayList<>();
-  private final @Nullable BiFunction<Node.Aggregation, SqlType, Expr> elsewhere;
+  private final @Nullable BiFunction<LogicalNode.Aggregation, SqlType, Expr> elsewhere;
 
   public Aggregates(Binding binding) {
     this(binding, null);
   }
 
   /** {@code elsewhere} computes the counts, sums and extremes instead, as a window does. */
-  Aggregates(Binding binding, @Nullable BiFunction<Node.Aggregation, SqlType, Expr> elsewhere) {
+  Aggregates(
+      Binding binding, @Nullable BiFunction<LogicalNode.Aggregation, SqlType, Expr> elsewhere) {
     this.binding = binding;
     this.elsewhere = elsewhere;
     beforeGrouping = new Windows(binding.ids(), List.of());
@@ -68,12 +69,12 @@ public final class Aggregates {
   }
 
   /** Returns each distinct aggregate and the column that stands for it. */
-  public Map<Node.Aggregation, ColumnRef> results() {
+  public Map<LogicalNode.Aggregation, ColumnRef> results() {
     return Collections.unmodifiableMap(results);
   }
 
   Expr countRows(@Nullable Expr filter) {
-    return add(new Node.Aggregation(Function.COUNT, null, false, filter), SqlType.BIGINT);
+    return add(new LogicalNode.Aggregation(Function.COUNT, null, false, filter), SqlType.BIGINT);
   }
 
   Expr call(String name, List<Expr> arguments, boolean distinct, @Nullable Expr filter) {
@@ -122,7 +123,7 @@ public final class Aggregates {
         arguments.stream().map(a -> TypeNames.of(a.type())).collect(Collectors.joining(", ")));
   }
 
-  Expr add(Node.Aggregation aggregation, SqlType type) {
+  Expr add(LogicalNode.Aggregation aggregation, SqlType type) {
     return elsewhere != null
         ? elsewhere.apply(aggregation, type)
         : results.computeIfAbsent(aggregation, _ -> binding.ids().next(type));
@@ -143,7 +144,7 @@ public final class Aggregates {
       Expr argument = binding.typing().implicit(given, signature.parameters().getFirst());
       boolean matters = function == Function.COUNT || function == Function.SUM;
       return add(
-          new Node.Aggregation(function, argument, distinct && matters, filter),
+          new LogicalNode.Aggregation(function, argument, distinct && matters, filter),
           signature.result());
     }
   }

@@ -1,15 +1,14 @@
 package io.tidemark.sql.bind.scalar;
 
 import com.google.common.base.Ascii;
-import io.tidemark.expression.CastContext;
-import io.tidemark.expression.Functions;
+import io.tidemark.expression.function.CastContext;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.bind.catalog.SetFunctions;
-import io.tidemark.sql.bind.query.RowFunctions;
 import io.tidemark.sql.grammar.SqlParser.CallContext;
 import io.tidemark.sql.grammar.SqlParser.ExtractContext;
 import io.tidemark.sql.grammar.SqlParser.FunctionNameContext;
@@ -24,7 +23,7 @@ import io.tidemark.sql.logical.SessionFunctions;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.text.TypeNames;
+import io.tidemark.types.TypeNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

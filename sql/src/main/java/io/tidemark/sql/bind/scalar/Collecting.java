@@ -8,7 +8,7 @@ import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -76,7 +76,8 @@ final class Collecting {
     if (!joins) {
       Expr texts =
           into.add(
-              new Node.Aggregation(AggregateCall.Function.COLLECT, item, distinct, filter), TEXTS);
+              new LogicalNode.Aggregation(AggregateCall.Function.COLLECT, item, distinct, filter),
+              TEXTS);
       return typing.cast(texts, SqlType.arrayOf(value.type()));
     }
     if (!Exprs.columnUses(arguments.getLast()).isEmpty()) {
@@ -88,7 +89,8 @@ final class Collecting {
     return typing.call(
         "array_to_string",
         into.add(
-            new Node.Aggregation(AggregateCall.Function.COLLECT, item, distinct, present), TEXTS),
+            new LogicalNode.Aggregation(AggregateCall.Function.COLLECT, item, distinct, present),
+            TEXTS),
         Exprs.coalesce(typing.implicit(arguments.getLast(), SqlType.TEXT), text("")));
   }
 
@@ -113,27 +115,30 @@ final class Collecting {
             : order;
     Expr texts =
         into.add(
-            new Node.Aggregation(
+            new LogicalNode.Aggregation(
                 AggregateCall.Function.COLLECT, item(part, sorted), distinct, filter),
             TEXTS);
     return typing.call("(" + name + ")", typing.cast(texts, SqlType.arrayOf(SqlType.JSON)));
   }
 
   Expr array(BoundQuery query) {
-    Node sorted = query.node() instanceof Node.Extend extend ? extend.input() : query.node();
+    LogicalNode sorted =
+        query.node() instanceof LogicalNode.Extend extend ? extend.input() : query.node();
     List<SortItem> order =
-        sorted instanceof Node.Sort sort
+        sorted instanceof LogicalNode.Sort sort
             ? sort.order().stream()
                 .map(key -> new SortItem(key.column(), key.descending(), key.nullsFirst()))
                 .toList()
             : List.of();
     Expr value = query.values().getFirst();
     ColumnRef texts = binding.ids().next(TEXTS);
-    Node row =
-        new Node.Aggregate(
+    LogicalNode row =
+        new LogicalNode.Aggregate(
             query.node(),
             List.of(),
-            Map.of(texts, Node.Aggregation.of(AggregateCall.Function.COLLECT, item(value, order))));
+            Map.of(
+                texts,
+                LogicalNode.Aggregation.of(AggregateCall.Function.COLLECT, item(value, order))));
     return typing.cast(
         Exprs.coalesce(binding.subqueries().scalar(row, texts), new Expr.Literal("{}", TEXTS)),
         SqlType.arrayOf(value.type()));

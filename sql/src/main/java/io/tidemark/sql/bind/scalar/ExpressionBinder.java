@@ -45,7 +45,7 @@ import io.tidemark.sql.syntax.NumberLiterals;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.text.TypeNames;
+import io.tidemark.types.TypeNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,8 +1,8 @@
 package io.tidemark.sql.bind.scalar;
 
 import com.google.common.base.Ascii;
-import io.tidemark.expression.CastContext;
-import io.tidemark.expression.Functions;
+import io.tidemark.expression.function.CastContext;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.WindowCall.Bound;
 import io.tidemark.plan.WindowCall.Exclusion;
@@ -17,7 +17,7 @@ import io.tidemark.sql.logical.Exprs;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.text.TypeNames;
+import io.tidemark.types.TypeNames;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.tidemark.sql.bind.scalar;
 
 import com.google.common.base.Ascii;
-import io.tidemark.expression.CastContext;
-import io.tidemark.expression.Functions;
+import io.tidemark.expression.function.CastContext;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.WindowCall;
@@ -10,7 +10,7 @@ import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -73,7 +73,7 @@ final class OrderedSets {
                     WindowCall.Frame.DEFAULT,
                     type));
     into.requireGrouped(fractions);
-    return into.add(Node.Aggregation.of(AggregateCall.Function.MIN, result), type);
+    return into.add(LogicalNode.Aggregation.of(AggregateCall.Function.MIN, result), type);
   }
 
   private static boolean convertible(Expr value, SqlType type) {

@@ -3,13 +3,13 @@ package io.tidemark.sql.bind.scalar;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
-import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.grammar.SqlParser.CallContext;
 import io.tidemark.sql.grammar.SqlParser.ExpressionsContext;
 import io.tidemark.sql.grammar.SqlParser.WholeRowContext;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.syntax.Limits;
+import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.SqlException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -35,7 +35,8 @@ record RowComparisons(ExpressionBinder expressions) {
       case ExpressionsContext list -> expressions.bind(list);
       case CallContext call when isRow(call) -> expressions.bind(call.expressions());
       case WholeRowContext whole ->
-          Output.values(expressions.scope().table(Names.parts(whole.qualifiedName())).columns());
+          OutputColumn.values(
+              expressions.scope().table(Names.parts(whole.qualifiedName())).columns());
       default -> throw SqlException.unsupported("comparing a row constructor with another value");
     };
   }
@@ -63,7 +64,8 @@ record RowComparisons(ExpressionBinder expressions) {
       return operator.equals("=") ? Exprs.and(tests) : Exprs.or(tests);
     }
     if (left.size() > MAX_ORDERED_FIELDS) {
-      throw Limits.tooComplex("it orders rows of more than " + MAX_ORDERED_FIELDS + " fields");
+      throw StatementLimits.tooComplex(
+          "it orders rows of more than " + MAX_ORDERED_FIELDS + " fields");
     }
     Expr rest = typing.call(operator, left.getLast(), right.getLast());
     for (int i = left.size() - 2; i >= 0; i--) {

@@ -5,7 +5,7 @@ import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.grammar.SqlParser.ExpressionContext;
 import io.tidemark.sql.grammar.SqlParser.OrderByContext;
 import io.tidemark.sql.grammar.SqlParser.SortKeyContext;
-import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.LogicalNode;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +26,11 @@ public record SortItem(Expr value, boolean descending, boolean nullsFirst) {
   }
 
   /** Returns the items as an ordering by columns. */
-  public static List<Node.Order> order(List<SortItem> items, Function<Expr, ColumnRef> columnFor) {
+  public static List<LogicalNode.Order> order(
+      List<SortItem> items, Function<Expr, ColumnRef> columnFor) {
     return items.stream()
-        .map(item -> new Node.Order(columnFor.apply(item.value), item.descending, item.nullsFirst))
+        .map(item ->
+            new LogicalNode.Order(columnFor.apply(item.value), item.descending, item.nullsFirst))
         .toList();
   }
 

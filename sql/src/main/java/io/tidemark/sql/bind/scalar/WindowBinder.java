@@ -1,8 +1,8 @@
 package io.tidemark.sql.bind.scalar;
 
 import com.google.common.base.Ascii;
-import io.tidemark.expression.CastContext;
-import io.tidemark.expression.Functions;
+import io.tidemark.expression.function.CastContext;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.WindowCall;
 import io.tidemark.plan.WindowCall.Frame;
@@ -13,7 +13,7 @@ import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.grammar.SqlParser.CallContext;
 import io.tidemark.sql.grammar.SqlParser.WindowDefinitionContext;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -148,7 +148,7 @@ final class WindowBinder {
   }
 
   /** A row that FILTER leaves out has NULL, which every such aggregate ignores. */
-  private static WindowCall aggregate(Node.Aggregation part, Frame frame, SqlType type) {
+  private static WindowCall aggregate(LogicalNode.Aggregation part, Frame frame, SqlType type) {
     Expr value = part.argument() == null ? Exprs.TRUE : part.argument();
     return new WindowCall(
         Function.valueOf(part.function().name()),

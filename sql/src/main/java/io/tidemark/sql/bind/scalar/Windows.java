@@ -12,8 +12,8 @@ import io.tidemark.sql.grammar.SqlParser.WindowDefinitionContext;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Extension;
-import io.tidemark.sql.logical.Node;
-import io.tidemark.sql.logical.Nodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -90,8 +90,8 @@ public final class Windows {
    * @param groups further columns to partition by
    * @param resolve gives one of the {@link #values} as an expression over those rows
    */
-  public Node over(Node input, List<ColumnRef> groups, UnaryOperator<Expr> resolve) {
-    Node node = input;
+  public LogicalNode over(LogicalNode input, List<ColumnRef> groups, UnaryOperator<Expr> resolve) {
+    LogicalNode node = input;
     for (var entry : calls.entrySet()) {
       Extension extension = new Extension(node, ids);
       Function<Expr, ColumnRef> column = value -> extension.columnFor(resolve.apply(value));
@@ -99,7 +99,7 @@ public final class Windows {
           Stream.concat(groups.stream(), entry.getKey().partition().stream().map(column))
               .distinct()
               .toList();
-      List<Node.Order> order = SortItem.order(entry.getKey().order(), column);
+      List<LogicalNode.Order> order = SortItem.order(entry.getKey().order(), column);
       Map<ColumnRef, WindowCall> own = new LinkedHashMap<>();
       entry
           .getValue()
@@ -111,24 +111,26 @@ public final class Windows {
                           ? resolve.apply(value)
                           : column.apply(value))));
       node = plan(extension.node(), partition, order, own);
-      Nodes.checkSize(node);
+      LogicalNodes.checkSize(node);
     }
     return node;
   }
 
   /** A ranking by itself can become a top-N. Beside others, it must see their order of ties. */
-  private static Node plan(
-      Node input,
+  private static LogicalNode plan(
+      LogicalNode input,
       List<ColumnRef> partition,
-      List<Node.Order> order,
+      List<LogicalNode.Order> order,
       Map<ColumnRef, WindowCall> own) {
     if (!own.values().stream().allMatch(call -> RANKINGS.containsKey(call.function()))) {
-      return new Node.Window(input, partition, order, order.size(), own);
+      return new LogicalNode.Window(input, partition, order, order.size(), own);
     }
-    Node node = input;
+    LogicalNode node = input;
     for (var call : own.entrySet()) {
       Rel.Ranking ranking = requireNonNull(RANKINGS.get(call.getValue().function()));
-      node = new Node.Rank(node, partition, order, ranking, 0, Node.Rank.UNBOUNDED, call.getKey());
+      node =
+          new LogicalNode.Rank(
+              node, partition, order, ranking, 0, LogicalNode.Rank.UNBOUNDED, call.getKey());
     }
     return node;
   }

@@ -7,7 +7,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Namespace;
-import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.grammar.SqlParser.NameContext;
 import io.tidemark.sql.grammar.SqlParser.OnConflictContext;
@@ -51,7 +51,7 @@ final class ConflictBinder {
         Scope.ROOT.nest(
             WriteBinder.scopeOf(table, alias)
                 .names()
-                .plus(Namespace.of("excluded", Output.of(table, excluded), List.of())));
+                .plus(Namespace.of("excluded", OutputColumn.of(table, excluded), List.of())));
     List<Expr> newRow = writes.newRow(table, scope, clause.assignment());
     for (int key : table.primaryKey()) {
       if (!(newRow.get(key) instanceof ColumnRef column) || column.index() % width != key) {

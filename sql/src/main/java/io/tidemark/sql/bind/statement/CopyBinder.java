@@ -7,11 +7,11 @@ import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
-import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.grammar.SqlParser.CopyContext;
 import io.tidemark.sql.grammar.SqlParser.CopyOptionContext;
 import io.tidemark.sql.grammar.SqlParser.LegacyCopyOptionContext;
-import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.List;
@@ -44,10 +44,10 @@ final class CopyBinder {
             relation.name());
       }
       List<ColumnRef> columns = binding.ids().next(relation.types());
-      List<Output> all = Output.of(relation, columns);
-      List<Output> outputs =
+      List<OutputColumn> all = OutputColumn.of(relation, columns);
+      List<OutputColumn> outputs =
           Names.positions(relation, copy.nameList()).stream().map(all::get).toList();
-      BoundQuery query = new BoundQuery(new Node.Scan(relation.id(), columns), outputs);
+      BoundQuery query = new BoundQuery(new LogicalNode.Scan(relation.id(), columns), outputs);
       return new Statement.CopyOut(StatementBinder.planned(query), options);
     }
     Relation.Table table = WriteBinder.table(copy.qualifiedName(), binding);

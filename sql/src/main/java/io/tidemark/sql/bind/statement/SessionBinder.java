@@ -2,7 +2,7 @@ package io.tidemark.sql.bind.statement;
 
 import com.google.common.base.Ascii;
 import io.tidemark.expression.Evaluator;
-import io.tidemark.expression.Functions;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Statement;
 import io.tidemark.sql.bind.Errors;

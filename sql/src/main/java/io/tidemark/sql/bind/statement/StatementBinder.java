@@ -3,11 +3,11 @@ package io.tidemark.sql.bind.statement;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Statement;
-import io.tidemark.sql.BoundStatement;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
+import io.tidemark.sql.bind.BoundStatement;
 import io.tidemark.sql.bind.Errors;
-import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.query.QueryBinder;
@@ -59,7 +59,7 @@ public final class StatementBinder {
   static Statement.Query query(QueryContext query, Binding binding) {
     BoundQuery bound = new QueryBinder(binding).bind(query, Scope.ROOT).settled(binding.typing());
     List<Expr> shown = Expr.map(bound.values(), binding.catalogTerms()::shown);
-    return planned(new BoundQuery(bound.node(), Output.withValues(bound.outputs(), shown)));
+    return planned(new BoundQuery(bound.node(), OutputColumn.withValues(bound.outputs(), shown)));
   }
 
   static Statement.Query planned(BoundQuery query) {

@@ -20,7 +20,7 @@ import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.SessionFunctions;
 import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.sql.subquery.Subqueries;
-import io.tidemark.sql.syntax.Limits;
+import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -54,8 +54,8 @@ final class TableElements {
     if (columns.isEmpty()) {
       throw SqlException.unsupported("a table without columns");
     }
-    if (columns.size() > Limits.COLUMNS) {
-      throw Limits.tooLarge(Limits.COLUMNS, "columns");
+    if (columns.size() > StatementLimits.COLUMNS) {
+      throw StatementLimits.tooLarge(StatementLimits.COLUMNS, "columns");
     }
     List<String> names = columns.stream().map(Column::name).toList();
     Names.requireDistinct(names);
@@ -78,8 +78,8 @@ final class TableElements {
     if (!keys.isEmpty()) {
       throw SqlException.unsupported("adding a PRIMARY KEY");
     }
-    if (columns.size() > Limits.COLUMNS) {
-      throw Limits.tooLarge(Limits.COLUMNS, "columns");
+    if (columns.size() > StatementLimits.COLUMNS) {
+      throw StatementLimits.tooLarge(StatementLimits.COLUMNS, "columns");
     }
   }
 

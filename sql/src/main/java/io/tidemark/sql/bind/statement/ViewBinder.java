@@ -8,7 +8,7 @@ import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
-import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.query.QueryBinder;
 import io.tidemark.sql.grammar.SqlParser.CreateIndexContext;
@@ -17,7 +17,7 @@ import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.NameListContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
-import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.optimize.Optimizer;
 import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.SqlException;
@@ -79,8 +79,8 @@ final class ViewBinder {
     if (columnNames.size() > bound.outputs().size()) {
       throw Errors.syntax("too many column names were specified");
     }
-    List<Output> outputs = Output.renamed(bound.outputs(), columnNames, view);
-    Names.requireDistinct(outputs.stream().map(Output::name).toList());
+    List<OutputColumn> outputs = OutputColumn.renamed(bound.outputs(), columnNames, view);
+    Names.requireDistinct(outputs.stream().map(OutputColumn::name).toList());
     Statement.Query planned =
         new Statement.Query(
             Optimizer.optimizeView(bound.node(), bound.values(), binding.ids()),
@@ -93,7 +93,7 @@ final class ViewBinder {
   private static void refuseUnboundedRankings(Rel plan) {
     if (plan instanceof Rel.TopN top
         && top.emitsPlace()
-        && top.limit() == Node.Rank.UNBOUNDED
+        && top.limit() == LogicalNode.Rank.UNBOUNDED
         && !isShort(top.input(), top.partition().size())) {
       throw SqlException.unsupported(
           "a window function without a filter such as place <= 10, or beside a row_number() in"
@@ -105,8 +105,8 @@ final class ViewBinder {
   /** Tells whether rows are the leaders of a ranking whose partitions are no finer than this. */
   private static boolean isShort(Rel rows, int partitionColumns) {
     return switch (rows) {
-      case Rel.TopN top when top.limit() != Node.Rank.UNBOUNDED ->
-          top.offset() + top.limit() != Node.Rank.UNBOUNDED
+      case Rel.TopN top when top.limit() != LogicalNode.Rank.UNBOUNDED ->
+          top.offset() + top.limit() != LogicalNode.Rank.UNBOUNDED
               && top.partition().size() <= partitionColumns;
       case Rel.TopN _, Rel.Filter _, Rel.Project _ ->
           isShort(rows.inputs().getFirst(), partitionColumns);

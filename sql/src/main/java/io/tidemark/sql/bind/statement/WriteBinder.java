@@ -10,7 +10,7 @@ import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Namespace;
-import io.tidemark.sql.bind.Output;
+import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.query.QueryBinder;
 import io.tidemark.sql.bind.scalar.Clause;
@@ -28,7 +28,7 @@ import io.tidemark.sql.grammar.SqlParser.UpdateContext;
 import io.tidemark.sql.grammar.SqlParser.ValuesTermContext;
 import io.tidemark.sql.grammar.SqlParser.WriteContext;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Node;
+import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.sql.optimize.Optimizer;
 import io.tidemark.sql.subquery.Subqueries;
@@ -109,7 +109,8 @@ final class WriteBinder {
     return insert(insert, table, rows.node(), rows.values());
   }
 
-  private Statement insert(InsertContext insert, Relation.Table table, Node rows, List<Expr> row) {
+  private Statement insert(
+      InsertContext insert, Relation.Table table, LogicalNode rows, List<Expr> row) {
     List<Expr> proposed = new ArrayList<>(row);
     OnConflict action =
         insert.onConflict() == null
@@ -176,7 +177,7 @@ final class WriteBinder {
 
   /** The columns' ids are their positions, so expressions need no lowering. */
   static Scope scopeOf(Relation.Table table, @Nullable NameContext alias) {
-    List<Output> columns = Output.of(table, Exprs.positions(table.types()));
+    List<OutputColumn> columns = OutputColumn.of(table, Exprs.positions(table.types()));
     return Scope.ROOT.nest(
         Namespace.of(alias == null ? table.name() : alias.getText(), columns, List.of()));
   }

@@ -1,0 +1,161 @@
+package io.tidemark.connectors.kafka;
+
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceOptions;
+import io.tidemark.connectors.avro.RegistryMonitor;
+import io.tidemark.connectors.avro.SchemaRegistry;
+import io.tidemark.connectors.avro.Schemas;
+import io.tidemark.connectors.json.ChangeEvents;
+import io.tidemark.connectors.json.JsonDecoder;
+import io.tidemark.connectors.json.KeyDecoder;
+import io.tidemark.connectors.json.ValueParser;
+import io.tidemark.plan.ColumnDefault;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.WantedColumns;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** How a source's records become rows. */
+final class SourceFormat {
+  private final List<Column> columns;
+  private final Map<Integer, RecordColumns.Part> parts;
+
+  /** The columns that come from a record's value. */
+  private final List<Integer> fields;
+
+  private final List<Integer> primaryKey;
+  private final @Nullable SchemaRegistry registry;
+  private final boolean debezium;
+  private final boolean stopsAtTruncate;
+  private final ValueParser parser;
+
+  /** The type of {@code key_column}, if there is one. */
+  private final @Nullable SqlType keyColumnType;
+
+  /** Whether keys are read as in 0.1.0, because rows may be stored under the keys that it gave. */
+  private final boolean firstKeyVersion;
+
+  /** Whether the key is decoded as Avro for the primary key, and for {@code key_column}. */
+  private final boolean avroPrimaryKey;
+
+  private final boolean avroKeyColumn;
+
+  SourceFormat(Relation.Source source, SourceOptions options) {
+    List<Column> columns = source.columns();
+    List<Integer> primaryKey = source.primaryKey();
+    String format = options.text("format");
+    if (!format.equals("json") && !format.equals("avro")) {
+      throw SqlException.unsupported("format = '" + format + "'");
+    }
+    this.columns = columns;
+    parts = RecordColumns.parts(columns, primaryKey, options);
+    fields =
+        IntStream.range(0, columns.size())
+            .boxed()
+            .filter(column -> !parts.containsKey(column))
+            .toList();
+    this.primaryKey = primaryKey.stream().map(fields::indexOf).toList();
+    registry = format.equals("avro") ? new SchemaRegistry(options) : null;
+    debezium = options.optionalText("envelope").orElse("").equals("debezium");
+    stopsAtTruncate = debezium && options.choice("on_truncate", "stop", "ignore").equals("stop");
+    Map<String, String> defaults = new HashMap<>();
+    for (ColumnDefault each : source.defaults()) {
+      if (each.value() instanceof Expr.Literal(String text, _) && text != null) {
+        defaults.put(columns.get(each.column()).name(), text);
+      }
+    }
+    parser = new ValueParser(timestampUnit(options), defaults, debezium);
+    keyColumnType =
+        parts.keySet().stream()
+            .filter(column -> parts.get(column) == RecordColumns.Part.KEY)
+            .map(column -> columns.get(column).type())
+            .findAny()
+            .orElse(null);
+    firstKeyVersion = options.choice("key_version", "1", "2").equals("1");
+    boolean avroKeys =
+        registry != null && options.choice("key_format", "avro", "text").equals("avro");
+    avroPrimaryKey = avroKeys && !primaryKey.isEmpty();
+    avroKeyColumn =
+        avroKeys
+            && keyColumnType != null
+            && !firstKeyVersion
+            && (!keyColumnType.equals(SqlType.BYTEA)
+                || options.optionalText("key_format").isPresent());
+  }
+
+  private static @Nullable TimeUnit timestampUnit(SourceOptions options) {
+    String option = "timestamp_unit";
+    if (options.optionalText(option).isEmpty()) {
+      return null;
+    }
+    String unit = options.choice(option, "seconds", "milliseconds", "microseconds", "nanoseconds");
+    return TimeUnit.valueOf(unit.toUpperCase(Locale.ROOT));
+  }
+
+  RecordDecoder decoder(WantedColumns wanted, Clock clock) {
+    List<Column> read = fields.stream().map(columns::get).toList();
+    RecordDecoder decoder = primaryKey.isEmpty() ? appending(read, wanted) : upserting(read);
+    if (avroKeyColumn) {
+      decoder = new RecordColumns(columns, parts, KeyDecoder.Style.SPELLED, parser, decoder);
+    }
+    if (registry != null) {
+      SqlType keyType =
+          primaryKey.size() == 1 ? read.get(primaryKey.getFirst()).type() : keyColumnType;
+      decoder =
+          new AvroDecoder(
+              new Schemas(registry, clock),
+              columns,
+              avroPrimaryKey || avroKeyColumn,
+              stopsAtTruncate,
+              primaryKey.size() > 1 ? null : keyType,
+              decoder);
+    }
+    KeyDecoder.Style style = firstKeyVersion ? KeyDecoder.Style.VERBATIM : KeyDecoder.Style.ANY;
+    return parts.isEmpty() || avroKeyColumn
+        ? decoder
+        : new RecordColumns(columns, parts, style, parser, decoder);
+  }
+
+  private RecordDecoder appending(List<Column> read, WantedColumns wanted) {
+    BitSet wantedFields = new BitSet();
+    IntStream.range(0, fields.size())
+        .forEach(i -> wantedFields.set(i, wanted.columns().get(fields.get(i))));
+    List<WantedColumns.Path> paths =
+        wanted.paths().stream()
+            .map(path ->
+                new WantedColumns.Path(fields.indexOf(path.column()), path.names(), path.type()))
+            .toList();
+    return new RecordDecoder.Appending(
+        new JsonDecoder(read, new WantedColumns(wantedFields, paths), List.of(), parser));
+  }
+
+  private RecordDecoder upserting(List<Column> read) {
+    KeyDecoder.Style style;
+    if (debezium && registry == null) {
+      style = KeyDecoder.Style.DEBEZIUM;
+    } else if (avroPrimaryKey) {
+      style = KeyDecoder.Style.SPELLED;
+    } else {
+      style = firstKeyVersion ? KeyDecoder.Style.SPELLED_OR_BINARY : KeyDecoder.Style.ANY;
+    }
+    ChangeEvents changes =
+        debezium ? new ChangeEvents(read, registry != null, stopsAtTruncate) : null;
+    return new UpsertDecoder(read, primaryKey, style, parser, changes);
+  }
+
+  /** Returns a monitor that also watches whatever else the format needs. */
+  SourceMonitor watching(SourceMonitor brokers, Clock clock) {
+    return registry == null ? brokers : new RegistryMonitor(brokers, registry, clock);
+  }
+}

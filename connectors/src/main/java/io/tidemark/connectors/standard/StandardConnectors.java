@@ -1,0 +1,112 @@
+package io.tidemark.connectors.standard;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceOptions;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.SourceType;
+import io.tidemark.connectors.kafka.KafkaSource;
+import io.tidemark.connectors.marketplace.MarketplaceSource;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
+import io.tidemark.plan.WantedColumns;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
+
+/** The connectors that come with the engine. Safe from any thread. */
+public final class StandardConnectors implements Connectors, AutoCloseable {
+  private final SourceType.Surroundings surroundings;
+
+  /** The readers and monitors that were handed out and are still in use. */
+  private final Set<AutoCloseable> handedOut =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+  public StandardConnectors(Platform platform) {
+    this(
+        new NodeSurroundings(
+            platform.clock(),
+            platform.newLoop("source-starter"),
+            platform.newLoop("source-lookup")));
+  }
+
+  public StandardConnectors(SourceType.Surroundings surroundings) {
+    this.surroundings = surroundings;
+  }
+
+  /** Throws a {@link SqlException} if the source's definition is wrong. It contacts nobody. */
+  public static void validate(Relation.Source source) {
+    var _ = typeOf(source);
+  }
+
+  @Override
+  public SourceMonitor monitor(Relation.Source source) {
+    return noted(typeOf(source).monitor(surroundings));
+  }
+
+  @Override
+  public SourceReader reader(Relation.Source source, BitSet columns) {
+    return reader(source, new WantedColumns(columns));
+  }
+
+  @Override
+  public SourceReader reader(Relation.Source source, WantedColumns wanted) {
+    return noted(typeOf(source).reader(surroundings, wanted));
+  }
+
+  /** Closes the readers and monitors of a node that has stopped, whose threads would go on. */
+  @Override
+  public void close() {
+    for (Object each : handedOut.toArray()) {
+      if (each instanceof SourceReader reader) {
+        reader.close();
+      } else if (each instanceof SourceMonitor monitor) {
+        monitor.close();
+      }
+    }
+  }
+
+  private <T extends AutoCloseable> T noted(T opened) {
+    handedOut.add(opened);
+    return opened;
+  }
+
+  private static SourceType typeOf(Relation.Source source) {
+    SourceOptions options = new SourceOptions(source.options());
+    String envelope = options.optionalText("envelope").orElse("none");
+    if (!List.of("none", "upsert", "debezium").contains(envelope)) {
+      throw SqlException.unsupported("a source with envelope = '" + envelope + "'");
+    }
+    if (envelope.equals("none") == Upserts.feed(source)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a source needs both a PRIMARY KEY and envelope = 'upsert' or 'debezium', or neither");
+    }
+    SourceType type =
+        switch (options.text("connector")) {
+          case "kafka" -> KafkaSource.of(source, options);
+          case "marketplace" -> {
+            if (Upserts.feed(source)) {
+              throw SqlException.unsupported("an upsert source with connector = 'marketplace'");
+            }
+            yield MarketplaceSource.of(source.columns(), options);
+          }
+          default -> throw options.invalid("connector", "kafka or marketplace");
+        };
+    options.refuseUnknown();
+    return type;
+  }
+
+  /**
+   * Its loops are started at once, since a thread inherits the priority of the one that starts it.
+   */
+  private record NodeSurroundings(Clock clock, Loop starterLoop, Loop blockingLoop)
+      implements SourceType.Surroundings {}
+}

@@ -1,8 +1,0 @@
-package io.tidemark.consensus.log;
-
-/** What a voter found on its disk. An old copy of the disk looks intact. */
-public enum Condition {
-  INTACT,
-  EMPTY,
-  DAMAGED
-}

@@ -1,0 +1,12 @@
+package io.tidemark.consensus.log;
+
+import java.util.List;
+
+/** A whole log: a snapshot and the entries after it, of which the last may be uncommitted. */
+public record LogContents(LogSnapshot snapshot, List<Entry> entries) {
+  public static final LogContents EMPTY = new LogContents(LogSnapshot.NONE, List.of());
+
+  public Position end() {
+    return entries.isEmpty() ? snapshot.position() : entries.getLast().position();
+  }
+}

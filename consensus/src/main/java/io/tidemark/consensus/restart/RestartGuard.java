@@ -1,0 +1,202 @@
+package io.tidemark.consensus.restart;
+
+import io.tidemark.consensus.log.DiskCondition;
+import io.tidemark.consensus.log.LogContents;
+import io.tidemark.consensus.log.LogFile;
+import io.tidemark.consensus.log.LogSnapshot;
+import io.tidemark.consensus.wire.VoterMessage;
+import io.tidemark.consensus.wire.Voters;
+import io.tidemark.runtime.Loop;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a voter out of Raft after each start, because its disk may be an old copy and nothing on it
+ * would show that. It gathers the newest log and the highest term, and is let in on any of three
+ * proofs that these cover every vote and acknowledgement that it gave before:
+ *
+ * <ul>
+ *   <li>The record that began the era names this run, so there was no earlier one in the era.
+ *   <li>A leader has committed a record that names this run. The voter is silent, so the quorum did
+ *       not include it, and every member of that quorum now refuses any candidate from before.
+ *   <li>Every other voter has reported. A committed record was on a majority of the disks, so one
+ *       report holds it unless a majority of them is wrong.
+ * </ul>
+ */
+public final class RestartGuard {
+  /** Takes the term and the log that the voter is to start from. */
+  public interface Listener {
+    void admitted(int term, LogContents history);
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(RestartGuard.class);
+  private static final Duration TICK = Duration.ofMillis(50);
+
+  /** Reports expire with their round, so that together they describe about one moment. */
+  private static final int TICKS_PER_ROUND = 40;
+
+  /** A survey usually succeeds by then, and costs the log no record. */
+  private static final int TICKS_BETWEEN_REQUESTS = 4;
+
+  private final Voters voters;
+  private final Loop loop;
+  private final DiskCondition condition;
+  private final Listener listener;
+  private final SortedMap<NodeId, DiskCondition> reports = new TreeMap<>();
+  private final SortedSet<NodeId> givenUp = new TreeSet<>();
+  private int term;
+  private LogContents best;
+  private int ticks;
+  private boolean done;
+  private String disagreement = "";
+  private String lastLogged = "";
+
+  public RestartGuard(Voters voters, Loop loop, LogFile.Contents found, Listener listener) {
+    this.voters = voters;
+    this.loop = loop;
+    this.listener = listener;
+    condition = found.condition();
+    term = found.term();
+    best = found.history();
+    reports.put(voters.self(), condition);
+  }
+
+  public void start() {
+    if (voters.era().isFounder(voters.self(), voters.run())) {
+      finish("it was running before these coordinators took over");
+    }
+    tick();
+  }
+
+  public void receive(NodeId from, VoterMessage message) {
+    switch (message) {
+      case VoterMessage.Survey survey -> voters.answer(from, survey, condition, term, best);
+      case VoterMessage.Report report when report.run() == voters.run() -> take(from, report);
+      case VoterMessage.Admitted(long run, LogSnapshot snapshot) when run == voters.run() -> {
+        adopt(snapshot.position().term(), new LogContents(snapshot, List.of()));
+        finish("a quorum has committed its request");
+      }
+      default -> {}
+    }
+  }
+
+  public void giveUpOn(Set<NodeId> lost) {
+    LOG.warn("On the operator's word, {} gives up on the logs of {}", voters.self(), lost);
+    givenUp.addAll(lost);
+  }
+
+  public String waitingFor() {
+    return obstacle().orElse("its next survey of the other coordinators");
+  }
+
+  private void tick() {
+    finishIfAllReported();
+    if (done || voters.hasLeft()) {
+      return;
+    }
+    if (++ticks % TICKS_PER_ROUND == 0) {
+      logWait();
+      reports.keySet().retainAll(List.of(voters.self()));
+    }
+    for (NodeId other : voters.others()) {
+      if (!reports.containsKey(other)) {
+        voters.send(other, new VoterMessage.Survey(voters.run(), round(), best.end()));
+      }
+      if (ticks % TICKS_BETWEEN_REQUESTS == 0) {
+        voters.send(other, new VoterMessage.AskAdmission(voters.run()));
+      }
+    }
+    loop.schedule(TICK, this::tick);
+  }
+
+  private int round() {
+    return ticks / TICKS_PER_ROUND;
+  }
+
+  private void take(NodeId from, VoterMessage.Report report) {
+    if (!report.voters().equals(voters.all())) {
+      disagreement =
+          "; "
+              + from
+              + " has the coordinators "
+              + report.voters()
+              + ", and this node has "
+              + voters.all();
+      return;
+    }
+    adopt(report.term(), Objects.requireNonNullElse(report.newer(), best));
+    if (report.round() == round()) {
+      reports.put(from, report.condition());
+      finishIfAllReported();
+    }
+  }
+
+  private void adopt(int otherTerm, LogContents other) {
+    term = Math.max(term, otherTerm);
+    if (other.end().isAfter(best.end())) {
+      best = other;
+    }
+  }
+
+  private void finishIfAllReported() {
+    if (obstacle().isEmpty()) {
+      finish("it has heard from " + reports.keySet());
+    }
+  }
+
+  private Optional<String> obstacle() {
+    List<NodeId> needed = voters.all().stream().filter(voter -> !givenUp.contains(voter)).toList();
+    List<NodeId> silent = needed.stream().filter(voter -> !reports.containsKey(voter)).toList();
+    if (!silent.isEmpty()) {
+      return Optional.of(
+          "the coordinators "
+              + silent
+              + ": this one has restarted and cannot tell whether its disk is"
+              + " current, and no quorum of the others has vouched for it. Start them, or if they are gone"
+              + " for good, tell this node to proceed without them"
+              + disagreement);
+    }
+    List<NodeId> lost =
+        needed.stream().filter(voter -> reports.get(voter) != DiskCondition.INTACT).toList();
+    if (!lost.isEmpty() && lost.size() + givenUp.size() >= voters.majority()) {
+      return Optional.of(
+          "an operator: the coordinators "
+              + lost
+              + " have an empty or damaged log, so committed"
+              + " records may be lost, or the cluster was never created. Restore their disks, or tell"
+              + " this node to proceed without them");
+    }
+    return Optional.empty();
+  }
+
+  private void finish(String proof) {
+    if (!done && !voters.hasLeft()) {
+      done = true;
+      LOG.info(
+          "{} (log {}) joins the coordinators at {}: {}",
+          voters.self(),
+          condition,
+          best.end(),
+          proof);
+      listener.admitted(term, best);
+    }
+  }
+
+  private void logWait() {
+    String reason = waitingFor();
+    if (!reason.equals(lastLogged)) {
+      lastLogged = reason;
+      LOG.warn("{} waits for {}", voters.self(), reason);
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package io.tidemark.consensus.wire;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.consensus.log.Era;
+import io.tidemark.runtime.Channel;
+
+/** All that travels on {@link Channel#RAFT}. A message counts only within its sender's era. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Envelope {
+  record Within(int era, VoterMessage message) implements Envelope {}
+
+  /** Names the sender's era, so that whichever side is behind hears of the later one. */
+  record Knock(int era) implements Envelope {}
+
+  /** Answers a letter of an earlier era. */
+  record Moved(Era era) implements Envelope {}
+}

@@ -1,0 +1,240 @@
+package io.tidemark.coordinator;
+
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.epochs.Backpressure;
+import io.tidemark.coordinator.epochs.SourceWatch;
+import io.tidemark.coordinator.placement.LeavingNodes;
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.reads.GatewayLeases;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.ReadableEpochs;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.ClusterReport;
+import io.tidemark.protocol.ClusterReport.NodeReport;
+import io.tidemark.protocol.ClusterReport.SourceReport;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.ShardPlacement;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the cluster for the system tables. */
+final class ClusterReporter {
+  private final Clock clock;
+  private final NodeId self;
+
+  private final WorkerHeartbeats workers;
+  private final GatewayLeases gateways;
+  private final Map<NodeId, Heard> peers = new HashMap<>();
+
+  private final SortedMap<NodeId, ToCoordinator.StorageStatus> storage = new TreeMap<>();
+
+  private record Heard(ToCoordinator.CoordinatorStatus status, long atNanos) {}
+
+  ClusterReporter(Platform platform, WorkerHeartbeats workers, GatewayLeases gateways) {
+    this.clock = platform.clock();
+    this.self = platform.network().self();
+
+    this.workers = workers;
+    this.gateways = gateways;
+  }
+
+  void accept(NodeId coordinator, ToCoordinator.CoordinatorStatus status) {
+    peers.put(coordinator, new Heard(status, clock.nanos()));
+  }
+
+  void accept(NodeId worker, ToCoordinator.StorageStatus status) {
+    storage.put(worker, status);
+    workers.accept(worker, status);
+  }
+
+  ClusterReport report(ClusterState state, Leader leader, List<NodeId> coordinators) {
+    SortedSet<NodeId> nodes = new TreeSet<>(coordinators);
+    nodes.addAll(state.placement().addresses().keySet());
+    nodes.addAll(workers.known());
+    nodes.addAll(gateways.known());
+    nodes.removeIf(leader.steward().departures()::isGone);
+    Map<NodeId, List<ShardPlacement>> copies = new HashMap<>();
+    for (ShardPlacement shard : state.placement().shards()) {
+      shard
+          .holders()
+          .forEach(node -> copies.computeIfAbsent(node, _ -> new ArrayList<>()).add(shard));
+    }
+    return new ClusterReport(
+        nodes.stream()
+            .map(node -> node(node, state.placement(), copies, leader, coordinators.contains(node)))
+            .toList(),
+        SourceWatch.sourcesOf(state.history().newestCatalog()).stream()
+            .filter(source -> !source.building())
+            .map(source -> source(source, state, leader.watch()))
+            .toList(),
+        progress(state.placement(), leader.stragglers()),
+        leader.decisions(),
+        storage(state.history().newestCatalog()),
+        pins(state.history()),
+        leader.meter().report());
+  }
+
+  private List<ClusterReport.Progress> progress(Placement placement, Set<NodeId> stragglers) {
+    Map<NodeId, Integer> weights =
+        placement.members().stream()
+            .collect(Collectors.toMap(Placement.Member::node, Placement.Member::weight));
+    return workers.up().stream()
+        .map(node -> {
+          ToCoordinator.WorkerStatus status = workers.status(node);
+          boolean holdsBack =
+              stragglers.contains(node) && status.work().waitingFor().nodes().isEmpty();
+          return new ClusterReport.Progress(
+              node,
+              holdsBack,
+              status.work(),
+              status.strain().busy(),
+              weights.getOrDefault(node, 0));
+        })
+        .toList();
+  }
+
+  private List<ClusterReport.Stored> storage(Catalog catalog) {
+    List<ClusterReport.Stored> rows = new ArrayList<>();
+    storage.forEach((node, status) -> {
+      for (ToCoordinator.Bytes bytes :
+          workers.isUp(node) ? status.bytes() : List.<ToCoordinator.Bytes>of()) {
+        RelationId id = bytes.relation();
+        String name =
+            id == null || id.value() == 0
+                ? null
+                : catalog
+                    .find(id)
+                    .or(() -> heirOf(id, catalog))
+                    .map(Relation::name)
+                    .orElse("(dropped)");
+        rows.add(
+            new ClusterReport.Stored(
+                node, name, bytes.purpose(), bytes.memoryBytes(), bytes.diskBytes()));
+      }
+    });
+    return rows;
+  }
+
+  /** Finds the view that has kept tables of an earlier version. */
+  private static Optional<Relation.View> heirOf(RelationId version, Catalog catalog) {
+    return catalog
+        .views()
+        .filter(view ->
+            view.inheritance() != null
+                && view.inheritance().kept().stream()
+                    .anyMatch(kept -> kept.tables().owner().equals(version)))
+        .findAny();
+  }
+
+  private static List<ClusterReport.Held> pins(ReadableEpochs history) {
+    List<ClusterReport.Held> rows = new ArrayList<>();
+    history.pinnedEpochs().forEach(epoch -> rows.add(new ClusterReport.Held(epoch, "pin_epoch()")));
+    history
+        .holds()
+        .forEach((gateway, held) ->
+            held.stream()
+                .filter(epoch -> epoch < history.floor())
+                .forEach(epoch -> rows.add(new ClusterReport.Held(epoch, gateway.name()))));
+    return rows;
+  }
+
+  private NodeReport node(
+      NodeId node,
+      Placement placement,
+      Map<NodeId, List<ShardPlacement>> copies,
+      Leader leader,
+      boolean coordinates) {
+    List<Role> roles = new ArrayList<>();
+    if (coordinates) {
+      roles.add(Role.COORDINATOR);
+    }
+    if (workers.known().contains(node) || placement.addresses().containsKey(node)) {
+      roles.add(Role.WORKER);
+    }
+    if (gateways.known().contains(node)) {
+      roles.add(Role.GATEWAY);
+    }
+    Heard peer = coordinates ? peers.get(node) : null;
+    LeavingNodes leavers = leader.steward().departures();
+    boolean peerHeard =
+        peer != null && clock.nanos() - peer.atNanos < WorkerHeartbeats.SILENCE.toNanos();
+    List<ShardPlacement> own = copies.getOrDefault(node, List.of());
+    int led = (int) own.stream().filter(shard -> shard.leader().equals(node)).count();
+    int inSync = (int) own.stream().filter(shard -> shard.inSync().contains(node)).count();
+    int missing = own.size() - inSync;
+    String state = "catching up";
+    String detail = null;
+    if (!peerHeard && !workers.isHeard(node) && !gateways.isHeard(node)) {
+      state = "down";
+    } else if (leavers.isStopping(node)) {
+      state = "stopping";
+    } else if (leavers.isDeparting(node)) {
+      state = inSync + missing > 0 ? "draining" : "drained";
+    } else if (workers.isLoading(node)) {
+      detail = "it is loading its copies";
+    } else if (workers.isHeard(node) && !workers.isUp(node)) {
+      state = "faulty";
+      detail = workers.status(node).fault();
+    } else if (peer != null && !peer.status.waitingFor().isEmpty()) {
+      detail = peer.status.waitingFor();
+    } else if (missing > 0) {
+      detail = missing + " copies are not in sync";
+    } else if (inSync == 0 && leader.awaitsCopies(node)) {
+      detail = "it has yet to be given copies";
+    } else {
+      state = "up";
+      detail = node.equals(self) ? leader.obstacle() : null;
+    }
+    return new NodeReport(node, roles, state, node.equals(self), led, inSync, detail);
+  }
+
+  private SourceReport source(Relation.Source source, ClusterState state, SourceWatch watch) {
+    SourceProgress progress = state.history().latest().sources().get(source.id());
+    String stopped = state.whyStopped(source.id());
+    if (stopped != null) {
+      return new SourceReport(source.name(), "stopped", null, stopped);
+    }
+    return switch (watch.finding(source.id())) {
+      case SourceMonitor.Unreachable(String reason) ->
+          new SourceReport(source.name(), "unreachable", null, reason);
+      case SourceMonitor.Found found -> {
+        long lag = found.eventsAfter(progress == null ? found.starts() : progress.offsets());
+        String obstacle = source.paused() ? null : watch.obstacle(source.id());
+        yield obstacle != null
+            ? new SourceReport(source.name(), "unreachable", lag, obstacle)
+            : new SourceReport(
+                source.name(), source.paused() ? "paused" : "running", lag, whyHeld(source, state));
+      }
+    };
+  }
+
+  private @Nullable String whyHeld(Relation.Source source, ClusterState state) {
+    Catalog catalog = state.history().newestCatalog();
+    return Backpressure.forDisk(workers.diskHogs(), catalog, state.history().latest())
+            .holds(source.id())
+        ? "it waits, since a disk is nearly full and this grows fast: "
+            + workers.diskHogs().stream()
+                .flatMap(id -> catalog.find(id).stream())
+                .map(Relation::name)
+                .collect(Collectors.joining(", "))
+        : null;
+  }
+}

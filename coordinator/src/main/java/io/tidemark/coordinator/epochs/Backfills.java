@@ -1,0 +1,302 @@
+package io.tidemark.coordinator.epochs;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.plan.Build;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
+import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.BackfillProgress;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.Outcome;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes new views through their history. A view reads each source for itself until it meets the
+ * live reader, and loads tables shard by shard, all inside ordinary epochs, so its progress commits
+ * with them and survives a crash.
+ */
+final class Backfills {
+  private static final long CLOSE_ENOUGH_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Clock clock;
+  private final ClusterState state;
+  private final SourceWatch watch;
+  private final Consumer<CommitLogRecord> log;
+  private final SortedMap<RelationId, Course> started = new TreeMap<>();
+  private final Set<RelationId> finished = new HashSet<>();
+
+  /** When each build was first seen, by the wall clock. */
+  private final Map<RelationId, Long> askedMillis = new HashMap<>();
+
+  /** One view's way through history. */
+  private static final class Course {
+    final SortedMap<RelationId, long[]> starts = new TreeMap<>();
+    final SortedMap<RelationId, long[]> goals = new TreeMap<>();
+    int loadedShards;
+
+    /** How many events lay before the goals when they were set. */
+    long lastRound;
+
+    long goalsSetNanos;
+  }
+
+  Backfills(Clock clock, ClusterState state, SourceWatch watch, Consumer<CommitLogRecord> log) {
+    this.clock = clock;
+    this.state = state;
+    this.watch = watch;
+    this.log = log;
+  }
+
+  /** Starts the views that can start, and returns the shards that each loads in the next epoch. */
+  List<EpochPlan.Load> planLoads(
+      Catalog catalog, SortedMap<RelationId, SourceProgress> sources, int shardsPerLoad) {
+    int shards = state.placement().shards().size();
+    List<Relation.View> building = catalog.views().filter(Relation.View::building).toList();
+    started.keySet().retainAll(building.stream().map(Relation::id).toList());
+    askedMillis.keySet().retainAll(catalog.builds().stream().map(Build::id).toList());
+    List<EpochPlan.Load> loads = new ArrayList<>();
+    for (Relation.View view : building) {
+      Course course = started.computeIfAbsent(view.id(), _ -> start(catalog, view, sources));
+      if (course != null) {
+        boolean inherits = view.inheritance() != null;
+        boolean readsTables = view.reads().stream().anyMatch(input -> !isReplayed(catalog, input));
+        // Users' tables lie in one shard, so there is nothing to spread over epochs.
+        boolean spread =
+            view.reads().stream()
+                .anyMatch(input ->
+                    !isReplayed(catalog, input) && !(catalog.get(input) instanceof Relation.Table));
+        int to =
+            spread || inherits || (readsTables && shardsPerLoad == 0)
+                ? Math.min(shards, course.loadedShards + shardsPerLoad)
+                : shards;
+        loads.add(new EpochPlan.Load(view.id(), course.loadedShards, to));
+        course.loadedShards = to;
+      }
+    }
+    return loads;
+  }
+
+  /** Returns where the started views that read a source go on from. */
+  List<EpochPlan.Replay> replays(
+      Catalog catalog, RelationId source, SourceProgress progress, int budget) {
+    List<EpochPlan.Replay> replays = new ArrayList<>();
+    started.forEach((view, build) -> {
+      if (isReplayed(catalog, source)
+          && ((Relation.View) catalog.get(view)).backfills().contains(source)) {
+        long[] starts =
+            Offsets.extend(build.starts.getOrDefault(source, new long[0]), progress.origins());
+        long[] committed = state.history().latest().replayOffsets(view, source);
+        replays.add(new EpochPlan.Replay(view, Offsets.later(starts, committed), budget));
+      }
+    });
+    return replays;
+  }
+
+  /** Returns where the started views that read a source begin. Offsets that they lack are 0. */
+  List<long[]> startsOf(Catalog catalog, RelationId source) {
+    return started.entrySet().stream()
+        .filter(build -> ((Relation.View) catalog.get(build.getKey())).backfills().contains(source))
+        .map(build -> build.getValue().starts.getOrDefault(source, new long[0]))
+        .toList();
+  }
+
+  /**
+   * Publishes the builds whose views are all level with the rest in an epoch that is committing.
+   */
+  void review(Catalog catalog, CommittedEpoch epoch) {
+    epoch
+        .builds()
+        .forEach((view, progress) ->
+            progress
+                .offsets()
+                .keySet()
+                .forEach(source -> {
+                  String stopped = state.whyStopped(source);
+                  if (stopped != null) {
+                    fail(
+                        view,
+                        "source %s has stopped: %s".formatted(catalog.get(source).name(), stopped));
+                  }
+                }));
+    for (ViewError error : epoch.errors()) {
+      if (error.lastsForGood() && catalog.buildOf(error.view()).isPresent()) {
+        fail(error.view(), error.state(), error.in(catalog.get(error.view()).name()).getMessage());
+      }
+    }
+    for (Build build : catalog.builds()) {
+      List<RelationId> views =
+          build.adds().stream().filter(id -> catalog.get(id) instanceof Relation.View).toList();
+      if (Collections.disjoint(views, finished)
+          && views.stream().allMatch(view -> isLevel(view, epoch))
+          && views.stream().allMatch(view -> hasDrained(catalog, view, epoch))) {
+        finished.addAll(views);
+        log.accept(new CommitLogRecord.FinishBuild(build.id(), null));
+      }
+    }
+  }
+
+  private boolean isLevel(RelationId view, CommittedEpoch epoch) {
+    BackfillProgress progress = epoch.builds().get(view);
+    return progress != null
+        && started.containsKey(view)
+        && epoch.errors().stream().noneMatch(error -> error.delays(view))
+        && progress.loadedShards() == state.placement().shards().size()
+        && progress.offsets().entrySet().stream()
+            .allMatch(own ->
+                Arrays.equals(
+                    own.getValue(), requireNonNull(epoch.sources().get(own.getKey())).offsets()));
+  }
+
+  void fail(RelationId view, String reason) {
+    fail(view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, reason);
+  }
+
+  private void fail(RelationId view, SqlState code, String reason) {
+    if (finished.add(view)) {
+      log.accept(new CommitLogRecord.FinishBuild(view, new Outcome.Failed(code, reason)));
+    }
+  }
+
+  private @Nullable Course start(
+      Catalog catalog, Relation.View view, SortedMap<RelationId, SourceProgress> sources) {
+    Course course = new Course();
+    course.goalsSetNanos = clock.nanos();
+    BackfillProgress resumed = state.history().latest().builds().get(view.id());
+    if (resumed != null) {
+      // It must not sit an epoch out, or it would miss the changes of the shards that it has
+      // loaded.
+      course.loadedShards = resumed.loadedShards();
+      course.starts.putAll(resumed.offsets());
+      return course;
+    }
+    Build build = catalog.buildOf(view.id()).orElseThrow();
+    if (!Collections.disjoint(build.adds(), finished) || !knowsLogs(catalog, build, sources)) {
+      return null;
+    }
+    BackfillStarts starts = new BackfillStarts(catalog, build, sources, watch::found);
+    String refusal = starts.refusal();
+    if (refusal != null) {
+      fail(view.id(), refusal);
+      return null;
+    }
+    course.starts.putAll(starts.of(view));
+    SortedMap<RelationId, List<Long>> recorded = starts.toRecord(view);
+    if (!recorded.isEmpty() || !starts.gaps().isEmpty()) {
+      log.accept(new CommitLogRecord.StartBuild(view.id(), recorded, starts.gaps()));
+    }
+    return course;
+  }
+
+  /**
+   * Returns whether each source of a build has said what it holds since the build was asked for, or
+   * has had the time to. An earlier answer may name history that is gone.
+   */
+  private boolean knowsLogs(
+      Catalog catalog, Build build, SortedMap<RelationId, SourceProgress> sources) {
+    long sinceMillis = askedMillis.merge(build.id(), clock.wallMillis(), Math::min);
+    return BackfillStarts.viewsOf(catalog, build).stream()
+        .flatMap(view -> sourcesOf(catalog, view).stream())
+        .allMatch(source ->
+            watch.finding(source) instanceof SourceMonitor.Found found
+                ? sources.containsKey(source) && found.askedMillis() >= sinceMillis
+                : isGivenUp(catalog, source) && !mustAnswer(catalog, build, source, sources));
+  }
+
+  /** Without a published reader, only the log can say how much a new view has to take in. */
+  private boolean isGivenUp(Catalog catalog, RelationId source) {
+    return hasPublishedReader(catalog, source) ? watch.isUnreachable(source) : watch.isDown(source);
+  }
+
+  /** A replacement cannot tell what it would lose of a source that does not say what it holds. */
+  private boolean mustAnswer(
+      Catalog catalog, Build build, RelationId source, Map<RelationId, SourceProgress> sources) {
+    return !build.replaces().isEmpty()
+        && sources.containsKey(source)
+        && isReplayed(catalog, source)
+        && state.whyStopped(source) == null;
+  }
+
+  /** The first view on a source takes in what the log already holds before anyone can query it. */
+  private boolean hasDrained(Catalog catalog, RelationId view, CommittedEpoch epoch) {
+    Course course = requireNonNull(started.get(view));
+    for (RelationId source : sourcesOf(catalog, (Relation.View) catalog.get(view))) {
+      if (!hasPublishedReader(catalog, source) && !watch.isDown(source)) {
+        SourceMonitor.Found found = watch.found(source);
+        if (found == null) {
+          return false;
+        }
+        if (course.goals.putIfAbsent(source, found.ends()) == null) {
+          course.lastRound += Offsets.total(found.ends()) - Offsets.total(found.starts());
+        }
+      }
+    }
+    for (Map.Entry<RelationId, long[]> goal : course.goals.entrySet()) {
+      SourceProgress progress = epoch.sources().get(goal.getKey());
+      boolean moving =
+          !((Relation.Source) catalog.get(goal.getKey())).paused()
+              && !isGivenUp(catalog, goal.getKey())
+              && state.whyStopped(goal.getKey()) == null;
+      if (moving
+          && progress != null
+          && !Offsets.behind(progress.offsets(), goal.getValue()).isEmpty()) {
+        return false;
+      }
+    }
+    // It goes on to what has come meanwhile only for as long as it gains ground quickly.
+    if (course.goals.isEmpty() || clock.nanos() - course.goalsSetNanos < CLOSE_ENOUGH_NANOS) {
+      return true;
+    }
+    long nextRound = 0;
+    for (Map.Entry<RelationId, long[]> goal : course.goals.entrySet()) {
+      SourceMonitor.Found found = watch.found(goal.getKey());
+      nextRound += found == null ? 0 : Offsets.total(found.ends()) - Offsets.total(goal.getValue());
+    }
+    if (nextRound > course.lastRound * 3 / 4) {
+      return true;
+    }
+    course.lastRound = nextRound;
+    course.goals.replaceAll((source, old) ->
+        watch.finding(source) instanceof SourceMonitor.Found found ? found.ends() : old);
+    course.goalsSetNanos = clock.nanos();
+    return false;
+  }
+
+  private static List<RelationId> sourcesOf(Catalog catalog, Relation.View view) {
+    return SourceWatch.sourcesOf(catalog).stream()
+        .map(Relation::id)
+        .filter(view.backfills()::contains)
+        .toList();
+  }
+
+  /** New views load an upsert source's stored rows, as they do a table's. */
+  static boolean isReplayed(Catalog catalog, RelationId input) {
+    return catalog.get(input) instanceof Relation.Source source && !Upserts.feed(source);
+  }
+
+  /** Returns whether anything that queries can see needs a source's events. */
+  static boolean hasPublishedReader(Catalog catalog, RelationId source) {
+    return catalog.hasPublishedReader(source);
+  }
+}

@@ -1,0 +1,60 @@
+package io.tidemark.coordinator.epochs;
+
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.protocol.ToWorker;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Packed;
+import io.tidemark.types.NodeId;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one message to many workers: in a grid, once to each group, whose relay hands it on. */
+public final class Broadcast {
+  /** So few get a message directly, which is how a repeat gets past a broken link. */
+  private static final int FEW = 2;
+
+  private final Network network;
+  private final ClusterState state;
+  private final WorkerHeartbeats workers;
+  private final Map<Integer, NodeId> relays = new HashMap<>();
+
+  public Broadcast(Network network, ClusterState state, WorkerHeartbeats workers) {
+    this.network = network;
+    this.state = state;
+    this.workers = workers;
+  }
+
+  public void send(Collection<NodeId> to, ToWorker message) {
+    List<List<NodeId>> groups = state.placement().grid().groups();
+    Set<NodeId> left = new LinkedHashSet<>(to);
+    if (!groups.isEmpty() && to.size() > FEW) {
+      Packed packed = Packed.of(message);
+      for (int group = 0; group < groups.size(); group++) {
+        List<NodeId> addressed = groups.get(group).stream().filter(left::contains).toList();
+        NodeId relay = addressed.size() > FEW ? relay(group, groups.get(group)) : null;
+        if (relay != null) {
+          network.send(relay, Channel.WORKER, new ToWorker.Relay(addressed, packed));
+          addressed.forEach(left::remove);
+        }
+      }
+    }
+    left.forEach(node -> network.send(node, Channel.WORKER, message));
+  }
+
+  /** A relay keeps its job for as long as its reports are on time. */
+  private @Nullable NodeId relay(int group, List<NodeId> seats) {
+    return relays.compute(
+        group,
+        (_, relay) ->
+            relay != null && seats.contains(relay) && workers.isPrompt(relay)
+                ? relay
+                : seats.stream().filter(workers::isPrompt).findFirst().orElse(null));
+  }
+}

@@ -1,0 +1,48 @@
+package io.tidemark.coordinator.epochs;
+
+import io.tidemark.coordinator.placement.PlacementLimits;
+import io.tidemark.protocol.Timings;
+import io.tidemark.runtime.Clock;
+
+/**
+ * Decides how long epochs stay open. They are short while the cluster keeps up, and longer when it
+ * does not. When nothing has changed for a while it rests: an epoch then stays open for seconds,
+ * unless an event, a write or a query comes.
+ */
+final class EpochLength {
+
+  private final Clock clock;
+  private long stirredNanos;
+  private long stagesNanos;
+
+  EpochLength(Clock clock) {
+    this.clock = clock;
+    stirredNanos = clock.nanos();
+  }
+
+  /** Notes that something has changed, or is about to. */
+  void stir() {
+    stirredNanos = clock.nanos();
+  }
+
+  boolean isQuiet() {
+    return clock.nanos() - stirredNanos > PlacementLimits.QUIET_NANOS;
+  }
+
+  /** Learns from an epoch that was committed this long after its barrier. */
+  void committed(long tookNanos, Timings tempo) {
+    // Epochs that queue behind each other only add their fixed cost and their wait.
+    // The last quarter of the time, in which copies catch up, can overlap the next epoch's stages.
+    stagesNanos = Math.min(tempo.longestEpoch().toNanos(), (stagesNanos + tookNanos * 3 / 4) / 2);
+  }
+
+  /** Returns the length of an epoch that somebody needs. */
+  long lengthNanos(Timings tempo, EpochSizer pacing) {
+    return Math.max(stagesNanos, pacing.leastLength(tempo).toNanos());
+  }
+
+  /** Returns the length of one that nobody needs, which was opened at this time. */
+  long restNanos(long openedNanos) {
+    return Math.min(PlacementLimits.LONGEST_REST_NANOS, openedNanos - stirredNanos);
+  }
+}

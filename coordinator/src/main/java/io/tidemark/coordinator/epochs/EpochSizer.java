@@ -1,0 +1,101 @@
+package io.tidemark.coordinator.epochs;
+
+import io.tidemark.coordinator.placement.PlacementLimits;
+import io.tidemark.protocol.ClusterReport.Decision;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.Timings;
+import io.tidemark.protocol.ToCoordinator.Strain;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * Sizes epochs by how long workers take over them. What does not fit waits in the source, so a
+ * backlog is committed in small epochs and memory stays bounded.
+ */
+public final class EpochSizer {
+
+  private static final int TRICKLE_EVENTS = 1;
+
+  private final BackfillPacing builds = new BackfillPacing();
+  private int eventsPerLane = 100_000;
+  private boolean behind;
+  private boolean deepBacklog;
+  private boolean wasSlow;
+  private OptionalLong sealedNanos = OptionalLong.empty();
+
+  /** Sources slow down as memory or disks run short, but epochs go on: only commits free either. */
+  int eventsPerLane(Strain worst) {
+    return worst.freeDiskShare() == 0
+        ? 0
+        : Math.max(TRICKLE_EVENTS, (int) (eventsPerLane * share(worst)));
+  }
+
+  /** Takes note of the lag of an epoch that commits. */
+  void trailing(long millis, Timings tempo, long nowNanos) {
+    behind = tempo.isBehind(millis);
+    deepBacklog = tempo.isFarBehind(millis);
+    builds.trailing(tempo.isBehind(millis) ? millis : 0, nowNanos);
+  }
+
+  /** Returns how long an epoch is at least. Behind, its fixed cost matters more than its delay. */
+  Duration leastLength(Timings tempo) {
+    Duration least =
+        behind && tempo.epoch().compareTo(PlacementLimits.BEHIND_EPOCH) < 0
+            ? PlacementLimits.BEHIND_EPOCH
+            : tempo.epoch();
+    return deepBacklog ? least.multipliedBy(2) : least;
+  }
+
+  public List<Decision> decisions(Strain worst) {
+    return List.of(
+        new Decision("events_per_lane", null, eventsPerLane(worst)),
+        new Decision("backfill_events_per_lane", null, replayBudget(worst)),
+        new Decision("backfill_shards", null, builds.shardsPerLoad()));
+  }
+
+  BackfillPacing builds() {
+    return builds;
+  }
+
+  /** Returns the budget of each replay, which shrinks in the same way. */
+  int replayBudget(Strain worst) {
+    return (int) (builds.replayBudget() * share(worst));
+  }
+
+  /** Learns from an epoch that all members have just sealed. */
+  void observe(long closedNanos, long nowNanos, int mostEvents, EpochPlan plan, Duration overhead) {
+    long targetNanos =
+        overhead.toNanos()
+            + (deepBacklog ? PlacementLimits.DEEP_SEAL_NANOS : PlacementLimits.SEAL_NANOS);
+    builds.observe(nowNanos - closedNanos, plan, targetNanos);
+    // The wait behind an earlier epoch says nothing about this one's size.
+    long workNanos = Math.min(nowNanos - closedNanos, nowNanos - sealedNanos.orElse(closedNanos));
+    sealedNanos = OptionalLong.of(nowNanos);
+    if (workNanos > targetNanos) {
+      // One stall of a node must not take the budget far below what the epochs around it read.
+      int cut = Math.max(mostEvents * 3 / 4, wasSlow ? 0 : eventsPerLane / 2);
+      eventsPerLane =
+          mostEvents == 0
+              ? eventsPerLane
+              : Math.clamp(cut, PlacementLimits.LEAST_LANE_EVENTS, eventsPerLane);
+    } else if (mostEvents >= eventsPerLane * 3 / 4 && workNanos < targetNanos * 3 / 4) {
+      eventsPerLane =
+          Math.min(
+              PlacementLimits.MOST_LANE_EVENTS,
+              workNanos < targetNanos / 3 ? eventsPerLane * 3 : eventsPerLane * 3 / 2);
+    }
+    wasSlow = workNanos > targetNanos;
+  }
+
+  private static double share(Strain worst) {
+    double room =
+        Math.clamp(
+            Math.min(
+                1 - worst.memoryPressure(),
+                worst.freeDiskShare() / PlacementLimits.SHORT_DISK_SHARE),
+            0,
+            1);
+    return room * room;
+  }
+}

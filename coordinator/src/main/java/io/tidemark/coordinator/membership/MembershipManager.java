@@ -1,0 +1,67 @@
+package io.tidemark.coordinator.membership;
+
+import io.tidemark.consensus.ReplicatedLog;
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.protocol.Command;
+import io.tidemark.protocol.Receipts;
+import io.tidemark.protocol.RequestId;
+import io.tidemark.protocol.ToGateway;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Platform;
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.types.NodeId;
+import java.util.Set;
+
+/** The leader's care of the nodes that come and go. */
+public final class MembershipManager {
+  private final Network network;
+  private final ReplicatedLog log;
+  private final ClusterState state;
+  private final NodeRegistry register;
+  private final VoterChange succession;
+  private final Departures departures;
+  private final NodeCommands administration;
+
+  public MembershipManager(
+      Platform platform,
+      ReplicatedLog log,
+      ClusterState state,
+      WorkerHeartbeats workers,
+      NodeRegistry register) {
+    this.network = platform.network();
+    this.log = log;
+    this.state = state;
+    this.register = register;
+    succession = new VoterChange(platform, log, state, register);
+    departures = new Departures(network, state, register, succession);
+    administration = new NodeCommands(state, register, workers, departures);
+  }
+
+  public VoterChange succession() {
+    return succession;
+  }
+
+  public Departures departures() {
+    return departures;
+  }
+
+  /** Does whatever is due, given the former members whose last epochs have yet to commit. */
+  public void check(Set<NodeId> finishing) {
+    succession.prepare();
+    departures.answer(finishing);
+    register.seek(state.placement().addresses());
+  }
+
+  /** Takes a command, which its gateway repeats until it hears that it has been carried out. */
+  public void submit(NodeId gateway, RequestId id, Command.Administer command) {
+    Receipts receipts = state.receiptsOf(gateway, id);
+    if (receipts.isNew(id)) {
+      log.append(Codec.encode(administration.decide(gateway, id, command)));
+    } else if (receipts.outcomeOf(id) != null) {
+      network.send(
+          gateway, Channel.GATEWAY, new ToGateway.Settled(id, administration.progress(command)));
+    }
+  }
+}

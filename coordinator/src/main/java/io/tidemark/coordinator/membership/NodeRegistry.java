@@ -1,0 +1,150 @@
+package io.tidemark.coordinator.membership;
+
+import io.tidemark.consensus.ReplicatedLog;
+import io.tidemark.consensus.log.Era;
+import io.tidemark.protocol.CoordinatorList;
+import io.tidemark.protocol.ToCoordinator.CoordinatorStatus;
+import io.tidemark.protocol.ToCoordinator.Presence;
+import io.tidemark.protocol.ToNode;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a coordinator last heard of each node as a whole. It also tells the nodes who the
+ * coordinators are. None of it is durable.
+ */
+public final class NodeRegistry {
+  /** Nodes call at least this often. */
+  private static final long CALL_NANOS = Duration.ofMillis(5500).toNanos();
+
+  private static final long PRESENT_NANOS = 2 * CALL_NANOS;
+  private static final long SEEK_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Coordinators, and nodes that are stopping, call several times a second. */
+  private static final long RECENT_NANOS = Duration.ofMillis(600).toNanos();
+
+  private final Clock clock;
+  private final Network network;
+  private final ReplicatedLog log;
+  private final SortedMap<NodeId, String> firstAddresses;
+  private final SortedMap<NodeId, Heard<Presence>> nodes = new TreeMap<>();
+  private final SortedSet<NodeId> stopping = new TreeSet<>();
+  private final Map<NodeId, Heard<CoordinatorStatus>> coordinators = new HashMap<>();
+  private int publishedEra;
+  private long soughtNanos;
+
+  private record Heard<T>(T message, long atNanos) {}
+
+  /** Takes the addresses of the coordinators that the cluster was created with. */
+  public NodeRegistry(
+      Platform platform, ReplicatedLog log, SortedMap<NodeId, String> firstAddresses) {
+    this.clock = platform.clock();
+    this.network = platform.network();
+    this.log = log;
+    this.firstAddresses = firstAddresses;
+    soughtNanos = clock.nanos();
+  }
+
+  public void accept(NodeId node, Presence presence) {
+    nodes.put(node, new Heard<>(presence, clock.nanos()));
+    if (presence.stopping()) {
+      stopping.add(node);
+    } else {
+      stopping.remove(node);
+    }
+    if (presence.era() < log.era().number()) {
+      sendRoster(node);
+    }
+  }
+
+  public void accept(NodeId coordinator, CoordinatorStatus status) {
+    coordinators.put(coordinator, new Heard<>(status, clock.nanos()));
+  }
+
+  /** Tells all nodes if the coordinators have changed, since their queries wait for that. */
+  public void publish() {
+    if (publishedEra < log.era().number()) {
+      publishedEra = log.era().number();
+      nodes.keySet().forEach(this::sendRoster);
+    }
+  }
+
+  /** Returns the coordinators, or none if this node cannot tell yet. */
+  public List<NodeId> voters() {
+    return log.era().voters();
+  }
+
+  /**
+   * Now and then calls the coordinators and workers that do not call. One that has lost its disk
+   * knows only the coordinators that it was started with, and those may all be gone.
+   */
+  void seek(Map<NodeId, String> workers) {
+    if (log.era().number() > 1 && clock.nanos() - soughtNanos > SEEK_NANOS) {
+      soughtNanos = clock.nanos();
+      workers.forEach((node, address) -> {
+        if (!hasHeardOf(node)) {
+          network.introduce(node, address);
+        }
+      });
+      Stream.concat(voters().stream(), workers.keySet().stream())
+          .filter(node -> within(nodes.get(node), CALL_NANOS) == null)
+          .forEach(this::sendRoster);
+    }
+  }
+
+  /** Returns the latest word of a node that seems to be running. */
+  @Nullable Presence presence(NodeId node) {
+    return within(nodes.get(node), PRESENT_NANOS);
+  }
+
+  boolean hasHeardOf(NodeId node) {
+    return nodes.containsKey(node);
+  }
+
+  boolean isStopping(NodeId node) {
+    return stopping.contains(node) && within(nodes.get(node), PRESENT_NANOS) != null;
+  }
+
+  List<NodeId> stopping() {
+    stopping.removeIf(node -> !isStopping(node));
+    return List.copyOf(stopping);
+  }
+
+  /** Returns the seat that a node could take in the next era now, if it could. */
+  Optional<Era.Seat> seat(NodeId node) {
+    Presence presence = presence(node);
+    CoordinatorStatus status = within(coordinators.get(node), RECENT_NANOS);
+    return presence == null || presence.stopping() || status == null || status.readyRun() == null
+        ? Optional.empty()
+        : Optional.of(new Era.Seat(presence.address(), status.readyRun()));
+  }
+
+  private void sendRoster(NodeId node) {
+    Era era = log.era();
+    SortedMap<NodeId, String> addresses =
+        new TreeMap<>(era.seats().isEmpty() ? firstAddresses : Map.of());
+    era.seats().forEach((voter, seat) -> addresses.put(voter, seat.address()));
+    network.send(
+        node,
+        Channel.MEMBERSHIP,
+        new ToNode.Coordinators(CoordinatorList.of(era.number(), addresses)));
+  }
+
+  private <T> @Nullable T within(@Nullable Heard<T> heard, long nanos) {
+    return heard != null && clock.nanos() - heard.atNanos < nanos ? heard.message : null;
+  }
+}

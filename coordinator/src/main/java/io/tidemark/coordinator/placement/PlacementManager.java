@@ -1,0 +1,340 @@
+package io.tidemark.coordinator.placement;
+
+import io.tidemark.protocol.Lineage;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.Placement.Member;
+import io.tidemark.protocol.ShardPlacement;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.Stamp;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out the leader's next placement from the workers' reports. {@link RecoveryRules} says which
+ * copies count, {@link Reassignment} where they should be, and {@link LeadMoves} which of them
+ * lead.
+ */
+public final class PlacementManager {
+  private final Clock clock;
+  private final WorkerHeartbeats workers;
+  private final Formation formation;
+  private final LeavingNodes leavers;
+  private final ReliableWorkers trust;
+  private final Weights weights;
+  private final LeadMoves leads;
+  private final Reassignment rehoming;
+
+  /** The life of each node in sync that this generation's deltas have gone to. */
+  private final Map<NodeId, Long> relied = new HashMap<>();
+
+  private @Nullable String obstacle;
+
+  /** Since when a generation could have started, if not for workers that are still starting. */
+  private OptionalLong gatheringSinceNanos = OptionalLong.empty();
+
+  private boolean hasStartedGeneration;
+
+  private ReplicaIndex index = new ReplicaIndex(Placement.NONE);
+
+  /**
+   * The shape of a new cluster, and how many workers it waits for.
+   *
+   * @param groupedFrom how many members it takes for them to talk through groups
+   */
+  public record Formation(int shards, int workers, int groupedFrom) {}
+
+  public PlacementManager(
+      Clock clock,
+      WorkerHeartbeats workers,
+      LeavingNodes leavers,
+      Formation formation,
+      Placement placement) {
+    this.clock = clock;
+    this.workers = workers;
+    this.formation = formation;
+    this.leavers = leavers;
+    trust = new ReliableWorkers(clock, workers, leavers);
+    weights = new Weights(placement.members());
+    leads = new LeadMoves(workers, leavers, trust, weights);
+    rehoming = new Reassignment(clock, workers, leavers, trust);
+  }
+
+  public ReliableWorkers trust() {
+    return trust;
+  }
+
+  /** Returns why the last attempt at a recovery found no way, if it did not. */
+  public @Nullable String obstacle() {
+    return obstacle;
+  }
+
+  public ReplicaIndex index(Placement placement) {
+    if (index.version() != placement.version()) {
+      index = new ReplicaIndex(placement);
+    }
+    return index;
+  }
+
+  /** Returns whether a worker without copies may yet be given some. */
+  public boolean awaitsCopies(NodeId node, Placement placement) {
+    return workers.isUp(node) && !rehoming.accountsFor(node, index(placement));
+  }
+
+  /**
+   * Returns a node without which the generation cannot go on: a member that failed, or any in-sync
+   * node that restarted and so lost deltas that are not committed yet.
+   *
+   * @param working the members of the placement and of all uncommitted epochs
+   */
+  public Optional<NodeId> failedNode(Placement placement, Collection<Member> working) {
+    Set<NodeId> inSync = index(placement).inSync().keySet();
+    relied.keySet().retainAll(inSync);
+    return working.stream()
+        .filter(member -> !workers.isRunning(member))
+        .map(Member::node)
+        .findFirst()
+        .or(() ->
+            inSync.stream()
+                .filter(node ->
+                    workers.isUp(node)
+                        && relied.computeIfAbsent(node, this::incarnation) != incarnation(node))
+                .findFirst());
+  }
+
+  /**
+   * Returns a new generation that goes on from the base, or null if it cannot start yet. Only the
+   * shards of leaders that are unfit change hands.
+   */
+  public @Nullable Placement recover(Placement old, Stamp base) {
+    obstacle = null;
+    relied.clear();
+    if (old.shards().isEmpty()) {
+      return form(base);
+    }
+    RecoveryRules rules = new RecoveryRules(old.minCopies(), trust::isTrusted);
+    Function<NodeId, BitSet> holdings = workers.holdings(old, base.epoch());
+    List<NodeId> up = workers.up();
+    List<ShardPlacement> shards = new ArrayList<>();
+    for (ShardPlacement before : old.shards()) {
+      int shard = shards.size();
+      ShardPlacement after = rules.survivors(before, holds(holdings, shard, base.epoch()), up);
+      if (after == null) {
+        obstacle =
+            "no running worker holds shard %d at epoch %d; start one of %s with its data"
+                .formatted(shard, base.epoch(), before.inSync());
+        return null;
+      }
+      shards.add(after);
+    }
+    if (!hasStartedGeneration && awaitsStarters(old)) {
+      obstacle = "waiting for workers to start";
+      return null;
+    }
+    Set<NodeId> ready = leads.ready(old, shards);
+    weights.keepOnly(ready);
+    return nextGeneration(old, base, leads.replaceUnfit(shards, ready, _ -> true), rules);
+  }
+
+  /** Applies the rule that moves work, and leaves out a disk that cannot keep up. */
+  public void review(Placement placement, boolean behind) {
+    weights.review(
+        leads.ready(placement, placement.shards()).stream()
+            .collect(Collectors.toMap(node -> node, node -> workers.status(node).strain().busy())),
+        behind);
+    // A disk that has been left out no longer makes ingest fall behind, but is still too slow.
+    workers.slowDisks().stream()
+        .filter(node -> behind || trust.wasWithdrawn(node))
+        .forEach(trust::withdraw);
+  }
+
+  /**
+   * Returns the next placement of the same generation, or null if nothing is to change.
+   *
+   * @param committedEpoch the latest epoch whose commit is in the log or on its way there
+   * @param grow whether to admit copies, move homes and level leads, and not only drop what is
+   *     unfit
+   */
+  public @Nullable Placement adjust(Placement old, long committedEpoch, boolean grow) {
+    ReplicaIndex copies = index(old);
+    RecoveryRules rules = new RecoveryRules(old.minCopies(), trust::isTrusted);
+    Function<NodeId, BitSet> holdings = workers.holdings(old, committedEpoch);
+    List<ShardPlacement> shards = new ArrayList<>(withLeadsMoved(old, grow));
+    List<List<NodeId>> homes = grow ? rehoming.homes(old, copies) : copies.homes();
+    BitSet doubtful = new BitSet();
+    if (!homes.equals(copies.homes())) {
+      doubtful.set(0, homes.size());
+    } else if (grow) {
+      doubtful.or(copies.unsettled());
+    }
+    copies
+        .inSync()
+        .forEach((node, expected) -> {
+          BitSet lacking = (BitSet) expected.clone();
+          if (trust.isTrusted(node)) {
+            lacking.andNot(holdings.apply(node));
+          }
+          doubtful.or(lacking);
+        });
+    doubtful.stream()
+        .forEach(shard ->
+            shards.set(
+                shard,
+                rules.adjust(
+                    shards.get(shard),
+                    homes.get(shard),
+                    holds(holdings, shard, committedEpoch),
+                    grow)));
+    SortedMap<NodeId, String> addresses = grow ? addresses(old) : old.addresses();
+    if (shards.equals(old.shards())
+        && addresses.equals(old.addresses())
+        && (!grow || members(shards).equals(old.members()))) {
+      return null;
+    }
+    return next(old, old.generation(), old.base(), old.lineage(), shards, addresses, rules);
+  }
+
+  private List<ShardPlacement> withLeadsMoved(Placement old, boolean level) {
+    boolean anyUnfit = !old.memberNodes().stream().allMatch(trust::isTrusted);
+    if (!anyUnfit && !level) {
+      return old.shards();
+    }
+    Set<NodeId> ready = leads.ready(old, old.shards());
+    Predicate<NodeId> canLead =
+        node -> workers.isUp(node) && workers.work(node, old.generation()) != null;
+    List<ShardPlacement> moved =
+        anyUnfit ? leads.replaceUnfit(old.shards(), ready, canLead) : old.shards();
+    return level && moved.equals(old.shards()) ? leads.level(old, ready, canLead) : moved;
+  }
+
+  private Predicate<NodeId> holds(Function<NodeId, BitSet> holdings, int shard, long epoch) {
+    return node -> workers.isUp(node) && (epoch == 0 || holdings.apply(node).get(shard));
+  }
+
+  /**
+   * A new leader waits a moment for workers of which it cannot tell yet whether they will be up.
+   * That saves catching up a slow starter, and a second recovery for the former leader's worker.
+   * When all have just started, it waits longer for those that load their copies, since the others
+   * would need their share of the CPUs to catch up.
+   */
+  private boolean awaitsStarters(Placement old) {
+    if (gatheringSinceNanos.isEmpty()) {
+      gatheringSinceNanos = OptionalLong.of(clock.nanos());
+    }
+    long waitedNanos = clock.nanos() - gatheringSinceNanos.getAsLong();
+    List<NodeId> inSync = index(old).inSyncNodes();
+    if (waitedNanos < PlacementLimits.COLD_GATHER.toNanos()
+        && workers.up().stream().allMatch(node -> workers.status(node).cold())
+        && inSync.stream().anyMatch(workers::isLoading)) {
+      return true;
+    }
+    return waitedNanos < PlacementLimits.GATHER.toNanos()
+        && inSync.stream()
+            .anyMatch(node ->
+                !workers.known().contains(node)
+                    || workers.isLoading(node)
+                    || (workers.isUp(node) && !workers.isPrompt(node)));
+  }
+
+  private @Nullable Placement form(Stamp base) {
+    List<NodeId> up = workers.up();
+    if (up.size() < formation.workers()) {
+      obstacle =
+          "waiting for %d workers to form the cluster; %d have joined"
+              .formatted(formation.workers(), up.size());
+      return null;
+    }
+    weights.startEqual(up);
+    List<List<NodeId>> homes =
+        rehoming.spread(Collections.nCopies(formation.shards(), List.of()), up);
+    List<NodeId> leaders =
+        LeaderPlacer.choose(homes.stream().map(List::getFirst).toList(), homes, weights::of);
+    List<ShardPlacement> shards =
+        IntStream.range(0, homes.size())
+            .mapToObj(i -> new ShardPlacement(leaders.get(i), homes.get(i), homes.get(i)))
+            .toList();
+    if (base.equals(Stamp.ORIGIN)) {
+      return nextGeneration(Placement.NONE, base, shards, new RecoveryRules(1, trust::isTrusted));
+    }
+    // Each shard of a backup lies on some worker, as if it had been that shard's last copy.
+    Placement restored = recover(Placement.NONE.withShards(shards, Math.min(2, up.size())), base);
+    weights.startEqual(up);
+    return restored;
+  }
+
+  private Placement nextGeneration(
+      Placement old, Stamp base, List<ShardPlacement> shards, RecoveryRules rules) {
+    hasStartedGeneration = true;
+    long generation = old.generation() + 1;
+    Lineage lineage = old.lineage().then(generation, base.epoch());
+    return next(old, generation, base, lineage, shards, addresses(old), rules);
+  }
+
+  private Placement next(
+      Placement old,
+      long generation,
+      Stamp base,
+      Lineage lineage,
+      List<ShardPlacement> shards,
+      SortedMap<NodeId, String> addresses,
+      RecoveryRules rules) {
+    List<Member> members = members(shards);
+    List<NodeId> byMachine =
+        members.stream()
+            .map(Member::node)
+            .sorted(Comparator.comparing(node -> workers.status(node).machine()))
+            .toList();
+    return new Placement(
+        old.version() + 1,
+        generation,
+        base,
+        lineage,
+        members,
+        addresses,
+        rules.minCopiesWith(shards),
+        shards,
+        old.grid().next(byMachine, formation.groupedFrom()));
+  }
+
+  private List<Member> members(List<ShardPlacement> shards) {
+    return shards.stream()
+        .map(ShardPlacement::leader)
+        .distinct()
+        .sorted()
+        .map(node -> new Member(node, incarnation(node), weights.of(node)))
+        .toList();
+  }
+
+  private SortedMap<NodeId, String> addresses(Placement old) {
+    SortedMap<NodeId, String> addresses = new TreeMap<>(old.addresses());
+    workers.up().forEach(node -> addresses.put(node, workers.status(node).address()));
+    ReplicaIndex copies = index(old);
+    addresses
+        .keySet()
+        .removeIf(node ->
+            leavers.isRemoved(node)
+                && !copies.homeNodes().contains(node)
+                && !copies.inSync().containsKey(node));
+    return addresses;
+  }
+
+  private long incarnation(NodeId node) {
+    return workers.status(node).incarnation();
+  }
+}

@@ -1,0 +1,49 @@
+package io.tidemark.coordinator.placement;
+
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+
+/**
+ * Which running workers the cluster relies on. The others lead nothing, and commits do not wait for
+ * their copies unless they must. A restart gives a worker a new chance.
+ */
+public final class ReliableWorkers {
+  private final WorkerHeartbeats workers;
+  private final LeavingNodes leavers;
+  private final Probation<Life> probation;
+
+  private record Life(NodeId node, long incarnation) {}
+
+  ReliableWorkers(Clock clock, WorkerHeartbeats workers, LeavingNodes leavers) {
+    this.workers = workers;
+    this.leavers = leavers;
+    probation = new Probation<>(clock, PlacementLimits.FIRST_PROBATION);
+  }
+
+  /** Stops relying on a node that is up but holds commits back. */
+  public void withdraw(NodeId node) {
+    if (workers.isUp(node)) {
+      probation.impose(life(node));
+    }
+  }
+
+  /** A node that is about to stop is relied on as little as one that has held commits back. */
+  public boolean isTrusted(NodeId node) {
+    return workers.isUp(node) && !leavers.isStopping(node) && !probation.applies(life(node));
+  }
+
+  /** Returns whether a node that is up has been on probation lately. */
+  boolean wasWithdrawn(NodeId node) {
+    return probation.remembers(life(node));
+  }
+
+  /** Returns how long the node's present probation is, or zero. */
+  public Duration probation(NodeId node) {
+    return workers.isUp(node) ? probation.term(life(node)) : Duration.ZERO;
+  }
+
+  private Life life(NodeId node) {
+    return new Life(node, workers.status(node).incarnation());
+  }
+}

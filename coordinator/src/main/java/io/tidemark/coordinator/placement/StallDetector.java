@@ -1,0 +1,171 @@
+package io.tidemark.coordinator.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.protocol.Timings;
+import io.tidemark.protocol.ToCoordinator.Wait;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.NodeId;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Decides what to do about an overdue commit although every node's heartbeat arrives. A node is
+ * blamed only if the evidence points at it and not at most of the others too.
+ */
+public final class StallDetector {
+
+  private final Clock clock;
+  private long usualNanos;
+  private long quietSinceNanos;
+  private long rolledBackNanos;
+
+  /** How many checks since the last commit have found a node deaf. */
+  private int deafChecks;
+
+  /** How many rollbacks have lately followed each other. Each doubles the patience. */
+  private int rollbacks;
+
+  /** Whether the last rollback left a node out. */
+  private boolean blamed;
+
+  /**
+   * What the next commit waits for.
+   *
+   * @param sealedNanos for how long all members have been done with it, or 0
+   * @param nodes how many nodes it needs
+   * @param stragglers those that owe their part, each with those that it waits for in turn
+   * @param deaf those whose reports show that the leader's messages do not reach them
+   */
+  public record Holdup(
+      long overdueNanos,
+      long sealedNanos,
+      int nodes,
+      SortedMap<NodeId, Wait> stragglers,
+      List<NodeId> deaf) {
+    /** Drops the word of nodes whose reports are late. Their silence is judged elsewhere. */
+    public Holdup believing(Predicate<NodeId> isPrompt) {
+      SortedMap<NodeId, Wait> believed = new TreeMap<>(stragglers);
+      believed.replaceAll((node, wait) -> isPrompt.test(node) ? wait : Wait.NONE);
+      return new Holdup(
+          overdueNanos, sealedNanos, nodes, believed, deaf.stream().filter(isPrompt).toList());
+    }
+
+    boolean isMinority(Collection<NodeId> some) {
+      return !some.isEmpty() && 2 * some.size() < nodes;
+    }
+  }
+
+  /**
+   * What to do.
+   *
+   * @param culprits the nodes to stop relying on
+   * @param rollBack whether the uncommitted epochs cannot be finished without them
+   */
+  public record Verdict(List<NodeId> culprits, boolean rollBack) {}
+
+  public StallDetector(Clock clock) {
+    this.clock = clock;
+    quietSinceNanos = clock.nanos();
+  }
+
+  /** Learns from an epoch that has committed this long after its barrier. */
+  public void committed(long tookNanos, Timings tempo) {
+    deafChecks = 0;
+    // One long wait, as for a second copy, says little about the epochs to come.
+    long counted = Math.min(tookNanos, 2 * tempo.silence().toNanos());
+    usualNanos += (counted - usualNanos) / PlacementLimits.OUTLIER;
+    // If it helped to leave a node out, the patience was not too short.
+    if (rollbacks > 0
+        && (blamed || clock.nanos() - rolledBackNanos > PlacementLimits.WORK_PATIENCE.toNanos())) {
+      blamed = false;
+      rollbacks--;
+      rolledBackNanos = clock.nanos();
+    }
+  }
+
+  /** Returns how long a commit may wait for a message or a copy. */
+  public long patienceNanos(Timings tempo) {
+    return Math.max(tempo.silence().toNanos() << rollbacks, PlacementLimits.OUTLIER * usualNanos);
+  }
+
+  /**
+   * Judges the holdup, which the caller reports at every check.
+   *
+   * @param isTrusted false for a node that has been left out already
+   */
+  public Optional<Verdict> judge(Holdup holdup, Timings tempo, Predicate<NodeId> isTrusted) {
+    long patienceNanos = patienceNanos(tempo);
+    List<NodeId> late = List.copyOf(holdup.stragglers.keySet());
+    List<NodeId> atWork =
+        late.stream()
+            .filter(node -> requireNonNull(holdup.stragglers.get(node)).nodes().isEmpty())
+            .toList();
+    if (late.isEmpty() || !atWork.isEmpty()) {
+      quietSinceNanos = clock.nanos();
+    }
+    // A node that wakes from a pause seems deaf for a moment too, so it must go on reporting so.
+    deafChecks += holdup.isMinority(holdup.deaf) ? 1 : 0;
+    if (holdup.isMinority(holdup.deaf)
+        && deafChecks * tempo.check().toNanos() > tempo.silence().toNanos() * 2 / 3) {
+      return rollBack(holdup.deaf);
+    }
+    if (holdup.sealedNanos > patienceNanos
+        && holdup.isMinority(atWork)
+        && atWork.stream().anyMatch(isTrusted)) {
+      return Optional.of(new Verdict(atWork, false));
+    }
+    if (atWork.isEmpty()) {
+      return Math.min(holdup.overdueNanos, clock.nanos() - quietSinceNanos) > patienceNanos
+          ? rollBack(loserOfMessages(holdup.stragglers))
+          : Optional.empty();
+    }
+    long limitNanos = Math.max(patienceNanos, PlacementLimits.WORK_PATIENCE.toNanos() << rollbacks);
+    if (holdup.isMinority(atWork)) {
+      boolean knownSick = holdup.sealedNanos == 0 && atWork.stream().noneMatch(isTrusted);
+      return holdup.overdueNanos > (knownSick ? patienceNanos : limitNanos)
+          ? rollBack(atWork)
+          : Optional.empty();
+    }
+    return holdup.overdueNanos > 2 * limitNanos ? rollBack(List.of()) : Optional.empty();
+  }
+
+  private Optional<Verdict> rollBack(List<NodeId> culprits) {
+    deafChecks = 0;
+    blamed = !culprits.isEmpty();
+    rollbacks = Math.min(PlacementLimits.MOST_DOUBLINGS, rollbacks + 1);
+    rolledBackNanos = clock.nanos();
+    return Optional.of(new Verdict(culprits, true));
+  }
+
+  /**
+   * Returns the node that most complaints point at. One lost message says nothing against either
+   * end, so a single complaint, or a tie, counts only if a rollback has just failed to help.
+   */
+  private List<NodeId> loserOfMessages(SortedMap<NodeId, Wait> stragglers) {
+    // Those who are further on only wait because of the first.
+    int first = stragglers.values().stream().mapToInt(Wait::step).min().orElse(0);
+    SortedMap<NodeId, Integer> complaints = new TreeMap<>();
+    stragglers.forEach((node, wait) -> {
+      if (wait.step() == first) {
+        wait.nodes().forEach(awaited -> complaints.merge(awaited, 1, Integer::sum));
+        // A node that hears from none of several others is more likely the one that is cut off.
+        complaints.merge(node, wait.nodes().size() > 1 ? 2 : 0, Integer::sum);
+      }
+    });
+    return complaints.entrySet().stream()
+        .max(Map.Entry.comparingByValue())
+        .filter(most ->
+            rollbacks > 0
+                || (most.getValue() > 1
+                    && Collections.frequency(complaints.values(), most.getValue()) == 1))
+        .map(most -> List.of(most.getKey()))
+        .orElse(List.of());
+  }
+}

@@ -1,0 +1,261 @@
+package io.tidemark.coordinator.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.Timings;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToCoordinator.Holding;
+import io.tidemark.protocol.ToCoordinator.Strain;
+import io.tidemark.protocol.ToCoordinator.Work;
+import io.tidemark.protocol.ToCoordinator.WorkerStatus;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Network;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.Stamp;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What a coordinator last heard from each worker. None of it is durable. */
+public final class WorkerHeartbeats {
+  /** A coordinator or gateway that has been silent for this long is treated as failed. */
+  public static final Duration SILENCE = Duration.ofSeconds(1);
+
+  private final Clock clock;
+  private final Network network;
+  private final DiskHogs diskHogs;
+  private final Map<NodeId, Heard> heard = new HashMap<>();
+  private final SortedSet<NodeId> known = new TreeSet<>();
+  private @Nullable NodeId sequencer;
+
+  /** The newest epoch in which some worker does not rest. */
+  private Stamp busy = Stamp.ORIGIN;
+
+  private Timings tempo = Timings.DIRECT;
+
+  private record Heard(
+      WorkerStatus status, boolean direct, long atNanos, long lenientUntilNanos, long firstNanos) {}
+
+  public WorkerHeartbeats(Clock clock, Network network) {
+    this.clock = clock;
+    this.network = network;
+    diskHogs = new DiskHogs(clock);
+  }
+
+  /** Returns the relations that are about to fill the disk of a worker that is up. */
+  public Set<RelationId> diskHogs() {
+    return diskHogs.on(this::isUp);
+  }
+
+  public void accept(NodeId worker, ToCoordinator.StorageStatus status) {
+    Heard last = heard.get(worker);
+    if (last != null) {
+      diskHogs.accept(worker, status, last.status.strain().freeDiskShare());
+    }
+  }
+
+  /** Follows the cluster's size. */
+  public void setTempo(Timings tempo) {
+    this.tempo = tempo;
+  }
+
+  /**
+   * Takes a status unless a later one overtook it.
+   *
+   * @param direct whether it came without a relay
+   */
+  public void accept(NodeId node, WorkerStatus status, boolean direct) {
+    Heard last = heard.get(node);
+    long now = clock.nanos();
+    sequencer = status.work().writesWaiting() ? node : sequencer;
+    Work work = status.work();
+    boolean later =
+        work.generation() == busy.generation()
+            ? work.opened() > busy.epoch()
+            : work.generation() > busy.generation();
+    busy = later && !work.resting() ? new Stamp(work.generation(), work.opened()) : busy;
+    if (last == null || last.status.incarnation() != status.incarnation()) {
+      heard.put(node, new Heard(status, direct, now, now, now));
+      known.add(node);
+    } else if (last.status.sequence() < status.sequence()) {
+      long silentNanos = now - last.atNanos;
+      boolean wasOnlyLate =
+          silentNanos >= tempo.silence().toNanos()
+              && silentNanos < PlacementLimits.FALSE_ALARM_NANOS;
+      heard.put(
+          node,
+          new Heard(
+              status,
+              direct,
+              now,
+              wasOnlyLate ? now + PlacementLimits.LENIENT_FOR_NANOS : last.lenientUntilNanos,
+              last.firstNanos));
+    }
+  }
+
+  /** Does not count a stretch in which this coordinator stood still against anyone. */
+  public void excuse(long nanos) {
+    heard.replaceAll((_, last) ->
+        new Heard(
+            last.status,
+            last.direct,
+            Math.min(clock.nanos(), last.atNanos + nanos),
+            last.lenientUntilNanos,
+            last.firstNanos));
+  }
+
+  public void forget(Predicate<NodeId> gone) {
+    known.removeIf(gone);
+    heard.keySet().retainAll(known);
+  }
+
+  public Set<NodeId> known() {
+    return known;
+  }
+
+  public WorkerStatus status(NodeId node) {
+    return requireNonNull(heard.get(node)).status;
+  }
+
+  public boolean isHeard(NodeId node) {
+    Heard last = heard.get(node);
+    if (last == null) {
+      return false;
+    }
+    long silentNanos = clock.nanos() - last.atNanos;
+    long limitNanos =
+        last.atNanos - last.lenientUntilNanos < 0
+            ? PlacementLimits.LENIENT_SILENCE_NANOS
+            : tempo.silence().toNanos();
+    if (last.status.placementVersion() == 0 && !tempo.equals(Timings.DIRECT)) {
+      // Cold code takes long over the whole placement of a large cluster.
+      limitNanos *= 3;
+    }
+    // One that has missed a few heartbeats and takes no connections has died, and is not waited
+    // for.
+    return silentNanos < tempo.late().toNanos() + tempo.check().toNanos() * 3 / 2
+        || (silentNanos < limitNanos && !network.isUnreachable(node, Channel.WORKER));
+  }
+
+  /** Returns whether the node's heartbeat is on time. */
+  public boolean isPrompt(NodeId node) {
+    Heard last = heard.get(node);
+    return last != null
+        && clock.nanos() - last.atNanos
+            <= tempo.late().toNanos()
+                + (last.status.work().resting() ? tempo.restingPause().toNanos() : 0);
+  }
+
+  public boolean reportsDirectly(NodeId node) {
+    return requireNonNull(heard.get(node)).direct;
+  }
+
+  /**
+   * Returns the placed nodes whose heartbeat is late. A message to one shows whether it still
+   * listens.
+   */
+  public List<NodeId> late() {
+    return known.stream()
+        .filter(node -> !isPrompt(node) && isUp(node) && status(node).placementVersion() > 0)
+        .toList();
+  }
+
+  public boolean isUp(NodeId node) {
+    return isHeard(node) && status(node).fault() == null && !status(node).loading();
+  }
+
+  /** Returns whether this very life of a worker is up. */
+  public boolean isRunning(Placement.Member member) {
+    return isUp(member.node()) && status(member.node()).incarnation() == member.incarnation();
+  }
+
+  /**
+   * Returns whether a worker has started, and is still reading its copies from its disk, and does
+   * not seem to hang.
+   */
+  public boolean isLoading(NodeId node) {
+    return isHeard(node)
+        && status(node).loading()
+        && clock.nanos() - requireNonNull(heard.get(node)).firstNanos
+            < PlacementLimits.LONGEST_LOAD.toNanos();
+  }
+
+  /**
+   * Returns the workers that wait for their disks nearly all the time, while most others do not.
+   */
+  List<NodeId> slowDisks() {
+    List<NodeId> up = up();
+    Function<NodeId, Double> syncing = node -> status(node).strain().syncing();
+    double usual = up.isEmpty() ? 0 : Weights.median(up.stream().map(syncing).toList());
+    return up.stream()
+        .filter(node -> syncing.apply(node) > Math.max(PlacementLimits.SATURATED, 2 * usual))
+        .toList();
+  }
+
+  /** Returns the worst of each figure over the workers that are up. */
+  public Strain worstStrain() {
+    return up().stream()
+        .map(node -> status(node).strain())
+        .reduce(
+            new Strain(0, 0, 0, 1),
+            (a, b) ->
+                new Strain(
+                    Math.max(a.busy(), b.busy()),
+                    Math.max(a.syncing(), b.syncing()),
+                    Math.max(a.memoryPressure(), b.memoryPressure()),
+                    Math.min(a.freeDiskShare(), b.freeDiskShare())));
+  }
+
+  public List<NodeId> up() {
+    return known.stream().filter(this::isUp).toList();
+  }
+
+  /** Returns the node's progress in a generation, or null if it has not entered that generation. */
+  public @Nullable Work work(NodeId node, long generation) {
+    Heard last = heard.get(node);
+    return last == null || last.status.work().generation() != generation
+        ? null
+        : last.status.work();
+  }
+
+  /** Returns whether events have reached some worker in an epoch of rest. */
+  public boolean haveEventsIn(Stamp epoch) {
+    return busy.equals(epoch);
+  }
+
+  /** Returns whether users' writes wait for the next barrier. */
+  public boolean areWritesWaiting(long generation) {
+    Work work = sequencer == null ? null : work(sequencer, generation);
+    return work != null && work.writesWaiting();
+  }
+
+  /** Returns the shards that the node has shown to hold on disk through an epoch. */
+  public BitSet holding(NodeId node, Placement placement, long epoch) {
+    BitSet shards = new BitSet();
+    if (heard.containsKey(node)) {
+      for (Holding holding : status(node).durable()) {
+        if (placement.survivingEpoch(holding.head()) >= epoch) {
+          shards.or(holding.shards());
+        }
+      }
+    }
+    return shards;
+  }
+
+  /** Returns {@link #holding} as a function that looks each node up once. */
+  public Function<NodeId, BitSet> holdings(Placement placement, long epoch) {
+    Map<NodeId, BitSet> found = new HashMap<>();
+    return node -> found.computeIfAbsent(node, _ -> holding(node, placement, epoch));
+  }
+}

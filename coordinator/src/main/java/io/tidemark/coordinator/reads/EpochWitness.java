@@ -1,0 +1,67 @@
+package io.tidemark.coordinator.reads;
+
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToGateway;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Network;
+import io.tidemark.types.NodeId;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps epochs rising across the cluster without clocks or a leader. A gateway serves an epoch only
+ * once a majority of witnesses has been told of it, and asks a majority before each batch of
+ * queries; the two majorities meet. Safe from any thread, so that no query waits for the
+ * coordinator's loop.
+ */
+public final class EpochWitness {
+  private final Network network;
+  private final Clock clock;
+  private final RoundPeriod period;
+  private final AtomicLong highestEpoch = new AtomicLong();
+  private volatile @Nullable Testimony testimony;
+
+  private record Testimony(int era, Announcement announcement) {}
+
+  public EpochWitness(Network network, Clock clock) {
+    this.network = network;
+    this.clock = clock;
+    this.period = new RoundPeriod(clock.nanos());
+  }
+
+  /**
+   * Must not be called before the log has caught up. A restart forgets what gateways told this
+   * witness, but all of that was committed, so catching up covers it.
+   */
+  public void announce(int era, Announcement latest) {
+    testimony = new Testimony(era, latest);
+  }
+
+  /**
+   * Falls silent, because other coordinators may take over. They do so only once a majority of
+   * these has, so a gateway that has not heard of them can confirm nothing.
+   */
+  public void withdraw() {
+    testimony = null;
+  }
+
+  public void answer(NodeId gateway, ToCoordinator.Confirm request) {
+    Testimony current = testimony;
+    if (current != null) {
+      Announcement latest = current.announcement;
+      long highest =
+          highestEpoch.accumulateAndGet(
+              Math.max(request.knowledge().epoch(), latest.epoch().epoch()), Math::max);
+      network.send(
+          gateway,
+          Channel.CONFIRMED,
+          new ToGateway.Confirmed(
+              request.round(),
+              current.era,
+              highest,
+              gateway.equals(network.self()) ? 0 : period.afterRound(gateway, clock.nanos()),
+              latest.updateFor(request.knowledge())));
+    }
+  }
+}

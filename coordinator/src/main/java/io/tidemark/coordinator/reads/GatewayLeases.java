@@ -1,0 +1,198 @@
+package io.tidemark.coordinator.reads;
+
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.state.ReadableEpochs;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToCoordinator.GatewayStatus;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The gateways' leases, which decide what the next commit keeps readable. They run on this node's
+ * monotonic time. Each process has its own, since a late heartbeat of an earlier one looks like
+ * news.
+ */
+public final class GatewayLeases {
+  /** A silent gateway's transactions keep their epochs at least as long as a pin does. */
+  private static final long LEASE_NANOS = PinTimers.LIFETIME.toNanos();
+
+  /** A process that is heard for this long is alive, so the node's other processes are not. */
+  private static final long SUCCESSION_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /**
+   * A gateway whose floor trails by more than this can send but not receive. All changes since the
+   * floor stay in memory, so the floor goes on without it, and the epochs that it knows are held.
+   */
+  private static final long DEAFNESS_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** Stands for whichever process the log's lease belonged to. */
+  private static final long INHERITED = 0;
+
+  private final Clock clock;
+  private final SortedMap<NodeId, SortedMap<Long, Lease>> leases = new TreeMap<>();
+
+  /** The latest epoch at each recent commit. */
+  private final NavigableMap<Long, Long> epochsByNanos = new TreeMap<>();
+
+  private static final class Lease {
+    final GatewayStatus status;
+    final long renewedNanos;
+    final long unbrokenSinceNanos;
+
+    /** Set once the gateway is silent: the newest epoch that it can have begun a transaction at. */
+    long lastPossibleEpoch = -1;
+
+    Lease(GatewayStatus status, long renewedNanos, long unbrokenSinceNanos) {
+      this.status = status;
+      this.renewedNanos = renewedNanos;
+      this.unbrokenSinceNanos = unbrokenSinceNanos;
+    }
+  }
+
+  public GatewayLeases(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Renews a lease, and returns false for a status that was seen or overtaken. */
+  public boolean accept(GatewayStatus status) {
+    SortedMap<Long, Lease> own = leases.computeIfAbsent(status.gateway(), _ -> new TreeMap<>());
+    Lease last = own.get(status.incarnation());
+    if (last != null && last.status.sequence() >= status.sequence()) {
+      return false;
+    }
+    long now = clock.nanos();
+    long sinceNanos = last != null && isHeard(last) ? last.unbrokenSinceNanos : now;
+    if (now - sinceNanos > SUCCESSION_NANOS) {
+      own.values().removeIf(other -> !isHeard(other));
+    }
+    own.put(status.incarnation(), new Lease(status, now, sinceNanos));
+    return true;
+  }
+
+  /** Starts leases afresh for a new leader, which may never have heard from those in the log. */
+  public void inherit(ReadableEpochs history) {
+    leases
+        .values()
+        .forEach(own ->
+            own.values().stream()
+                .filter(lease -> !isHeard(lease))
+                .forEach(lease -> lease.lastPossibleEpoch = 0));
+    history
+        .holds()
+        .forEach((gateway, held) -> {
+          // Only a gateway that was heard at the last commit holds an epoch from the floor on.
+          boolean wasServing = held.getLast() >= history.floor();
+          GatewayStatus status =
+              new GatewayStatus(
+                  gateway,
+                  INHERITED,
+                  0,
+                  new ToCoordinator.Knowledge(0, -1, -1),
+                  history.floor(),
+                  held);
+          long silentNanos = clock.nanos() - WorkerHeartbeats.SILENCE.toNanos();
+          Lease lease = new Lease(status, silentNanos, silentNanos);
+          lease.lastPossibleEpoch = wasServing ? history.latest().epoch() + 1 : 0;
+          leases.computeIfAbsent(gateway, _ -> new TreeMap<>()).put(INHERITED, lease);
+        });
+  }
+
+  /** Ends the leases of silent gateways that will not come back. */
+  public void forget(Predicate<NodeId> gone) {
+    leases.keySet().removeIf(gateway -> gone.test(gateway) && !isHeard(gateway));
+  }
+
+  public Set<NodeId> known() {
+    return leases.keySet();
+  }
+
+  public boolean isHeard(NodeId gateway) {
+    return heard().stream().anyMatch(status -> status.gateway().equals(gateway));
+  }
+
+  public List<GatewayStatus> heard() {
+    return all().filter(this::isHeard).map(lease -> lease.status).toList();
+  }
+
+  /** Returns the oldest epoch that short queries may be reading. */
+  public long floor(long latestEpoch) {
+    long now = clock.nanos();
+    epochsByNanos.put(now, latestEpoch);
+    Long oldestUseful = epochsByNanos.floorKey(now - DEAFNESS_NANOS);
+    if (oldestUseful != null) {
+      epochsByNanos.headMap(oldestUseful).clear();
+    }
+    // A gateway that has yet to hear of any epoch will start at the latest. A deaf one may yet
+    // get a confirmation that was up to 3 s on its way, and needs a moment to hold that epoch.
+    long lowest =
+        heard().stream()
+            .mapToLong(GatewayStatus::floor)
+            .filter(floor -> floor > 0)
+            .min()
+            .orElse(latestEpoch);
+    return Math.max(lowest, epochBefore(DEAFNESS_NANOS));
+  }
+
+  private boolean isDeaf(GatewayStatus status) {
+    return status.floor() > 0 && status.floor() < epochBefore(DEAFNESS_NANOS);
+  }
+
+  /** Returns an epoch that was committed at least this long ago, or 0. */
+  private long epochBefore(long nanos) {
+    Map.Entry<Long, Long> entry = epochsByNanos.floorEntry(clock.nanos() - nanos);
+    return entry == null ? 0 : entry.getValue();
+  }
+
+  /**
+   * Returns the epochs that each gateway holds, or may hold for all that it has been able to say.
+   */
+  public SortedMap<NodeId, List<Long>> holds(ReadableEpochs history) {
+    SortedMap<NodeId, List<Long>> holds = new TreeMap<>();
+    leases.forEach((gateway, own) -> {
+      own.values().removeIf(lease -> clock.nanos() - lease.renewedNanos > LEASE_NANOS);
+      List<Long> held =
+          own.values().stream().flatMap(lease -> held(lease, history)).distinct().sorted().toList();
+      if (!held.isEmpty()) {
+        holds.put(gateway, held);
+      }
+    });
+    return holds;
+  }
+
+  private Stream<Long> held(Lease lease, ReadableEpochs history) {
+    long latest = history.latest().epoch();
+    if (isHeard(lease)) {
+      GatewayStatus status = lease.status;
+      List<Long> known =
+          isDeaf(status)
+              ? history.readableEpochs(status.floor(), status.knowledge().epoch())
+              : List.of();
+      return Stream.of(status.held(), known, List.of(latest)).flatMap(List::stream);
+    }
+    if (lease.lastPossibleEpoch < 0) {
+      lease.lastPossibleEpoch = latest;
+    }
+    // Any coordinator that confirms epochs to it also passes its heartbeats on, so it stopped
+    // learning of new ones about when it fell silent.
+    return Stream.concat(
+        lease.status.held().stream(),
+        history.readableEpochs(lease.status.floor(), lease.lastPossibleEpoch).stream());
+  }
+
+  private Stream<Lease> all() {
+    return leases.values().stream().flatMap(own -> own.values().stream());
+  }
+
+  private boolean isHeard(Lease lease) {
+    return clock.nanos() - lease.renewedNanos < WorkerHeartbeats.SILENCE.toNanos();
+  }
+}

@@ -1,0 +1,87 @@
+package io.tidemark.coordinator.state;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.plan.SourceGaps;
+import io.tidemark.protocol.Command;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.Outcome;
+import io.tidemark.protocol.PlacementChange;
+import io.tidemark.protocol.RequestId;
+import io.tidemark.protocol.RestorePoint;
+import io.tidemark.runtime.codec.Stored;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.Stamp;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An entry of the commit log. Applying these, in order, is the only way that durable state changes.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@Stored("commit-log-record")
+public sealed interface CommitLogRecord {
+  /**
+   * The commit point of an epoch. It is ignored unless it is of the current generation and follows
+   * the latest commit.
+   *
+   * @param floor earlier epochs are given up unless they are pinned or held
+   * @param holds the epochs that each gateway's lease keeps readable
+   * @param written the builds whose transactions' writes are in this epoch
+   */
+  record Commit(
+      Stamp predecessor,
+      CommittedEpoch epoch,
+      long floor,
+      SortedMap<NodeId, List<Long>> holds,
+      List<RelationId> written)
+      implements CommitLogRecord {}
+
+  /**
+   * Changes the placement, if it starts from the present version. With a new generation this is a
+   * recovery, and is ignored unless its base is the latest commit.
+   *
+   * @param author tells the leader that wrote it from any other, since only it may drive the
+   *     generation
+   */
+  record Place(PlacementChange change, long author) implements CommitLogRecord {}
+
+  /** Starts a cluster from a backup. It is ignored once the cluster has been formed. */
+  record Restore(RestorePoint origin) implements CommitLogRecord {}
+
+  /** A gateway's command. */
+  record Submitted(NodeId gateway, RequestId id, Command command) implements CommitLogRecord {}
+
+  /** What the leader has made of a command on nodes: a change, or a refusal. */
+  record Administered(
+      NodeId gateway, RequestId id, Membership.@Nullable Change change, Outcome outcome)
+      implements CommitLogRecord {}
+
+  /**
+   * Records the offsets from which a building view counts its sources, and what upsert sources skip
+   * for it.
+   */
+  record StartBuild(
+      RelationId view,
+      SortedMap<RelationId, List<Long>> starts,
+      SortedMap<RelationId, SourceGaps> gaps)
+      implements CommitLogRecord {}
+
+  /** Publishes the build that adds a view, or drops all of it because it cannot catch up. */
+  record FinishBuild(RelationId view, Outcome.@Nullable Failed failure)
+      implements CommitLogRecord {}
+
+  /** Stops a source that cannot go on without skipping or repeating events. */
+  record StopSource(RelationId source, String reason) implements CommitLogRecord {}
+
+  /** Stops keeping a view up to date, and those over it, and fails the builds that they are in. */
+  record SuspendView(RelationId view, String reason) implements CommitLogRecord {}
+
+  /** A request to resume a source, with the events that the leader has found it must skip. */
+  record SkipGaps(Submitted request, RelationId source, SourceGaps gaps)
+      implements CommitLogRecord {}
+
+  /** Ends a pin whose time is up, unless it was renewed after {@code serial}. */
+  record ExpirePin(long epoch, long serial) implements CommitLogRecord {}
+}

@@ -1,0 +1,231 @@
+package io.tidemark.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.KeptState;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.RestorePoint;
+import io.tidemark.protocol.ToWorker;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed epochs that are still readable, with their catalogs: all from the floor on, and the
+ * earlier ones that are pinned or held. Workers collect garbage by this alone.
+ */
+public final class ReadableEpochs {
+  private final NavigableMap<Long, CommittedEpoch> epochs = new TreeMap<>();
+  private final NavigableMap<Long, Catalog> catalogs = new TreeMap<>();
+  private final SortedMap<Long, Pin> pins = new TreeMap<>();
+  private SortedMap<NodeId, List<Long>> holds;
+  private long floor;
+  private long pinSerial;
+  private @Nullable Withheld withheld;
+
+  /**
+   * Says that the newest epochs have a transaction's writes but not yet its DDL.
+   *
+   * @param served the last epoch before them
+   * @param untilVersion the first catalog that has the DDL
+   */
+  record Withheld(long served, long untilVersion) {}
+
+  /**
+   * Users' pins of one epoch.
+   *
+   * @param count so that one user's release does not break another's pin
+   * @param serial is new with each renewal
+   */
+  public record Pin(long epoch, int count, long serial) {}
+
+  /** All of this in a snapshot. */
+  record Image(
+      List<CommittedEpoch> epochs,
+      List<Catalog> catalogs,
+      List<Pin> pins,
+      SortedMap<NodeId, List<Long>> holds,
+      long floor,
+      long pinSerial,
+      @Nullable Withheld withheld) {
+    static final Image EMPTY =
+        new Image(
+            List.of(CommittedEpoch.ORIGIN),
+            List.of(Catalog.EMPTY),
+            List.of(),
+            Collections.emptySortedMap(),
+            0,
+            0,
+            null);
+  }
+
+  ReadableEpochs(Image image) {
+    image.epochs().forEach(epoch -> epochs.put(epoch.epoch(), epoch));
+    image.catalogs().forEach(this::define);
+    image.pins().forEach(pin -> pins.put(pin.epoch(), pin));
+    holds = image.holds();
+    floor = image.floor();
+    pinSerial = image.pinSerial();
+    withheld = image.withheld();
+  }
+
+  Image image() {
+    return new Image(
+        List.copyOf(epochs.values()),
+        List.copyOf(catalogs.values()),
+        pins(),
+        holds,
+        floor,
+        pinSerial,
+        withheld);
+  }
+
+  public CommittedEpoch latest() {
+    return epochs.lastEntry().getValue();
+  }
+
+  /** Returns the newest epoch that gateways may hear of, which has no half of a transaction. */
+  public CommittedEpoch served() {
+    return withheld == null ? latest() : requireNonNull(epochs.get(withheld.served()));
+  }
+
+  /** Has no further epoch served until one has the newest catalog. */
+  void withhold() {
+    withheld = new Withheld(served().epoch(), newestCatalog().version());
+  }
+
+  /** Returns the oldest epoch that short queries may be reading. */
+  public CommittedEpoch atFloor() {
+    return requireNonNull(epochs.ceilingEntry(floor)).getValue();
+  }
+
+  /** Returns the catalog that the next epoch to open gets. */
+  public Catalog newestCatalog() {
+    return catalogs.lastEntry().getValue();
+  }
+
+  public Catalog catalogOf(CommittedEpoch epoch) {
+    return requireNonNull(catalogs.get(epoch.catalogVersion()));
+  }
+
+  public List<Pin> pins() {
+    return List.copyOf(pins.values());
+  }
+
+  public List<Long> pinnedEpochs() {
+    return List.copyOf(pins.keySet());
+  }
+
+  public SortedMap<NodeId, List<Long>> holds() {
+    return holds;
+  }
+
+  /** Returns the readable epochs in a range, both ends included. */
+  public List<Long> readableEpochs(long from, long to) {
+    return from > to ? List.of() : List.copyOf(epochs.subMap(from, true, to, true).keySet());
+  }
+
+  public long floor() {
+    return floor;
+  }
+
+  /** Returns what workers must know to collect garbage. */
+  public ToWorker.Committed notice(long generation) {
+    SortedSet<RelationId> relations =
+        catalogs.values().stream()
+            .flatMap(Catalog::relations)
+            .map(Relation::id)
+            .collect(Collectors.toCollection(TreeSet::new));
+    SortedMap<RelationId, List<Integer>> keptParts = new TreeMap<>();
+    catalogs.values().stream()
+        .flatMap(Catalog::views)
+        .flatMap(view -> Stream.ofNullable(view.inheritance()))
+        .flatMap(state -> state.kept().stream().map(KeptState.Kept::tables))
+        .distinct()
+        .forEach(tables ->
+            tables
+                .parts()
+                .forEach(keptParts.computeIfAbsent(tables.owner(), _ -> new ArrayList<>())::add));
+    long[] kept = epochs.headMap(floor).keySet().stream().mapToLong(Long::longValue).toArray();
+    return new ToWorker.Committed(
+        generation,
+        latest().stamp(),
+        latest().lagMillis(),
+        floor,
+        kept,
+        newestCatalog().nextId(),
+        relations,
+        keptParts);
+  }
+
+  void define(Catalog catalog) {
+    catalogs.put(catalog.version(), catalog);
+  }
+
+  void startFrom(RestorePoint origin) {
+    epochs.clear();
+    catalogs.clear();
+    floor = origin.epoch().epoch();
+    epochs.put(floor, origin.epoch());
+    define(origin.catalog());
+  }
+
+  void commit(CommitLogRecord.Commit commit) {
+    epochs.put(commit.epoch().epoch(), commit.epoch());
+    holds = commit.holds();
+    floor = Math.clamp(commit.floor(), floor, served().epoch());
+    if (withheld != null && commit.epoch().catalogVersion() >= withheld.untilVersion()) {
+      withheld = null;
+    }
+    Set<Long> kept = new HashSet<>(pins.keySet());
+    holds.values().forEach(kept::addAll);
+    epochs.headMap(floor).keySet().retainAll(kept);
+    Set<Long> versions =
+        epochs.values().stream().map(CommittedEpoch::catalogVersion).collect(Collectors.toSet());
+    catalogs.headMap(commit.epoch().catalogVersion()).keySet().retainAll(versions);
+  }
+
+  void pin(long epoch) {
+    if (!epochs.containsKey(epoch)) {
+      throw new SqlException(
+          SqlState.SNAPSHOT_TOO_OLD, "epoch %d is no longer kept".formatted(epoch));
+    }
+    Pin earlier = pins.get(epoch);
+    pins.put(epoch, new Pin(epoch, earlier == null ? 1 : earlier.count() + 1, ++pinSerial));
+  }
+
+  boolean release(long epoch) {
+    Pin pin = pins.remove(epoch);
+    if (pin != null && pin.count() > 1) {
+      pins.put(epoch, new Pin(epoch, pin.count() - 1, pin.serial()));
+    }
+    return pin != null;
+  }
+
+  void expire(long epoch, long serial) {
+    pins.computeIfPresent(epoch, (_, pin) -> pin.serial() == serial ? null : pin);
+  }
+
+  CommittedEpoch pinned(long epoch) {
+    if (!pins.containsKey(epoch)) {
+      throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "epoch %d is not pinned".formatted(epoch));
+    }
+    return requireNonNull(epochs.get(epoch));
+  }
+}

@@ -1,0 +1,65 @@
+package io.tidemark.coordinator.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.ShardPlacement;
+import io.tidemark.types.NodeId;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** One shard on Ann, Bob and Cy, led by Ann. Dee is a fourth worker. */
+class RecoveryRulesTest {
+  private static final NodeId ANN = new NodeId("ann");
+  private static final NodeId BOB = new NodeId("bob");
+  private static final NodeId CY = new NodeId("cy");
+  private static final NodeId DEE = new NodeId("dee");
+  private static final List<NodeId> HOMES = List.of(ANN, BOB, CY);
+  private static final List<NodeId> ALL = List.of(ANN, BOB, CY, DEE);
+  private static final ShardPlacement SHARD = new ShardPlacement(ANN, HOMES, HOMES);
+
+  private final RecoveryRules rules = new RecoveryRules(2, _ -> true);
+
+  @Test
+  void bobReturnsWithAnOldDiskAndIsNotCountedThoughTheLogSaysThatHeIsInSync() {
+    assertThat(rules.survivors(SHARD, Set.of(ANN, CY)::contains, ALL))
+        .isEqualTo(SHARD.withInSync(List.of(ANN, CY)));
+  }
+
+  @Test
+  void noGenerationStartsWhileEveryRunningWorkerLacksTheLastCommit() {
+    assertThat(rules.survivors(SHARD, _ -> false, ALL)).isNull();
+  }
+
+  @Test
+  void aCopyThatDeeHappensToHoldSavesTheShard() {
+    assertThat(rules.survivors(SHARD, DEE::equals, ALL)).isEqualTo(SHARD.withInSync(List.of(DEE)));
+  }
+
+  @Test
+  void cyIsLeftOutForBeingSlowUnlessCommitsNeedHerCopy() {
+    RecoveryRules withoutCy = new RecoveryRules(2, node -> !node.equals(CY));
+
+    assertThat(withoutCy.adjust(SHARD, HOMES, _ -> true, true).inSync()).containsExactly(ANN, BOB);
+    assertThat(withoutCy.adjust(SHARD, HOMES, Set.of(ANN, CY)::contains, true).inSync())
+        .containsExactly(ANN, CY);
+  }
+
+  @Test
+  void cysCopyMovesToDeeAndIsGivenUpOnlyOnceDeeHasCaughtUp() {
+    List<NodeId> homes = List.of(ANN, BOB, DEE);
+
+    ShardPlacement moving = rules.adjust(SHARD, homes, HOMES::contains, true);
+    assertThat(rules.adjust(moving, homes, HOMES::contains, true).inSync()).isEqualTo(HOMES);
+    assertThat(rules.adjust(moving, homes, _ -> true, true).inSync()).isEqualTo(homes);
+  }
+
+  @Test
+  void onceEveryShardHasHadTwoCopiesOneIsNeverEnoughAgain() {
+    ShardPlacement alone = SHARD.withInSync(List.of(ANN));
+
+    assertThat(new RecoveryRules(1, _ -> true).minCopiesWith(List.of(SHARD, alone))).isOne();
+    assertThat(new RecoveryRules(1, _ -> true).minCopiesWith(List.of(SHARD))).isEqualTo(2);
+    assertThat(rules.minCopiesWith(List.of(alone))).isEqualTo(2);
+  }
+}

@@ -1,0 +1,190 @@
+package io.tidemark.dataflow.graph;
+
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.aggregate.AggregateSpec;
+import io.tidemark.dataflow.join.BoundFilter;
+import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.dataflow.time.TimeRule;
+import io.tidemark.plan.Rel;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.SqlType;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** An operator with state. Its tables belong to its view and are told apart by their parts. */
+public sealed interface OperatorNode {
+  List<NodeInput> inputs();
+
+  /** Returns whether the node may have work in a shard for which no rows came. */
+  default boolean runsWithoutInput(int shard) {
+    return false;
+  }
+
+  /** A node with one input. */
+  sealed interface Unary extends OperatorNode {
+    NodeInput input();
+
+    TableId table();
+
+    @Override
+    default List<NodeInput> inputs() {
+      return List.of(input());
+    }
+  }
+
+  /**
+   * GROUP BY. Its table has each group's key and state.
+   *
+   * @param panes if the input's rows are each to be counted in several windows
+   */
+  record Grouping(
+      NodeInput input, AggregateSpec spec, TableId table, int firstSidePart, @Nullable Panes panes)
+      implements Unary {
+    public Grouping(NodeInput input, AggregateSpec spec, TableId table, int firstSidePart) {
+      this(input, spec, table, firstSidePart, null);
+    }
+
+    /** Returns how rows are added up before they are sent. */
+    public AggregateSpec partialSpec() {
+      return panes == null ? spec : panes.spec();
+    }
+
+    @Override
+    public boolean runsWithoutInput(int shard) {
+      return spec.keys().isEmpty() && shard == Dataflow.SINGLETON_SHARD;
+    }
+  }
+
+  /**
+   * A join, with a table for each input, and after each a part for its overflow.
+   *
+   * @param sharedSide the input whose rows are looked up in the aggregate that made them, or -1
+   */
+  record Joining(
+      List<NodeInput> inputs, Rel.Join join, List<TableId> tables, TableId backlog, int sharedSide)
+      implements OperatorNode {
+    public List<Boolean> retracts() {
+      return inputs.stream().map(input -> input.traits().retractable()).toList();
+    }
+  }
+
+  /** Lets through the rows of the first input that lie beyond their key's bound in the second. */
+  record Bounding(List<NodeInput> inputs, boolean inclusive, BoundFilter.Tables tables)
+      implements OperatorNode {}
+
+  /** Extends each row by each of many constant rows. Its table is its backlog. */
+  record Expanding(NodeInput input, Rel.Values constants, TableId table) implements Unary {}
+
+  /** Repeats each row for the elements of its arrays. Its table is its backlog. */
+  record Unnesting(NodeInput input, Rel.Unnest unnest, TableId table) implements Unary {}
+
+  /** Lets through the rows of each shard that have a chance in a top-N over all shards. */
+  record Sifting(NodeInput input, Rel.TopN topN, TableId table) implements Top {}
+
+  /** Picks, from what a {@link Sifting} lets through, one threshold for all its shards. */
+  record Thresholding(NodeInput input, Rel.TopN topN, TableId table) implements Unary {}
+
+  /** Takes that threshold to a sifting's table, and corrects what the sifting has let through. */
+  record Resifting(NodeInput input, Sifting sifting) implements Unary {
+    @Override
+    public TableId table() {
+      return sifting.table();
+    }
+  }
+
+  /** A top-N, or a part of one. */
+  sealed interface Top extends Unary {
+    Rel.TopN topN();
+
+    /** Returns whether a row that has lost its place cannot win it back without coming again. */
+    default boolean forgetsLosers() {
+      return !input().traits().retractable();
+    }
+  }
+
+  /**
+   * The few top rows of each partition, of an input that forgets its losers or has a unique key.
+   *
+   * @param input has all columns as its key, in the order of the ranking
+   */
+  record Listing(
+      NodeInput input, Rel.TopN topN, TableId table, TableId reserve, boolean forgetsLosers)
+      implements Top {
+    public boolean appends() {
+      return !input.traits().retractable();
+    }
+
+    /** Returns the unique key, if all rows must be kept. */
+    public Optional<List<Integer>> reserveKey() {
+      return Optional.ofNullable(input.traits().uniqueKey()).filter(_ -> !forgetsLosers);
+    }
+  }
+
+  /** The top rows of each partition. */
+  record Ranking(NodeInput input, Rel.TopN topN, TableId table, boolean forgetsLosers)
+      implements Top {
+    /** A row that climbs into a tie frees a dense rank for a loser. */
+    static boolean letsLosersReturn(Rel.TopN topN) {
+      return topN.ranking() == Rel.Ranking.DENSE_RANK && (topN.limit() > 1 || topN.offset() > 0);
+    }
+
+    /** Returns whether it has forgotten losers that can return, as the first layout did. */
+    public boolean hasLostRows() {
+      return forgetsLosers && input.traits().retractable() && letsLosersReturn(topN);
+    }
+
+    @Override
+    public boolean runsWithoutInput(int shard) {
+      return shard == Dataflow.SINGLETON_SHARD && hasLostRows();
+    }
+  }
+
+  /**
+   * Lets rows through while some conditions on {@code now()} hold.
+   *
+   * @param input has the output's columns, and then the values of the rule
+   */
+  record Expiring(NodeInput input, TimeRule rule, TableId table) implements Unary {
+    public List<SqlType> outputTypes() {
+      return input.types().subList(0, input.types().size() - rule.values().size());
+    }
+
+    public boolean retractable() {
+      return input.traits().retractable();
+    }
+
+    Traits traits() {
+      List<Integer> outputs = IntStream.range(0, outputTypes().size()).boxed().toList();
+      return new Traits(input.placement(), input.traits().uniqueKey(), true)
+          .after(Pipeline.identity(input.types()).select(outputs));
+    }
+
+    @Override
+    public boolean runsWithoutInput(int shard) {
+      return true;
+    }
+  }
+
+  /** Multiplies each row's weight by one of its columns. Its table stays empty. */
+  record Repeating(NodeInput input, int times, TableId table) implements Unary {}
+
+  /**
+   * Keeps the current rows of an upsert source, and when its other keys were deleted.
+   *
+   * @param placeholders whether an event may say that a value is unchanged
+   */
+  record Upserting(NodeInput input, TableId table, TableId tombstones, boolean placeholders)
+      implements Unary {}
+
+  /**
+   * Keeps a view's rows in chunks, if they are never retracted.
+   *
+   * @param counter holds how many chunks a shard has
+   */
+  record Appending(NodeInput input, TableId table, TableId counter) implements Unary {}
+
+  /** Keeps a view's rows, each with its count, where no aggregate's table can serve. */
+  record Storing(NodeInput input, TableId table) implements Unary {}
+}

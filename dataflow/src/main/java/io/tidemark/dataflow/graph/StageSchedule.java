@@ -1,0 +1,254 @@
+package io.tidemark.dataflow.graph;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Placeholders;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SystemRelations;
+import io.tidemark.plan.WantedColumns;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stage in which each node of a catalog's views runs, and the channel of each of its inputs.
+ * Unlike a view's graph, these numbers hold only for this catalog.
+ */
+public final class StageSchedule {
+  /** Users' tables are written just before this stage, and constant rows come in it. */
+  public static final int FIRST_SHARD_STAGE = 1;
+
+  /**
+   * A node with its place in the epoch.
+   *
+   * @param number its position among all tasks
+   * @param index its position among its view's nodes
+   * @param firstChannel the channel of its first input; the others follow
+   */
+  public record Task(int number, ViewGraph graph, int index, int stage, int firstChannel) {
+    public OperatorNode node() {
+      return graph.nodes().get(index);
+    }
+
+    public RelationId view() {
+      return graph.relation().id();
+    }
+
+    /** Returns the channel in which an aggregate gets rows that were not combined. */
+    public int blockChannel() {
+      return firstChannel + 1;
+    }
+
+    /** Returns whether the node's table is the view's. */
+    public boolean isStored() {
+      return index == graph.nodes().size() - 1;
+    }
+  }
+
+  private final List<Task> tasks = new ArrayList<>();
+  private final Map<RelationId, List<Task>> tasksByView = new HashMap<>();
+  private final List<Route> routes = new ArrayList<>();
+  private final Map<Integer, List<Route>> routesByProducer = new HashMap<>();
+  private final Map<Edge.Origin, List<Route>> routesByOrigin = new HashMap<>();
+  private final NavigableMap<Integer, List<Task>> tasksByStage;
+  private final ViewGraphs graphs;
+  private final Map<Integer, List<Task>> followers = new HashMap<>();
+  private final BitSet following = new BitSet();
+  private final Map<Edge.Origin, PathPushdown> pushdowns = new HashMap<>();
+  private int channelCount;
+
+  public StageSchedule(Catalog catalog, int shardCount) {
+    this(catalog, shardCount, null);
+  }
+
+  /** Makes a schedule that compiles only the views that differ from an earlier one's. */
+  public StageSchedule(Catalog catalog, int shardCount, @Nullable StageSchedule earlier) {
+    graphs = new ViewGraphs(catalog, shardCount);
+    if (earlier != null) {
+      graphs.reuse(earlier.graphs);
+    }
+    catalog
+        .relations()
+        .filter(relation -> !catalog.suspended().containsKey(relation.id()))
+        .flatMap(graphs::maintaining)
+        .forEach(graph -> add(graph, firstStage(graph, catalog)));
+    pushDownPaths();
+    tasks.stream().filter(task -> !follows(task)).forEach(this::addRoutes);
+    tasksByStage =
+        tasks.stream()
+            .collect(Collectors.groupingBy(Task::stage, TreeMap::new, Collectors.toList()));
+  }
+
+  private void add(ViewGraph graph, int firstStage) {
+    Relation view = graph.relation();
+    List<Task> own = new ArrayList<>();
+    tasksByView.put(view.id(), own);
+    for (OperatorNode node : graph.nodes()) {
+      Task owner = ownerOf(view, own.size());
+      int stage = owner == null ? firstStage : owner.stage();
+      for (NodeInput input : owner == null ? node.inputs() : List.<NodeInput>of()) {
+        for (Edge edge : input.edges()) {
+          stage = Math.max(stage, stageOf(view.id(), edge) + (canStay(edge, input) ? 0 : 1));
+        }
+      }
+      own.add(new Task(tasks.size() + own.size(), graph, own.size(), stage, channelCount));
+      if (owner != null) {
+        followers.computeIfAbsent(owner.number(), _ -> new ArrayList<>()).add(own.getLast());
+        following.set(own.getLast().number());
+      }
+      channelCount += node.inputs().size() + (node instanceof OperatorNode.Grouping ? 1 : 0);
+    }
+    tasks.addAll(own);
+  }
+
+  /** A Debezium source rejects some events only in the first stage, where it finds their rows. */
+  private static int firstStage(ViewGraph graph, Catalog catalog) {
+    boolean waits =
+        graph.relation().id().equals(SystemRelations.REJECTED_EVENTS.id())
+            && catalog
+                .relations()
+                .anyMatch(relation ->
+                    relation instanceof Relation.Source source && Placeholders.occurIn(source));
+    return FIRST_SHARD_STAGE + (waits ? 1 : 0);
+  }
+
+  /** Returns the old version's task that keeps a node's state until the view is published. */
+  private @Nullable Task ownerOf(Relation relation, int node) {
+    if (!(relation instanceof Relation.View view && view.building())
+        || view.inheritance() == null) {
+      return null;
+    }
+    List<Task> earlier = requireNonNull(tasksByView.get(view.inheritance().predecessor()));
+    return view.inheritance()
+        .of(node)
+        .map(kept -> earlier.get(kept.earlierOperator()))
+        .orElse(null);
+  }
+
+  /** Returns whether a task gets no rows and never runs, but passes on the changes of another. */
+  public boolean follows(Task task) {
+    return following.get(task.number());
+  }
+
+  /** Returns the tasks that share a task's state while their views are being built. */
+  public List<Task> followersOf(Task owner) {
+    return followers.getOrDefault(owner.number(), List.of());
+  }
+
+  private void pushDownPaths() {
+    tasks.stream()
+        .flatMap(task -> task.node().inputs().stream())
+        .flatMap(input -> input.edges().stream())
+        .filter(edge -> edge.origin() instanceof Edge.Events)
+        .collect(
+            Collectors.groupingBy(
+                Edge::origin, Collectors.mapping(Edge::pipeline, Collectors.toList())))
+        .forEach((origin, pipelines) -> pushdowns.put(origin, new PathPushdown(pipelines)));
+  }
+
+  private Edge withPaths(Edge edge) {
+    PathPushdown pushdown = pushdowns.get(edge.origin());
+    return pushdown == null ? edge : edge.with(pushdown::rewrite);
+  }
+
+  private void addRoutes(Task task) {
+    int channel = task.firstChannel();
+    for (NodeInput input : task.node().inputs()) {
+      for (Edge edge : input.edges()) {
+        boolean direct = canStay(edge, input) && stageOf(task.view(), edge) == task.stage();
+        Route route = new Route(routes.size(), task, input, withPaths(edge), channel, direct);
+        routes.add(route);
+        producer(task.view(), edge)
+            .map(from -> routesByProducer.computeIfAbsent(from.number(), _ -> new ArrayList<>()))
+            .orElseGet(() -> routesByOrigin.computeIfAbsent(edge.origin(), _ -> new ArrayList<>()))
+            .add(route);
+      }
+      channel++;
+    }
+  }
+
+  /** Returns all nodes, each after those that it reads. */
+  public List<Task> tasks() {
+    return Collections.unmodifiableList(tasks);
+  }
+
+  public List<Task> tasksIn(int stage) {
+    return tasksByStage.getOrDefault(stage, List.of());
+  }
+
+  public List<Route> routes() {
+    return Collections.unmodifiableList(routes);
+  }
+
+  public List<Route> routesFrom(Task producer) {
+    return routesByProducer.getOrDefault(producer.number(), List.of());
+  }
+
+  /** Returns the routes from an origin whose rows no node makes. */
+  public List<Route> routesFrom(Edge.Origin origin) {
+    return routesByOrigin.getOrDefault(origin, List.of());
+  }
+
+  /** Returns whether the earlier schedule had this task too, in the same stage. */
+  public boolean isUnchanged(Task task) {
+    return graphs.isReused(task.view());
+  }
+
+  public int channelCount() {
+    return channelCount;
+  }
+
+  public int lastStage() {
+    return tasksByStage.isEmpty() ? FIRST_SHARD_STAGE : tasksByStage.lastKey();
+  }
+
+  /** Returns the columns of a source that some view reads. */
+  public BitSet columnsRead(RelationId source) {
+    BitSet read = new BitSet();
+    routesFrom(new Edge.Events(source))
+        .forEach(route -> read.or(route.edge().pipeline().columnsRead()));
+    return read;
+  }
+
+  /** Returns those columns, and the paths into them that the source's reader decodes. */
+  public WantedColumns wanted(RelationId source) {
+    PathPushdown pushdown = pushdowns.get(new Edge.Events(source));
+    return new WantedColumns(columnsRead(source), pushdown == null ? List.of() : pushdown.paths());
+  }
+
+  /** Returns the node whose rows an edge of a view carries, if a node makes them. */
+  public Optional<Task> producer(RelationId view, Edge edge) {
+    return switch (edge.origin()) {
+      case Edge.Upstream(int node) -> Optional.of(requireNonNull(tasksByView.get(view)).get(node));
+      case Edge.Stored(RelationId id) ->
+          Optional.ofNullable(tasksByView.get(id)).map(List::getLast);
+      case Edge.Events _, Edge.Once _, Edge.Failures _ -> Optional.empty();
+    };
+  }
+
+  private int stageOf(RelationId view, Edge edge) {
+    return switch (edge.origin()) {
+      case Edge.Events _ -> 0;
+      case Edge.Failures(RelationId failing) ->
+          requireNonNull(tasksByView.get(failing)).getLast().stage();
+      default -> producer(view, edge).map(Task::stage).orElse(FIRST_SHARD_STAGE);
+    };
+  }
+
+  /** A table's changes come outside any run of a stage, so they always travel in parcels. */
+  private boolean canStay(Edge edge, NodeInput input) {
+    boolean fromTable =
+        edge.origin() instanceof Edge.Stored(RelationId id) && !tasksByView.containsKey(id);
+    return !fromTable && edge.satisfies(input.placement());
+  }
+}

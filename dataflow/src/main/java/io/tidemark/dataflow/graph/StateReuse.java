@@ -1,0 +1,292 @@
+package io.tidemark.dataflow.graph;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.Build;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.EventNotes;
+import io.tidemark.plan.KeptState;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.ViewError;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Decides which state a view's new version takes over from the old one. A node is kept if the old
+ * version has one like it, all nodes below it are kept, and those above it are either kept or can
+ * load its rows.
+ */
+public final class StateReuse {
+  private final Catalog catalog;
+  private final ViewGraphs graphs;
+  private final int shardCount;
+  private final Relation.View old;
+  private final ViewCompiler oldCompiler;
+  private final List<OperatorNode> oldNodes;
+  private final List<ViewError> oldErrors;
+
+  private StateReuse(Catalog catalog, int shardCount, Relation.View old, List<ViewError> errors) {
+    this.catalog = catalog;
+    this.shardCount = shardCount;
+    this.old = old;
+    graphs = new ViewGraphs(catalog, shardCount);
+    oldCompiler = compile(old);
+    oldNodes = oldCompiler.nodes();
+    oldErrors = errors.stream().filter(error -> error.view().equals(old.id())).toList();
+  }
+
+  /**
+   * Returns a statement whose new versions of views keep all the state that they can.
+   *
+   * @param errors those of the catalog's epoch, the confined ones too
+   */
+  public static Statement.Ddl plan(
+      Statement.Ddl ddl, Catalog before, int shardCount, List<ViewError> errors) {
+    if (ddl.parts().stream().noneMatch(Statement.Replace.class::isInstance)) {
+      return ddl;
+    }
+    Catalog catalog = CatalogChanges.apply(before, ddl, errors);
+    if (catalog.builds().size() <= before.builds().size()
+        || catalog.builds().getLast().discards()) {
+      return ddl;
+    }
+    Build build = catalog.builds().getLast();
+    for (Relation.View view :
+        catalog.views().filter(each -> build.adds().contains(each.id())).toList()) {
+      RelationId oldId = build.predecessorOf(view.id()).orElse(null);
+      if (oldId != null && !catalog.suspended().containsKey(oldId)) {
+        Relation.View old = (Relation.View) catalog.get(oldId);
+        catalog = catalog.updating(new StateReuse(catalog, shardCount, old, errors).heirOf(view));
+      }
+    }
+    return withVersions(ddl, catalog, build);
+  }
+
+  /** Puts the build's relations back into the statement, under the ids that they had there. */
+  private static Statement.Ddl withVersions(Statement.Ddl ddl, Catalog catalog, Build build) {
+    if (ddl instanceof Statement.Replace replace) {
+      return replace.with(
+          build.adds().stream().map(id -> catalog.get(id).withBuilding(false)).toList());
+    }
+    Statement.Steps transaction = (Statement.Steps) ddl;
+    Map<RelationId, RelationId> real = requireNonNull(build.transaction()).ids();
+    Map<RelationId, RelationId> provisional = new HashMap<>();
+    real.forEach((before, after) -> provisional.put(after, before));
+    List<Statement.Step> steps = new ArrayList<>();
+    for (Statement.Step step : transaction.steps()) {
+      Statement.Ddl part = step.ddl();
+      if (part instanceof Statement.Replace replace) {
+        List<Relation> versions = new ArrayList<>(replace.versions());
+        for (int i = 0; i < step.idCount(); i++) {
+          RelationId id = requireNonNull(real.get(new RelationId(step.firstId() + i)));
+          Relation version = versions.get(i);
+          if (build.adds().contains(id) && catalog.get(id) instanceof Relation.View heir) {
+            Relation.View same = heir.renumbered(each -> provisional.getOrDefault(each, each));
+            // Later steps may have renamed it.
+            versions.set(
+                i,
+                ((Relation.View) version)
+                    .inheriting(same.plan(), same.layoutVersion(), same.inheritance())
+                    .startingAt(same.starts()));
+          }
+        }
+        part = replace.with(versions);
+      }
+      steps.add(new Statement.Step(part, step.firstId(), step.idCount(), step.gaps()));
+    }
+    return new Statement.Steps(transaction.token(), steps, transaction.writes());
+  }
+
+  /** Returns the form of a new version that needs the least history, and then is the plainest. */
+  private Relation.View heirOf(Relation.View view) {
+    boolean skips = SkippedRows.areKept(view);
+    // Release 0.1.0 did not record where rows failed, and no version records what skipping hid.
+    if (oldErrors.stream()
+            .anyMatch(error ->
+                error.lastsForGood() || (error.operator() == 0 && !(skips && error.isOfRows())))
+        || (SkippedRows.areKept(old) && !skips)) {
+      return view;
+    }
+    List<Rel> plans =
+        List.of(
+            view.plan(),
+            new PlanFitter(old.plan(), false).fit(view.plan()),
+            new PlanFitter(old.plan(), true).fit(view.plan()),
+            PlanFitter.overRows(view.plan(), storedPlans()));
+    Relation.View best = view;
+    long leastReplays = Long.MAX_VALUE;
+    for (Rel plan : plans.stream().distinct().toList()) {
+      for (int layout :
+          IntStream.of(view.layoutVersion(), old.layoutVersion()).distinct().toArray()) {
+        Relation.View candidate = view.inheriting(plan, layout, null);
+        try {
+          SortedMap<Integer, Integer> kept = keep(candidate, !plan.equals(view.plan()));
+          Relation.View heir = kept.isEmpty() ? view : heir(candidate, kept);
+          long replays =
+              edgesOfNewNodes(compile(heir).nodes(), kept)
+                  .filter(edge -> edge.origin() instanceof Edge.Events)
+                  .count();
+          if (replays < leastReplays && !storesAnew(heir, kept)) {
+            best = heir;
+            leastReplays = replays;
+          }
+        } catch (SqlException _) {
+          // The plan as it was written will tell the user what is wrong with it, if anything is.
+        }
+      }
+    }
+    return best;
+  }
+
+  /** Returns the plans whose rows the old version stores apart from any operator's state. */
+  private List<Rel> storedPlans() {
+    return Stream.concat(
+            KeptRows.in(old.plan()),
+            holdsOnlyRows(oldNodes.getLast()) ? Stream.of(old.plan()) : Stream.empty())
+        .toList();
+  }
+
+  /** Returns whether a plan would store rows on its way that are not there already. */
+  private boolean storesAnew(Relation.View view, Map<Integer, Integer> kept) {
+    List<OperatorNode> nodes = compile(view).nodes();
+    return IntStream.range(0, nodes.size() - 1)
+        .anyMatch(node -> holdsOnlyRows(nodes.get(node)) && !kept.containsKey(node));
+  }
+
+  private static boolean holdsOnlyRows(OperatorNode node) {
+    return node instanceof OperatorNode.Storing || node instanceof OperatorNode.Appending;
+  }
+
+  /** Returns, for each node that can be kept, the position of the old one. */
+  private SortedMap<Integer, Integer> keep(Relation.View view, boolean fitted) {
+    SortedMap<Integer, Integer> kept = new TreeMap<>();
+    Set<List<Integer>> refused = new HashSet<>();
+    NodeLikeness likeness = new NodeLikeness(catalog, graphs, kept);
+    // Each node that is kept can change how those above it are compiled.
+    while (true) {
+      ViewCompiler compiler = compile(keeping(view, kept, List.of(), List.of()));
+      List<OperatorNode> nodes = compiler.nodes();
+      List<Integer> pair = null;
+      for (int i = kept.isEmpty() ? 0 : kept.lastKey() + 1; pair == null && i < nodes.size(); i++) {
+        for (int j = 0; pair == null && j < oldNodes.size(); j++) {
+          if (!kept.containsValue(j)
+              && !refused.contains(List.of(i, j))
+              && isSound(view, j, fitted)
+              && likeness.computeAlike(compiler.asWritten(i), oldCompiler.asWritten(j))) {
+            pair = List.of(i, j);
+          }
+        }
+      }
+      if (pair != null) {
+        kept.put(pair.getFirst(), pair.getLast());
+        continue;
+      }
+      Integer unfit =
+          kept.keySet().stream()
+              .filter(i ->
+                  !likeness.storeAlike(nodes.get(i), oldNodes.get(requireNonNull(kept.get(i))))
+                      || (!canBeLoaded(nodes.get(i)) && feedsNewNode(i, nodes, kept)))
+              .findFirst()
+              .orElse(null);
+      if (unfit == null) {
+        return kept;
+      }
+      refused.add(List.of(unfit, requireNonNull(kept.get(unfit))));
+      kept.tailMap(unfit).clear();
+    }
+  }
+
+  /**
+   * Returns false if rows have failed at an old node that would not fail, or not so, in the view.
+   */
+  private boolean isSound(Relation.View view, int node, boolean fitted) {
+    List<ViewError> failures =
+        oldErrors.stream()
+            .filter(error -> error.isOfRows() && error.operator() == node + 1)
+            .toList();
+    if (fitted) {
+      return failures.isEmpty();
+    }
+    // Such a group counts its failed rows among the others.
+    return SkippedRows.areKept(view) == SkippedRows.areKept(old)
+        || !(oldNodes.get(node) instanceof OperatorNode.Grouping grouping
+            && grouping.spec().retractable())
+        || failures.stream().noneMatch(ViewError::confined);
+  }
+
+  private static boolean canBeLoaded(OperatorNode node) {
+    return node instanceof OperatorNode.Grouping
+        || node instanceof OperatorNode.Listing
+        || holdsOnlyRows(node);
+  }
+
+  private static boolean feedsNewNode(
+      int node, List<OperatorNode> nodes, Map<Integer, Integer> kept) {
+    return edgesOfNewNodes(nodes, kept)
+        .anyMatch(edge -> edge.origin().equals(new Edge.Upstream(node)));
+  }
+
+  private static Stream<Edge> edgesOfNewNodes(
+      List<OperatorNode> nodes, Map<Integer, Integer> kept) {
+    return IntStream.range(0, nodes.size())
+        .filter(node -> !kept.containsKey(node))
+        .mapToObj(nodes::get)
+        .flatMap(node -> node.inputs().stream())
+        .flatMap(input -> input.edges().stream());
+  }
+
+  private Relation.View heir(Relation.View view, SortedMap<Integer, Integer> kept) {
+    Set<Edge.Origin> read =
+        edgesOfNewNodes(compile(keeping(view, kept, List.of(), List.of())).nodes(), kept)
+            .map(Edge::origin)
+            .collect(Collectors.toSet());
+    List<RelationId> spared =
+        view.reads().stream()
+            .filter(
+                id -> !read.contains(new Edge.Events(id)) && !read.contains(new Edge.Stored(id)))
+            .toList();
+    List<ViewError> skipped =
+        oldErrors.stream()
+            .filter(error ->
+                SkippedRows.areKept(view)
+                    && kept.containsValue(error.operator() - 1)
+                    && !EventNotes.eventOf(error.example()).isEmpty())
+            .toList();
+    Map<RelationId, List<Long>> starts = new TreeMap<>(old.starts());
+    starts.keySet().retainAll(spared);
+    return keeping(view, kept, spared, skipped).startingAt(starts);
+  }
+
+  private Relation.View keeping(
+      Relation.View view,
+      Map<Integer, Integer> kept,
+      List<RelationId> spared,
+      List<ViewError> skipped) {
+    List<KeptState.Kept> nodes = new ArrayList<>();
+    kept.forEach((node, oldNode) ->
+        nodes.add(new KeptState.Kept(node, oldNode, oldCompiler.tablesOf(oldNode))));
+    return view.inheriting(
+        view.plan(), view.layoutVersion(), new KeptState(old.id(), nodes, spared, skipped));
+  }
+
+  private ViewCompiler compile(Relation.View view) {
+    ViewCompiler compiler = new ViewCompiler(view, graphs, shardCount);
+    var _ = compiler.compile();
+    return compiler;
+  }
+}

@@ -1,0 +1,148 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.dataflow.ViewFailure;
+import io.tidemark.dataflow.graph.Route;
+import io.tidemark.dataflow.graph.StageSchedule;
+import io.tidemark.dataflow.layout.RowReader;
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.dataflow.pipeline.ExprTrees;
+import io.tidemark.dataflow.pipeline.RowPicker;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** The routes that start at one origin, and which of them are listening just now. */
+final class ActiveRoutes {
+  private final Wiring wiring;
+  private final List<Route> listening = new ArrayList<>();
+  private final List<Partial> partial = new ArrayList<>();
+  private final List<Follower> followers = new ArrayList<>();
+
+  /** Routes that hear only of the stored rows with some keys. */
+  private record Partial(ActiveRoutes audience, Predicate<byte[]> keys) {
+    int[] rowsAmong(BytesVector storedKeys) {
+      return IntStream.range(0, storedKeys.size)
+          .filter(row -> keys.test(storedKeys.bytes(row)))
+          .toArray();
+    }
+  }
+
+  /**
+   * A task of a view's next version that shows the same table in its own way, to its own routes.
+   */
+  record Follower(StageSchedule.Task task, StoredRows rows, ActiveRoutes audience) {}
+
+  ActiveRoutes(Wiring wiring) {
+    this.wiring = wiring;
+  }
+
+  /** Lets only the routes of some views listen. */
+  void tuneIn(List<Route> routes, Predicate<RelationId> views) {
+    listening.clear();
+    partial.clear();
+    followers.clear();
+    for (Route route : routes) {
+      if (views.test(route.view())) {
+        listening.add(route);
+      }
+    }
+  }
+
+  void addPartial(ActiveRoutes audience, Predicate<byte[]> keys) {
+    partial.add(new Partial(audience, keys));
+  }
+
+  /** Lets a follower hear of stored rows. A runner that publishes others has to tell it itself. */
+  void add(Follower follower) {
+    if (follower.audience.isListening()) {
+      followers.add(follower);
+    }
+  }
+
+  List<Follower> followers() {
+    return followers;
+  }
+
+  boolean isListening() {
+    return !listening.isEmpty() || !partial.isEmpty() || !followers.isEmpty();
+  }
+
+  /** Passes on changes of rows that are not stored. */
+  void publish(Batch rows) {
+    if (rows.size() > 0) {
+      for (Route route : listening) {
+        RelationId outer = wiring.meter.charge(route.view());
+        try {
+          wiring.sender(route, rows.size()).accept(rows);
+        } catch (RuntimeException | StackOverflowError e) {
+          throw ViewFailure.blaming(route.view(), e);
+        } finally {
+          wiring.meter.charge(outer);
+        }
+        wiring.settle();
+      }
+    }
+  }
+
+  /** Passes on changes of rows whose stored keys follow from their columns. */
+  void publish(Batch rows, StoredLayout layout) {
+    publish(rows, layout.relation().types(), layout::keysOf);
+  }
+
+  void publish(Batch rows, List<SqlType> types, Function<Batch, BytesVector> keysOf) {
+    publish(rows);
+    for (Partial some : partial) {
+      int[] chosen = some.rowsAmong(keysOf.apply(rows));
+      some.audience.publish(
+          new RowPicker(types, ExprTrees.allColumns(types.size()))
+              .pick(rows, chosen, chosen.length));
+    }
+  }
+
+  /** Adds stored rows, also those that hold errors. */
+  void publish(RowReader reader, BytesVector keys, BytesVector values) {
+    send(reader, keys, values, 1);
+  }
+
+  /** Takes back stored rows. */
+  void retract(RowReader reader, BytesVector keys, BytesVector values) {
+    send(reader, keys, values, -1);
+  }
+
+  private void send(RowReader reader, BytesVector keys, BytesVector values, int sign) {
+    for (Follower follower : followers) {
+      follower.audience.send(follower.rows.reader(), keys, values, sign);
+    }
+    if (listening.isEmpty() && partial.isEmpty()) {
+      return;
+    }
+    Batch rows = reader.read(keys, values);
+    publish(sign > 0 ? rows : retracted(rows));
+    for (RowReader.FailedRow row : reader.failures()) {
+      listening.forEach(route -> wiring.sender(route, 1).acceptFailed(row, sign * row.copies()));
+    }
+    for (Partial some : partial) {
+      int[] chosen = some.rowsAmong(keys);
+      some.audience.send(reader, picked(keys, chosen), picked(values, chosen), sign);
+    }
+  }
+
+  private static Batch retracted(Batch rows) {
+    long[] weights = new long[rows.size()];
+    Arrays.setAll(weights, row -> -rows.weight(row));
+    return new Batch(rows.columns(), rows.size(), weights);
+  }
+
+  private static BytesVector picked(BytesVector from, int[] rows) {
+    BytesVector picked = new BytesVector();
+    picked.gather(from, rows, rows.length);
+    return picked;
+  }
+}

@@ -1,0 +1,149 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.Dataflow.Phase;
+import io.tidemark.dataflow.graph.Route;
+import io.tidemark.dataflow.graph.ViewGraph;
+import io.tidemark.dataflow.pipeline.RowCost;
+import io.tidemark.dataflow.scratch.FanOutBudget;
+import io.tidemark.plan.ViewError;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.storage.table.ScanOrder;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feeds building views the stored rows of one relation in one shard, a bounded part in each epoch.
+ * Between parts the shard stores the last key that a view has got, and the view hears only of
+ * changes up to that key.
+ */
+record BackfillScan(
+    Wiring wiring,
+    TableId table,
+    List<Route> routes,
+    Dataflow.EpochContext epoch,
+    int shard,
+    ShardWriter state) {
+  /** Bytes say nothing about slow functions. */
+  private static final long PART_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Lets the views listen that have any of the rows. */
+  void tuneIn(ActiveRoutes audience) {
+    SortedMap<RelationId, byte[]> unfinished = new TreeMap<>();
+    for (RelationId view : viewsIn(Phase.CONTINUING)) {
+      lastLoaded(view).ifPresent(key -> unfinished.put(view, key));
+    }
+    audience.tuneIn(
+        routes,
+        view ->
+            switch (epoch.backfill().phase(view, shard)) {
+              case WAITING, LOADING -> false;
+              case CONTINUING, LIVE -> !unfinished.containsKey(view);
+            });
+    unfinished.forEach((view, last) -> {
+      Comparator<byte[]> order = ScanOrder.of(table);
+      audience.addPartial(audienceOf(view), key -> order.compare(key, last) <= 0);
+    });
+  }
+
+  /** Loads the next part for each view that lacks some, once the epoch's changes are stored. */
+  void advance(Supplier<StoredRows> rows) {
+    for (RelationId view : viewsIn(Phase.LOADING)) {
+      load(view, rows.get(), null);
+    }
+    for (RelationId view : viewsIn(Phase.CONTINUING)) {
+      lastLoaded(view).ifPresent(key -> load(view, rows.get(), key));
+    }
+  }
+
+  private void load(RelationId view, StoredRows rows, byte @Nullable [] after) {
+    RowCost cost = Route.costOf(routes.stream().filter(route -> route.view().equals(view)));
+    FanOutBudget budget = wiring.limits.fanOut();
+    // All shards and all building views share the stage's budget.
+    long maxBytes = Math.min(wiring.limits.loadBytes(), budget.available(view));
+    budget.spend(view, maxBytes);
+    long startNanos = budget.nanos();
+    long madeBefore = wiring.madeBytes();
+    LongPredicate goesOn =
+        storedBytes ->
+            storedBytes < maxBytes
+                && wiring.madeBytes() - madeBefore < 2 * maxBytes
+                && budget.nanos() - startNanos < PART_NANOS;
+    byte[] last = rows.load(state, after, maxBytes, cost, goesOn, audienceOf(view));
+    budget.spend(view, Math.max(0, wiring.madeBytes() - madeBefore) - maxBytes);
+    if (after == null && last == null) {
+      return;
+    }
+    BytesVector value = new BytesVector();
+    if (last == null) {
+      value.addNull();
+    } else {
+      value.add(last);
+    }
+    state.put(progressOf(view), progressKey(table), value);
+    wiring.errors.addCondition(
+        ViewError.unfinishedLoads(view, (last == null ? 0 : 1) - (after == null ? 0 : 1)));
+  }
+
+  /** Returns which keys of a table a view has got after this epoch's part, or null if all. */
+  static @Nullable Predicate<byte[]> loadedKeys(
+      RelationId view, TableId table, NodeRunner.Turn turn) {
+    return switch (turn.epoch().backfill().phase(view, turn.shard())) {
+      case LIVE -> null;
+      case WAITING -> _ -> false;
+      case LOADING, CONTINUING ->
+          lastLoaded(view, table, turn.state())
+              .<Predicate<byte[]>>map(last -> key -> ScanOrder.of(table).compare(key, last) <= 0)
+              .orElse(null);
+    };
+  }
+
+  private Optional<byte[]> lastLoaded(RelationId view) {
+    return lastLoaded(view, table, state);
+  }
+
+  private static Optional<byte[]> lastLoaded(RelationId view, TableId table, ShardWriter state) {
+    BytesVector value = new BytesVector();
+    state.get(progressOf(view), progressKey(table), value);
+    return value.isNull(0) ? Optional.empty() : Optional.of(value.bytes(0));
+  }
+
+  private Set<RelationId> viewsIn(Phase phase) {
+    Set<RelationId> views = new TreeSet<>();
+    for (Route route : routes) {
+      if (epoch.backfill().phase(route.view(), shard) == phase) {
+        views.add(route.view());
+      }
+    }
+    return views;
+  }
+
+  private ActiveRoutes audienceOf(RelationId view) {
+    ActiveRoutes audience = new ActiveRoutes(wiring);
+    audience.tuneIn(routes, view::equals);
+    return audience;
+  }
+
+  private static TableId progressOf(RelationId view) {
+    return new TableId(view, ViewGraph.LOAD_PROGRESS_PART, false);
+  }
+
+  private static BytesVector progressKey(TableId table) {
+    BytesVector key = new BytesVector();
+    key.add(table.relation() + (table.part() == ViewGraph.STORED_PART ? "" : " " + table.part()));
+    return key;
+  }
+}

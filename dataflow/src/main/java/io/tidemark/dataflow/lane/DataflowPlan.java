@@ -1,0 +1,88 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.graph.StageSchedule;
+import io.tidemark.dataflow.scratch.FanOutBudget;
+import io.tidemark.dataflow.scratch.MemoryLimits;
+import io.tidemark.dataflow.scratch.ScratchBudget;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.WantedColumns;
+import io.tidemark.types.RelationId;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the views of one catalog run. It is shared by threads, and every node that makes it from the
+ * same catalog gets the same stages and parcels. It remembers where work is left, so after a
+ * rollback the epochs must run on a new one.
+ */
+public final class DataflowPlan {
+  private final Catalog catalog;
+  private final StageSchedule schedule;
+  private final TaskIndex index;
+  private final int shardCount;
+  private final MemoryLimits limits;
+
+  public DataflowPlan(
+      Catalog catalog, int shardCount, MemoryLimits limits, @Nullable DataflowPlan earlier) {
+    this.limits = limits;
+    this.catalog = catalog;
+    this.schedule =
+        new StageSchedule(catalog, shardCount, earlier == null ? null : earlier.schedule);
+    this.index = new TaskIndex(schedule, shardCount, earlier == null ? null : earlier.index);
+    this.shardCount = shardCount;
+    limits.fanOut().distrust(index::inflates);
+  }
+
+  /**
+   * Plans all views, those that are still building too.
+   *
+   * @throws SqlException if a view's plan cannot be kept up to date
+   */
+  public static DataflowPlan of(Catalog catalog, int shardCount) {
+    return of(catalog, shardCount, () -> 0, null);
+  }
+
+  /**
+   * Plans all views, whose bursts of output are paced by a clock.
+   *
+   * @param earlier the plan of the epoch before, whose views then cost next to nothing to plan
+   *     again
+   */
+  public static DataflowPlan of(
+      Catalog catalog, int shardCount, LongSupplier clockNanos, @Nullable DataflowPlan earlier) {
+    return new DataflowPlan(catalog, shardCount, MemoryLimits.ofThisProcess(clockNanos), earlier);
+  }
+
+  /** Returns the number of the last stage, which is at least 1. */
+  public int lastStage() {
+    return schedule.lastStage();
+  }
+
+  /** Returns what views read of a source's events. */
+  public WantedColumns wanted(RelationId source) {
+    return schedule.wanted(source);
+  }
+
+  /**
+   * Compiles the operators and expressions of the views that are building, which lanes do only once
+   * rows arrive.
+   *
+   * @throws SqlException if one of them is not supported
+   */
+  public void check() {
+    new LocalDataflow(
+            catalog,
+            schedule,
+            index,
+            shardCount,
+            new MemoryLimits(new ScratchBudget(0), new FanOutBudget(0), 0))
+        .makeAllParts(view -> catalog.get(view) instanceof Relation.View own && own.building());
+  }
+
+  /** Returns a dataflow for one thread. */
+  public Dataflow newDataflow() {
+    return new LocalDataflow(catalog, schedule, index, shardCount, limits);
+  }
+}

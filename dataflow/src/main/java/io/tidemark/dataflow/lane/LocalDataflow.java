@@ -1,0 +1,345 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.ViewFailure;
+import io.tidemark.dataflow.exchange.BlockDecoder;
+import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.Route;
+import io.tidemark.dataflow.graph.StageSchedule;
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.dataflow.pipeline.RowCost;
+import io.tidemark.dataflow.scratch.MemoryLimits;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SystemRelations;
+import io.tidemark.plan.ViewError;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.HeapGuard;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.Vector;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's dataflow. */
+public final class LocalDataflow implements Dataflow {
+  private static final Batch ONE_EMPTY_ROW = new Batch(new Vector[0], 1);
+
+  private final Catalog catalog;
+  private final StageSchedule schedule;
+  private final int shardCount;
+  private final TaskIndex index;
+  private final BitSet due = new BitSet();
+  private final Wiring wiring;
+  private final ActiveRoutes audience;
+  private final Map<Integer, ActiveRoutes.Follower> followers = new HashMap<>();
+  private final RejectionSweep rejectionSweep;
+
+  /** Other threads read this without waiting, and may see an earlier task. */
+  private StageSchedule.@Nullable Task running;
+
+  public LocalDataflow(
+      Catalog catalog,
+      StageSchedule schedule,
+      TaskIndex index,
+      int shardCount,
+      MemoryLimits limits) {
+    this.index = index;
+    this.catalog = catalog;
+    this.schedule = schedule;
+    this.shardCount = shardCount;
+    wiring = new Wiring(schedule, shardCount, limits);
+    audience = new ActiveRoutes(wiring);
+    rejectionSweep = new RejectionSweep(catalog, shardCount, wiring.errors);
+  }
+
+  /** Makes each part that some views could need, which fails if it is not supported. */
+  public void makeAllParts(Predicate<RelationId> views) {
+    for (Route route : schedule.routes()) {
+      if (views.test(route.view())) {
+        wiring.runner(route.task(), 0);
+        wiring.sender(route, 0);
+        wiring.settle();
+      }
+    }
+  }
+
+  @Override
+  public RowCost costOf(RelationId input) {
+    return index.costOf(input);
+  }
+
+  @Override
+  public void ingest(RelationId source, Batch events, Predicate<RelationId> views) {
+    if (source.equals(SystemRelations.REJECTIONS.id())) {
+      for (int row = 0; row < events.size(); row++) {
+        catalog
+            .find(((BytesVector) events.column(0)).text(row))
+            .ifPresent(named -> wiring.errors.countRejection(named.id()));
+      }
+    }
+    audience.tuneIn(schedule.routesFrom(new Edge.Events(source)), views);
+    audience.publish(events);
+  }
+
+  @Override
+  public void ingest(
+      RelationId source, Batch events, Predicate<RelationId> views, IntFunction<String> names) {
+    wiring.errors.nameEventsBy(names);
+    try {
+      ingest(source, events, views);
+    } finally {
+      wiring.errors.nameEventsBy(null);
+    }
+  }
+
+  @Override
+  public void tableChanged(RelationId table, Batch changes, ShardWriter state, EpochContext epoch) {
+    StoredLayout layout = StoredLayout.of(catalog, table);
+    loaderOf(layout, state, epoch).tuneIn(audience);
+    audience.publish(changes, layout);
+  }
+
+  @Override
+  public void runStage(
+      int stage, int shard, List<byte[]> parcels, ShardWriter state, EpochContext epoch) {
+    wiring.enterStage(state);
+    wiring.limits.accounts().enter(epoch.number(), stage);
+    open(parcels);
+    due.clear();
+    index.addPending(stage, shard, epoch, due);
+    wiring.inbox.forEachReceivedChannel(channel -> due.set(index.taskOf(channel)));
+    if (stage == StageSchedule.FIRST_SHARD_STAGE
+        && shard == SINGLETON_SHARD
+        && !index.backfilling(epoch).isEmpty()) {
+      loadTablesAndConstants(state, epoch);
+    }
+    BitSet unfinished = new BitSet(0);
+    for (int number = due.nextSetBit(0); number >= 0; number = due.nextSetBit(number + 1)) {
+      StageSchedule.Task task = schedule.tasks().get(number);
+      running = task;
+      wiring.meter.charge(task.view());
+      try {
+        unfinished.set(number, visit(task, shard, state, epoch));
+      } catch (RuntimeException | StackOverflowError e) {
+        throw ViewFailure.blaming(task.view(), e);
+      } finally {
+        wiring.meter.charge(null);
+      }
+    }
+    index.visited(stage, shard, epoch, unfinished);
+    running = null;
+    wiring.inbox.clear();
+  }
+
+  private void open(List<byte[]> parcels) {
+    try {
+      wiring.inbox.open(parcels);
+    } catch (HeapGuard.Exhausted e) {
+      int task = index.taskOf(wiring.inbox.fullestChannel(parcels));
+      throw ViewFailure.blaming(schedule.tasks().get(task).view(), e);
+    }
+  }
+
+  /**
+   * Runs a task if it has work, and then has those looked at that it may have given some. Returns
+   * whether it has work left.
+   */
+  private boolean visit(StageSchedule.Task task, int shard, ShardWriter state, EpochContext epoch) {
+    if (schedule.follows(task)) {
+      if (!schedule.routesFrom(task).isEmpty()) {
+        loaderOf(task, shard, state, epoch).advance(() -> followerOf(task).rows());
+        wakeReadersOf(task);
+      }
+      return false;
+    }
+    wiring.drainDirectCombiner(task);
+    boolean sweeping =
+        task.view().equals(SystemRelations.REJECTED_EVENTS.id())
+            && rejectionSweep.run(
+                (OperatorNode.Appending) task.node(),
+                state,
+                hasRecords(task),
+                () -> hearersOfDeletions(task, shard, state, epoch, true));
+    if ((task.node() instanceof OperatorNode.Grouping && unloadBlocks(task))
+        || hasRecords(task)
+        || task.node().runsWithoutInput(shard)
+        || hasBacklog(task, state)) {
+      run(task, shard, state, epoch);
+    }
+    if (task.view().equals(SystemRelations.REJECTED_EVENTS.id())) {
+      sweeping |=
+          rejectionSweep.trim(
+              (OperatorNode.Appending) task.node(),
+              state,
+              () -> hearersOfDeletions(task, shard, state, epoch, false));
+    }
+    if (task.isStored() && index.backfilling(epoch).get(task.number())) {
+      loaderOf(task, shard, state, epoch).advance(() -> NodeRunners.rowsOf(task));
+    }
+    wakeReadersOf(task);
+    return sweeping || hasBacklog(task, state);
+  }
+
+  private void wakeReadersOf(StageSchedule.Task task) {
+    for (Route route : schedule.routesFrom(task)) {
+      if (route.direct()) {
+        due.set(route.task().number());
+      }
+    }
+  }
+
+  private ActiveRoutes.Follower followerOf(StageSchedule.Task task) {
+    return followers.computeIfAbsent(
+        task.number(),
+        _ -> new ActiveRoutes.Follower(task, NodeRunners.rowsOf(task), new ActiveRoutes(wiring)));
+  }
+
+  /** Tunes in the views over rejected events, and perhaps fails those that can only add rows. */
+  private ActiveRoutes hearersOfDeletions(
+      StageSchedule.Task task, int shard, ShardWriter state, EpochContext epoch, boolean mustHear) {
+    List<Route> routes = new ArrayList<>();
+    for (Route route : schedule.routesFrom(task)) {
+      if (route.edge().atOrigin().retractable()) {
+        routes.add(route);
+      } else if (mustHear) {
+        wiring.errors.addCondition(ViewError.keptRejections(route.view()));
+      }
+    }
+    new BackfillScan(
+            wiring, ((OperatorNode.Unary) task.node()).table(), routes, epoch, shard, state)
+        .tuneIn(audience);
+    return audience;
+  }
+
+  private static boolean hasBacklog(StageSchedule.Task task, ShardWriter state) {
+    return NodeRunners.hasBacklog(task.node(), state);
+  }
+
+  /**
+   * Gives an aggregate the rows that came in blocks, and returns whether there were any. If they
+   * might not fit one pass they become records first, which also shrinks those of a hot key.
+   */
+  private boolean unloadBlocks(StageSchedule.Task task) {
+    if (wiring.inbox.isEmpty(task.blockChannel())) {
+      return false;
+    }
+    Records blocks = wiring.inbox.take(task.blockChannel());
+    long rows = BlockDecoder.rowCount(blocks) + wiring.inbox.size(task.firstChannel());
+    if (Passes.isOneEnough(rows)) {
+      wiring.unload(blocks, (GroupingRunner) wiring.runner(task, (int) rows));
+    } else {
+      wiring.unload(blocks, wiring.directCombiner(task, 2 * BlockReceiver.BATCH_ROWS));
+      wiring.drainDirectCombiner(task);
+    }
+    return true;
+  }
+
+  private boolean hasRecords(StageSchedule.Task task) {
+    for (int input = 0; input < task.node().inputs().size(); input++) {
+      if (!wiring.inbox.isEmpty(task.firstChannel() + input)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void run(StageSchedule.Task task, int shard, ShardWriter state, EpochContext epoch) {
+    List<Records> inputs = new ArrayList<>();
+    for (int input = 0; input < task.node().inputs().size(); input++) {
+      inputs.add(wiring.inbox.take(task.firstChannel() + input));
+    }
+    if (task.isStored()) {
+      loaderOf(task, shard, state, epoch).tuneIn(audience);
+    } else {
+      audience.tuneIn(schedule.routesFrom(task), _ -> true);
+    }
+
+    for (StageSchedule.Task other : schedule.followersOf(task)) {
+      if (!schedule.routesFrom(other).isEmpty()) {
+        ActiveRoutes.Follower follower = followerOf(other);
+        loaderOf(other, shard, state, epoch).tuneIn(follower.audience());
+        audience.add(follower);
+      }
+    }
+    Passes.forEach(
+        task.node(),
+        inputs,
+        shardCount,
+        (pass, isLast) ->
+            wiring
+                .runner(task, Passes.recordCount(pass))
+                .run(new NodeRunner.Turn(shard, state, epoch, isLast), pass, audience));
+    wiring.settle();
+  }
+
+  private void loadTablesAndConstants(ShardWriter state, EpochContext epoch) {
+    for (Relation relation : catalog.userRelations()) {
+      if (relation instanceof Relation.Table table) {
+        StoredLayout layout = StoredLayout.of(table);
+        loaderOf(layout, state, epoch).advance(() -> StoredRows.of(layout));
+      }
+    }
+    audience.tuneIn(
+        schedule.routesFrom(new Edge.Once()),
+        view -> epoch.backfill().phase(view, SINGLETON_SHARD) == Phase.LOADING);
+    audience.publish(ONE_EMPTY_ROW);
+  }
+
+  private BackfillScan loaderOf(
+      StageSchedule.Task task, int shard, ShardWriter state, EpochContext epoch) {
+    return new BackfillScan(
+        wiring,
+        ((OperatorNode.Unary) task.node()).table(),
+        schedule.routesFrom(task),
+        epoch,
+        shard,
+        state);
+  }
+
+  private BackfillScan loaderOf(StoredLayout table, ShardWriter state, EpochContext epoch) {
+    return new BackfillScan(
+        wiring,
+        table.table(),
+        schedule.routesFrom(new Edge.Stored(table.relation().id())),
+        epoch,
+        SINGLETON_SHARD,
+        state);
+  }
+
+  @Override
+  public String operatorAtWork() {
+    StageSchedule.Task task = running;
+    return task == null
+        ? ""
+        : "%s of %s"
+            .formatted(
+                task.node().getClass().getSimpleName().toLowerCase(Locale.ROOT),
+                task.graph().relation().name());
+  }
+
+  @Override
+  public @Nullable Busiest takeBusiest() {
+    return wiring.meter.takeBusiest();
+  }
+
+  @Override
+  public long pendingBytes() {
+    return wiring.pendingBytes();
+  }
+
+  @Override
+  public Output flush() {
+    return wiring.flush();
+  }
+}

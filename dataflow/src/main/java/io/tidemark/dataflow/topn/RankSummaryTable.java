@@ -1,0 +1,101 @@
+package io.tidemark.dataflow.topn;
+
+import io.tidemark.plan.Rel;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores what {@link LongLists} knows in one ordered table. A key's first byte says what follows: a
+ * partition whose output is out of date, a partition that has segments, or a segment's last row.
+ */
+record RankSummaryTable(TableId table, Rel.Ranking ranking) {
+  private static final byte UNFINISHED = 0;
+  private static final byte LONG = 1;
+  private static final byte SEGMENT = 2;
+  private static final byte[] PRESENT = {};
+  private static final int PAGE_ROWS = 1024;
+
+  boolean isLong(byte[] partition, ShardWriter state) {
+    BytesVector value = new BytesVector();
+    state.get(table, keyOf(LONG, partition), value);
+    return !value.isNull(0);
+  }
+
+  boolean hasAnyLong(ShardWriter state) {
+    return first(LONG, state) != null;
+  }
+
+  void setLong(byte[] partition, boolean isLong, ShardWriter state) {
+    put(LONG, partition, isLong ? PRESENT : null, state);
+  }
+
+  void setUnfinished(byte[] partition, boolean unfinished, ShardWriter state) {
+    put(UNFINISHED, partition, unfinished ? PRESENT : null, state);
+  }
+
+  byte @Nullable [] firstUnfinished(ShardWriter state) {
+    return first(UNFINISHED, state);
+  }
+
+  /** Returns a partition's segments in order. */
+  List<RankSummary> load(byte[] partition, ShardWriter state) {
+    List<RankSummary> segments = new ArrayList<>();
+    KeyRange range = KeyRange.prefixed(keyOf(SEGMENT, partition).bytes(0));
+    BytesVector keys = new BytesVector();
+    BytesVector values = new BytesVector();
+    byte[] after = null;
+    do {
+      keys.clear();
+      values.clear();
+      state.scan(table, range, after, PAGE_ROWS, keys, values);
+      for (int row = 0; row < keys.size; row++) {
+        ByteBuffer value = ByteBuffer.wrap(values.data, values.starts[row], values.lengths[row]);
+        segments.add(RankSummary.decode(ranking, withoutKind(keys, row), value));
+      }
+      after = keys.size == PAGE_ROWS ? keys.bytes(PAGE_ROWS - 1) : null;
+    } while (after != null);
+    return segments;
+  }
+
+  void save(RankSummary segment, ShardWriter state) {
+    put(SEGMENT, segment.lastKey, segment.distinctRows == 0 ? null : segment.encode(), state);
+  }
+
+  void delete(RankSummary segment, ShardWriter state) {
+    put(SEGMENT, segment.lastKey, null, state);
+  }
+
+  private byte @Nullable [] first(byte kind, ShardWriter state) {
+    BytesVector keys = new BytesVector();
+    state.scan(table, KeyRange.prefixed(new byte[] {kind}), null, 1, keys, new BytesVector());
+    return keys.size == 0 ? null : withoutKind(keys, 0);
+  }
+
+  private void put(byte kind, byte[] key, byte @Nullable [] value, ShardWriter state) {
+    BytesVector values = new BytesVector();
+    if (value == null) {
+      values.addNull();
+    } else {
+      values.add(value);
+    }
+    state.put(table, keyOf(kind, key), values);
+  }
+
+  private static BytesVector keyOf(byte kind, byte[] rest) {
+    BytesVector key = new BytesVector();
+    key.add(ByteBuffer.allocate(1 + rest.length).put(kind).put(rest).array());
+    return key;
+  }
+
+  private static byte[] withoutKind(BytesVector keys, int row) {
+    return Arrays.copyOfRange(
+        keys.data, keys.starts[row] + 1, keys.starts[row] + keys.lengths[row]);
+  }
+}

@@ -1,0 +1,98 @@
+package io.tidemark.gateway.session;
+
+import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.write.Transaction;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a session's writes and DDL to the cluster, and knows whether one is on its way. */
+public final class ChangeSender {
+  private final Services services;
+  private @Nullable CompletableFuture<?> latest;
+  private @Nullable CompletableFuture<Boolean> cancel;
+  private boolean partlyCommitted;
+
+  ChangeSender(Services services) {
+    this.services = services;
+  }
+
+  /** Returns whether a change has been sent whose outcome the client has not been told. */
+  public boolean isInDoubt() {
+    return latest != null;
+  }
+
+  /** Notes that the client gets the latest change's outcome. */
+  public void settle() {
+    latest = null;
+    cancel = null;
+  }
+
+  /**
+   * Asks the cluster to stop the DDL that is on its way, whose outcome then tells whether it did.
+   * Returns false if there is none, or if that was asked before.
+   */
+  public boolean askToCancel() {
+    return cancel != null && cancel.complete(true);
+  }
+
+  /** Returns whether a query has made the DDL before it, in an implicit transaction, commit. */
+  public boolean isPartlyCommitted() {
+    return partlyCommitted;
+  }
+
+  public void setPartlyCommitted(boolean partly) {
+    partlyCommitted = partly;
+  }
+
+  public CompletableFuture<byte[]> write(byte[] request) {
+    return track(services.cluster().write(request));
+  }
+
+  public CompletableFuture<?> commit(Transaction writes) {
+    return track(
+        ClientFutures.NOW
+            .thenComposeAsync(_ -> writes.prepare(), services.background())
+            .thenApplyAsync(_ -> writes.request(), services.background())
+            .thenCompose(services.cluster()::write));
+  }
+
+  /** Applies DDL that is a transaction of its own. */
+  public CompletableFuture<?> apply(Statement.Ddl ddl) {
+    return track(startDdl().apply(ddl));
+  }
+
+  CompletableFuture<?> commit(PendingDdl ddl, @Nullable Transaction writes) {
+    return track(startDdl().commit(ddl, writes));
+  }
+
+  /** Returns what the client must be told of an error, given what may have taken effect. */
+  public SqlException asReported(SqlException error) {
+    return partlyCommitted || (isInDoubt() && error.state() == SqlState.INTERNAL_ERROR)
+        ? afterPartialCommit(error)
+        : error;
+  }
+
+  /** Returns an error as 40003, the only code that does not promise that nothing has changed. */
+  public static SqlException afterPartialCommit(SqlException error) {
+    return error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN
+        ? error
+        : new SqlException(
+            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+            "%s (%s); changes that came before this error may have taken effect"
+                .formatted(error.getMessage(), error.state().code()));
+  }
+
+  private DdlCommit startDdl() {
+    CompletableFuture<Boolean> stop = new CompletableFuture<>();
+    cancel = stop;
+    return new DdlCommit(services, stop);
+  }
+
+  private <T extends @Nullable Object> CompletableFuture<T> track(CompletableFuture<T> change) {
+    latest = change;
+    return change;
+  }
+}

@@ -1,0 +1,79 @@
+package io.tidemark.gateway.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.tidemark.gateway.session.QueryBatcher;
+
+/**
+ * One connection's messages to its client. They gather in one buffer until the client needs them,
+ * so a whole exchange costs one write.
+ */
+final class ClientOutput extends MessageWriter {
+  private static final int FIRST_BUFFER_BYTES = 512;
+  private static final int CHUNK_BYTES = 32 << 10;
+
+  private final Channel channel;
+  private final QueryBatcher rounds;
+
+  private boolean flushWanted;
+
+  ClientOutput(Channel channel, QueryBatcher rounds) {
+    this.channel = channel;
+    this.rounds = rounds;
+  }
+
+  /**
+   * Returns whether more may be written. If not, the channel says when the client has caught up.
+   */
+  boolean hasRoom() {
+    if (complete >= CHUNK_BYTES) {
+      flush();
+    }
+    return channel.isWritable();
+  }
+
+  @Override
+  ByteBuf newBuffer() {
+    return channel.alloc().ioBuffer(FIRST_BUFFER_BYTES);
+  }
+
+  @Override
+  void flushSoon() {
+    flushWanted = true;
+  }
+
+  void flushIfWanted() {
+    if (flushWanted) {
+      write();
+      rounds.flush(channel::flush);
+    }
+  }
+
+  void flush() {
+    write();
+    channel.flush();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+  private void write() {
+    flushWanted = false;
+    if (complete > 0) {
+      ByteBuf messages = out.writerIndex(complete);
+      out = Unpooled.EMPTY_BUFFER;
+      complete = 0;
+      channel.write(messages, channel.voidPromise());
+    }
+  }
+
+  /** Returns whether every message has been handed to the channel. */
+  boolean isEmpty() {
+    return complete == 0;
+  }
+
+  void release() {
+    out.release();
+    out = Unpooled.EMPTY_BUFFER;
+    complete = 0;
+  }
+}

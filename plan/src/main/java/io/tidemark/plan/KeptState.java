@@ -1,0 +1,54 @@
+package io.tidemark.plan;
+
+import io.tidemark.types.RelationId;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * The state that a view has taken over from the version before it. Until the switch that version's
+ * operators keep it up to date, and afterwards the view's own do.
+ *
+ * @param spared the inputs that only the kept operators read, so that the build need not
+ * @param skipped examples of the events that earlier versions failed on, and this one goes without
+ */
+public record KeptState(
+    RelationId predecessor, List<Kept> kept, List<RelationId> spared, List<ViewError> skipped) {
+  /** One operator, with its position in the view's graph and in the predecessor's. */
+  public record Kept(int operator, int earlierOperator, Tables tables) {}
+
+  /**
+   * Where an operator's state lies.
+   *
+   * @param owner the version that made the tables, which may be long gone
+   * @param holdsRows whether the owner's part 0 is among them, laid out as a view's own table
+   * @param partition the keys by which an aggregate's groups lie together for a ranking of them.
+   *     That ranking has them too, and then stores no losers of its own.
+   */
+  public record Tables(
+      RelationId owner, int firstPart, int partCount, boolean holdsRows, List<Integer> partition) {
+    public IntStream parts() {
+      return IntStream.concat(
+          IntStream.range(firstPart, firstPart + partCount),
+          holdsRows ? IntStream.of(0) : IntStream.empty());
+    }
+  }
+
+  public Optional<Kept> of(int operator) {
+    return kept.stream().filter(each -> each.operator == operator).findAny();
+  }
+
+  /**
+   * Returns whether a ranking may look its losers up in the aggregate below it. A new one may not
+   * in a kept aggregate, which has groups that it has yet to load.
+   */
+  public boolean mayShareGroups(int aggregate, int ranking) {
+    return of(aggregate).isEmpty()
+        || of(ranking).filter(kept -> !kept.tables.partition.isEmpty()).isPresent();
+  }
+
+  KeptState renumbered(UnaryOperator<RelationId> ids) {
+    return new KeptState(predecessor, kept, spared.stream().map(ids).toList(), skipped);
+  }
+}

@@ -1,0 +1,12 @@
+package io.tidemark.protocol;
+
+import io.tidemark.types.RelationId;
+import java.util.SortedMap;
+
+/**
+ * How much history a new view has taken in.
+ *
+ * @param loadedShards it has loaded the shards below this of the tables and views that it reads
+ * @param offsets its own next offsets in each source that it reads
+ */
+public record BackfillProgress(int loadedShards, SortedMap<RelationId, long[]> offsets) {}

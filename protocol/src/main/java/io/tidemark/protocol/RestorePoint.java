@@ -1,0 +1,31 @@
+package io.tidemark.protocol;
+
+import io.tidemark.plan.Build;
+import io.tidemark.plan.Catalog;
+import io.tidemark.types.Stamp;
+import java.util.Collections;
+
+/** All that coordinators need of one epoch, so that a new cluster can go on from it. */
+public record RestorePoint(int shards, CommittedEpoch epoch, Catalog catalog) {
+  /**
+   * Returns this as a new cluster's state before its first generation. Unfinished builds are left
+   * out, as the clients that asked for them are.
+   */
+  public RestorePoint restored() {
+    Catalog published = catalog.removing(catalog.builds().stream().map(Build::id).toList());
+    return new RestorePoint(
+        shards,
+        new CommittedEpoch(
+            new Stamp(Stamp.ORIGIN.generation(), epoch.epoch()),
+            epoch.timeMicros(),
+            epoch.wallMillis(),
+            0,
+            published.version(),
+            epoch.sources(),
+            Collections.emptySortedMap(),
+            epoch.errors().stream()
+                .filter(error -> published.find(error.view()).isPresent())
+                .toList()),
+        published);
+  }
+}

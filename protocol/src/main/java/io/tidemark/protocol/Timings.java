@@ -1,0 +1,90 @@
+package io.tidemark.protocol;
+
+import static java.time.Duration.ofMillis;
+
+import java.time.Duration;
+
+/**
+ * How often things happen in a cluster of some size.
+ *
+ * @param epoch how long an epoch stays open unless somebody waits for it
+ * @param longestEpoch up to this, an epoch stays open for nearly as long as the last took
+ * @param overhead how long an empty epoch may take to seal
+ * @param idle how long a lane lets events gather, since small batches cost much more for each
+ * @param heartbeat the longest that a worker goes without a report
+ * @param late after this long without a report, the leader asks the worker for one
+ * @param silence after this long, the worker counts as failed
+ * @param resend how long the leader waits for a worker to show that it got a message
+ * @param check how often the leader looks for failures
+ */
+public record Timings(
+    Duration epoch,
+    Duration longestEpoch,
+    Duration overhead,
+    Duration idle,
+    Duration heartbeat,
+    Duration late,
+    Duration silence,
+    Duration resend,
+    Duration check) {
+  /**
+   * How often nodes report while the cluster rests. Three can be lost before one counts as silent.
+   */
+  public static final Duration RESTING_HEARTBEAT = ofMillis(250);
+
+  public static final Timings DIRECT =
+      new Timings(
+          ofMillis(80),
+          ofMillis(200),
+          Duration.ZERO,
+          ofMillis(4),
+          ofMillis(50),
+          ofMillis(75),
+          ofMillis(1000),
+          ofMillis(100),
+          ofMillis(50));
+
+  /**
+   * A healthy lag reads as up to half a second, since brokers are asked for their ends only a few
+   * times a second.
+   */
+  private static final long BEHIND_MILLIS = 750;
+
+  private static final int FAR_BEHIND = 4;
+
+  /** Returns the lag beyond which ingest is behind. Everything that yields to ingest goes by it. */
+  public long behindMillis() {
+    return BEHIND_MILLIS + 2 * overhead.toMillis();
+  }
+
+  /** Returns whether a lag is so long that the rate of catching up matters more than any delay. */
+  public boolean isFarBehind(long lagMillis) {
+    return lagMillis > FAR_BEHIND * behindMillis();
+  }
+
+  /** Judges a {@linkplain CommittedEpoch#lagMillis commit's lag}. */
+  public boolean isBehind(long lagMillis) {
+    return lagMillis > behindMillis();
+  }
+
+  /** Returns how much later than usual a heartbeat may come while the cluster rests. */
+  public Duration restingPause() {
+    return heartbeat.compareTo(RESTING_HEARTBEAT) < 0
+        ? RESTING_HEARTBEAT.minus(heartbeat)
+        : Duration.ZERO;
+  }
+
+  /** Each epoch has a fixed cost that grows with the number of groups, so epochs lengthen too. */
+  static Timings grouped(int groups) {
+    return new Timings(
+        ofMillis(Math.clamp(200 + 6L * groups, 200, 400)),
+        ofMillis(900),
+        ofMillis(500),
+        ofMillis(30),
+        ofMillis(300),
+        ofMillis(750),
+        ofMillis(1750),
+        ofMillis(750),
+        ofMillis(150));
+  }
+}

@@ -1,0 +1,205 @@
+package io.tidemark.query.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.query.QueryContext;
+import io.tidemark.query.QueryMemory;
+import io.tidemark.query.ShardAccess;
+import io.tidemark.query.Step;
+import io.tidemark.types.Batch;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What the operators of one tree share: the current run's context, and its time and memory. */
+public final class OperatorContext {
+  /** The step with which an operator lets other work have the thread. */
+  public static final Step YIELD = new Step.Wait(CompletableFuture.completedFuture(null));
+
+  /** A unit of work is about one row through one operator, so a turn takes under a millisecond. */
+  private static final long WORK_PER_TURN = 16_384;
+
+  /** A tree that has done more has buffers that are not worth keeping. */
+  private static final long LIGHT_WORK = 8_192;
+
+  /** Small queries stay within one unit, and so never touch the shared counter. */
+  private static final long MEMORY_UNIT_BYTES = 256 << 10;
+
+  private static final int TIME_INPUT = 0;
+  private static final int EPOCH_INPUT = 1;
+  private static final int FIRST_PARAMETER_INPUT = 2;
+
+  private final QueryMemory memory;
+  private final List<Reservation> reservations = new ArrayList<>();
+  private final List<Runnable> endings = new ArrayList<>();
+  private final LongVector time = new LongVector();
+  private final LongVector epoch = new LongVector();
+  private @Nullable QueryContext context;
+  private @Nullable Batch outerRows;
+  private ShardAccess.@Nullable Scan scan;
+  private Vector[] inputs = new Vector[0];
+  private long run;
+  private long work;
+  private long turnEnd;
+  private long usedBytes;
+  private long grantedBytes;
+
+  public OperatorContext(QueryMemory memory) {
+    this.memory = memory;
+    time.add(0);
+    epoch.add(0);
+  }
+
+  /** Rewrites an expression to take all that it needs of a run from {@link #inputs}. */
+  static Expr overInputs(Expr expression) {
+    return Expressions.mapLeaves(
+        expression,
+        leaf ->
+            switch (leaf) {
+              case Expr.Parameter(int index, SqlType type) ->
+                  new Expr.Parameter(FIRST_PARAMETER_INPUT + index, type);
+              case Expr.Call call when call.function().equals("now") ->
+                  new Expr.Parameter(TIME_INPUT, call.type());
+              case Expr.Call call when call.function().equals("current_epoch") ->
+                  new Expr.Parameter(EPOCH_INPUT, call.type());
+              default -> leaf;
+            });
+  }
+
+  public void begin(QueryContext newContext) {
+    context = newContext;
+    run++;
+    work = 0;
+    Vector[] parameters = newContext.parameters();
+    if (inputs.length != FIRST_PARAMETER_INPUT + parameters.length) {
+      inputs = new Vector[FIRST_PARAMETER_INPUT + parameters.length];
+      inputs[TIME_INPUT] = time;
+      inputs[EPOCH_INPUT] = epoch;
+    }
+    time.values[0] = newContext.timeMicros();
+    epoch.values[0] = newContext.epoch();
+    System.arraycopy(parameters, 0, inputs, FIRST_PARAMETER_INPUT, parameters.length);
+  }
+
+  Vector[] inputs() {
+    return inputs;
+  }
+
+  /** Returns a number that tells this run from earlier ones. */
+  long run() {
+    return run;
+  }
+
+  /** Has the action run at the end of every run. */
+  public void atEachEnd(Runnable action) {
+    endings.add(action);
+  }
+
+  /** Ends the run, and returns whether the tree is small enough to keep for another. */
+  public boolean end() {
+    endings.forEach(Runnable::run);
+    if (scan != null) {
+      scan.close();
+      scan = null;
+    }
+    context = null;
+    outerRows = null;
+    usedBytes = 0;
+    for (Reservation reservation : reservations) {
+      reservation.bytes = 0;
+    }
+    if (grantedBytes == 0) {
+      return work <= LIGHT_WORK;
+    }
+    memory.resize(grantedBytes, 0);
+    grantedBytes = 0;
+    return false;
+  }
+
+  /** Returns this run's way to make bulk reads. */
+  public ShardAccess.Scan scan() {
+    scan = scan == null ? context().shards().startScan() : scan;
+    return scan;
+  }
+
+  /** Returns the same if this run has made any, and otherwise null. */
+  public ShardAccess.@Nullable Scan startedScan() {
+    return scan;
+  }
+
+  public QueryContext context() {
+    return requireNonNull(context);
+  }
+
+  /**
+   * Returns the rows whose keys a join is looking up. They are set while it opens its inner side.
+   */
+  public Batch outerRows() {
+    return requireNonNull(outerRows);
+  }
+
+  void setOuterRows(Batch rows) {
+    outerRows = rows;
+  }
+
+  public void beginTurn() {
+    turnEnd = work + WORK_PER_TURN;
+  }
+
+  public void spend(long units) {
+    work += units;
+  }
+
+  long work() {
+    return work;
+  }
+
+  public boolean shouldYield() {
+    return work >= turnEnd;
+  }
+
+  public QueryMemory memory() {
+    return memory;
+  }
+
+  public Reservation newReservation() {
+    Reservation reservation = new Reservation();
+    reservations.add(reservation);
+    return reservation;
+  }
+
+  /** The memory that one operator holds. It falls to zero when the run ends. */
+  public final class Reservation {
+    private long bytes;
+
+    private Reservation() {}
+
+    /** Sets the amount if that passes no limit, and returns whether it did. */
+    boolean trySet(long newBytes) {
+      long before = bytes;
+      try {
+        set(newBytes);
+        return true;
+      } catch (SqlException _) {
+        set(before);
+        return false;
+      }
+    }
+
+    /** Sets the amount, and throws {@link SqlException} if that passes a limit. */
+    public void set(long newBytes) {
+      usedBytes += newBytes - bytes;
+      bytes = newBytes;
+      if (usedBytes >= grantedBytes + MEMORY_UNIT_BYTES) {
+        memory.resize(grantedBytes, usedBytes);
+        grantedBytes = usedBytes;
+      }
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.tidemark.query.planning;
+
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Rels;
+import io.tidemark.query.operator.Expressions;
+import io.tidemark.types.RelationId;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Filters and projections of one stored relation: what can run on any part of its rows alone.
+ *
+ * @param indexes other layouts of the same rows
+ */
+record ScanChain(Rel top, Rel.Scan scan, StoredLayout layout, List<StoredLayout> indexes) {
+  /** Returns the plan as a chain, if it is one. */
+  static Optional<ScanChain> of(Rel top, Layouts layouts) {
+    Rel bottom = top;
+    while (bottom instanceof Rel.Filter || bottom instanceof Rel.Project) {
+      bottom = ((Rel.Unary) bottom).input();
+    }
+    return bottom instanceof Rel.Scan scan
+        ? layouts
+            .of(scan.relation())
+            .map(layout -> new ScanChain(top, scan, layout, layouts.ofIndexes(scan.relation())))
+        : Optional.empty();
+  }
+
+  /** Returns this chain, and then the same chain over each index. */
+  Stream<ScanChain> variants() {
+    return Stream.concat(
+        Stream.of(this),
+        indexes.stream()
+            .map(index -> {
+              RelationId id = index.relation().id();
+              return new ScanChain(
+                  Rels.rescanned(top, _ -> id), new Rel.Scan(id, scan.types()), index, List.of());
+            }));
+  }
+
+  boolean readsIndex() {
+    return layout.relation() instanceof Relation.View view && view.isIndex();
+  }
+
+  String columnName(int storedColumn) {
+    return layout.relation().columns().get(storedColumn).name();
+  }
+
+  /** Returns the terms of the conjunction that filters the stored rows directly. */
+  List<Expr> storedConditions() {
+    return storedConditions(top);
+  }
+
+  static List<Expr> storedConditions(Rel top) {
+    for (Rel rel = top; rel instanceof Rel.Unary unary; rel = unary.input()) {
+      if (unary instanceof Rel.Filter(Rel.Scan _, Expr condition)) {
+        return condition.operands("and").toList();
+      }
+    }
+    return List.of();
+  }
+
+  /** Returns the chain with other conditions in place of {@link #storedConditions}. */
+  Rel withStoredConditions(List<Expr> conditions) {
+    return replaceBottom(top, Expressions.filtered(scan, conditions));
+  }
+
+  /** Returns an output column as an expression of the stored columns. */
+  Expr origin(int column) {
+    Expr expr = new Expr.ColumnRef(column, top.types().get(column));
+    for (Rel rel = top; rel instanceof Rel.Unary unary; rel = unary.input()) {
+      if (unary instanceof Rel.Project project) {
+        expr = expr.substitute(project.expressions());
+      }
+    }
+    return expr;
+  }
+
+  private static Rel replaceBottom(Rel rel, Rel bottom) {
+    return switch (rel) {
+      case Rel.Filter(Rel.Scan _, Expr _) -> bottom;
+      case Rel.Filter(Rel input, Expr condition) ->
+          new Rel.Filter(replaceBottom(input, bottom), condition);
+      case Rel.Project(Rel input, List<Expr> expressions) ->
+          new Rel.Project(replaceBottom(input, bottom), expressions);
+      default -> bottom;
+    };
+  }
+}

@@ -1,0 +1,38 @@
+package io.tidemark.query.write;
+
+import io.tidemark.query.ShardRequests;
+import io.tidemark.query.WriteAdmission;
+import io.tidemark.query.WriteTarget;
+import io.tidemark.query.worker.ShardReads;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.types.RelationId;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The workers' side of queries and writes. */
+public final class Requests implements ShardRequests {
+  private final ShardReads reads = new ShardReads();
+
+  private Requests() {}
+
+  /** Returns a handler for all of a node's shards and threads. */
+  public static ShardRequests create() {
+    return new Requests();
+  }
+
+  @Override
+  public byte[] read(byte[] request, ShardReader shard, IntFunction<@Nullable ShardReader> others) {
+    return reads.read(request, shard, others);
+  }
+
+  @Override
+  public byte[] write(
+      byte[] request, @Nullable RelationId build, WriteTarget target, WriteAdmission admission) {
+    return ShardWrites.write(request, build, target, admission).toBytes();
+  }
+
+  @Override
+  public void resumeWrites(WriteTarget target, WriteAdmission admission) {
+    ShardWrites.resume(target, admission);
+  }
+}

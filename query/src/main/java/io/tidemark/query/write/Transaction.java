@@ -1,0 +1,114 @@
+package io.tidemark.query.write;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.QueryContext;
+import io.tidemark.query.WriteResult;
+import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+
+/**
+ * Gathers writes at a gateway into one request for {@link ShardRequests#write}, and an {@link
+ * Upload} if they are many. Until that request is sent they have no effect, so to roll back is to
+ * close this object. One statement runs at a time, and after a failure the transaction must be
+ * dropped.
+ *
+ * <p>Statements may read shards. Hold their epoch until their future completes, or cancel the
+ * future to stop them. They run in the calling thread and go on in {@code executor}.
+ */
+public interface Transaction {
+  /**
+   * The most that one transaction may keep in memory: the old and new rows, encoded, and 16 bytes
+   * for each. A node whose heap is less than eight times this allows less. More fails with 54000.
+   */
+  int MAX_REQUEST_BYTES = 64 << 20;
+
+  /**
+   * Starts a transaction.
+   *
+   * @param memory is told, on any thread, how many bytes the writes take, and may throw to refuse
+   *     them
+   */
+  static Transaction begin(LongConsumer memory, Upload upload) {
+    return new PendingWrites(memory, upload);
+  }
+
+  /**
+   * Builds the request for a statement that is a transaction of its own. An UPDATE or DELETE will
+   * run on the latest state and cannot conflict, unless it {@link #needsScan}. {@link #rowCount}
+   * gives the statement's count.
+   */
+  static CompletableFuture<byte[]> autocommit(
+      Statement.Write write,
+      Catalog catalog,
+      QueryContext context,
+      Executor executor,
+      LongConsumer memory,
+      Upload upload) {
+    return PendingWrites.requestFor(write, catalog, context, executor, memory, upload);
+  }
+
+  /**
+   * Returns whether a result says that an UPDATE or DELETE was too long for an epoch, and has not
+   * run.
+   */
+  static boolean needsScan(byte[] result) {
+    return WriteResult.of(result).equals(WriteResult.NEEDS_SCAN);
+  }
+
+  /**
+   * Finds the rows of such a statement as a query would, and builds a request with only those. That
+   * fails with 40001 if one of them has been deleted by the time it runs.
+   */
+  static CompletableFuture<byte[]> scan(
+      Statement.Write write,
+      Catalog catalog,
+      QueryContext context,
+      Executor executor,
+      LongConsumer memory,
+      Upload upload) {
+    return EditRequests.scanned(write, catalog, context, executor, memory, upload);
+  }
+
+  /** Returns how many rows a request changed, given its result. */
+  static long rowCount(byte[] result) {
+    return WriteResult.of(result).number();
+  }
+
+  /**
+   * Runs a statement at the context's epoch, which is the same for the whole transaction, over the
+   * transaction's earlier writes. Completes with its row count.
+   */
+  CompletableFuture<Long> execute(
+      Statement.Write write, Catalog catalog, QueryContext context, Executor executor);
+
+  /** Inserts rows that have all of the table's columns, as COPY does. */
+  void insert(Relation.Table table, Batch rows);
+
+  /**
+   * Moves each table's changes to the id that the table has at the commit, or forgets them if it
+   * has none. No statement may follow.
+   */
+  void retarget(Function<RelationId, Optional<RelationId>> ids);
+
+  /** Returns whether there is nothing to commit. */
+  boolean isEmpty();
+
+  /** Completes once it is time to {@link #insert} more. */
+  CompletableFuture<?> room();
+
+  /** Sends ahead what does not fit one request. No statement may follow. */
+  CompletableFuture<?> prepare();
+
+  /** Returns the request that commits all writes, once {@link #prepare} has completed. */
+  byte[] request();
+
+  /** Frees what was sent ahead, unless its commit has begun. */
+  void close();
+}

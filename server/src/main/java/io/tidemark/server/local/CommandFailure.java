@@ -1,8 +1,0 @@
-package io.tidemark.server.local;
-
-/** A failure whose message tells the operator all that there is to know. */
-public final class CommandFailure extends RuntimeException {
-  public CommandFailure(String message) {
-    super(message);
-  }
-}

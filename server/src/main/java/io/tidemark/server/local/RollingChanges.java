@@ -1,0 +1,100 @@
+package io.tidemark.server.local;
+
+import io.tidemark.protocol.NodeVerb;
+import io.tidemark.server.CommandFailure;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Resizes or restarts a folder's nodes while their cluster goes on serving. */
+public final class RollingChanges {
+  private final ClusterFolder folder;
+  private final Duration timeout;
+
+  /** The time limit is for each node's start, and for its catching up. */
+  public RollingChanges(ClusterFolder folder, Duration timeout) {
+    this.folder = folder;
+    this.timeout = timeout;
+  }
+
+  /** Starts further nodes, or removes the last ones. The others must be running. */
+  public void resize(int nodes) throws IOException, InterruptedException {
+    ClusterDescription old = folder.description();
+    ClusterDescription next = old.withNodes(nodes);
+    if (nodes < old.nodes()) {
+      call(NodeVerb.REMOVE_NODES, nodes, old.nodes());
+      folder.stop(folder.nodes().subList(nodes, old.nodes()));
+      folder.describe(next);
+    } else if (nodes > old.nodes()) {
+      call(NodeVerb.ADD_NODES, old.nodes(), nodes);
+      folder.describe(next);
+      folder.startMissingNodes(timeout);
+      if (old.layout().coordinators().size() == 1
+          && old.nodes() < ClusterLayout.COORDINATORS
+          && nodes >= ClusterLayout.COORDINATORS) {
+        call(NodeVerb.SET_COORDINATORS, 0, ClusterLayout.COORDINATORS);
+      }
+    }
+  }
+
+  /** Restarts one node after the other, each only while all nodes of the cluster are up. */
+  public void restartInTurn() throws IOException, InterruptedException {
+    folder.startMissingNodes(timeout);
+    for (NodeProcess node : folder.nodes()) {
+      awaitAllUp();
+      System.out.println("Restarting " + node.config().name());
+      folder.stop(List.of(node));
+      folder.startMissingNodes(timeout);
+    }
+    awaitAllUp();
+  }
+
+  private void call(NodeVerb verb, int fromIndex, int toIndex) {
+    ClusterLayout layout = folder.description().layout();
+    List<String> names =
+        IntStream.range(fromIndex, toIndex).mapToObj(i -> layout.name(i).name()).toList();
+    try (Connection connection = connect(Duration.ZERO)) {
+      NodeCalls.call(connection, verb, names);
+    } catch (SQLException e) {
+      throw new CommandFailure("cannot change the nodes: " + e.getMessage());
+    }
+  }
+
+  private void awaitAllUp() throws InterruptedException {
+    long start = System.nanoTime();
+    for (String obstacle = obstacle(); !obstacle.isEmpty(); obstacle = obstacle()) {
+      if (System.nanoTime() - start > timeout.toNanos()) {
+        throw new CommandFailure(
+            "the restart has stopped, since not all nodes are up after %d s: %s"
+                .formatted(timeout.toSeconds(), obstacle));
+      }
+      Thread.sleep(200);
+    }
+  }
+
+  private String obstacle() {
+    try (Connection connection = connect(timeout);
+        Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT name || ' is ' || state FROM tidemark.nodes WHERE state NOT IN ('up', 'drained')")) {
+      return rows.next() ? rows.getString(1) : "";
+    } catch (SQLException e) {
+      return LocalSql.obstacle(e);
+    }
+  }
+
+  private Connection connect(Duration patience) throws SQLException {
+    NodeProcess gateway =
+        folder.nodes().stream()
+            .filter(node -> node.servesSql() && node.running().isPresent())
+            .findFirst()
+            .orElseThrow(() -> new CommandFailure("no gateway of this folder is running"));
+    return LocalSql.connect(gateway.config().sqlAddress(), patience);
+  }
+}

@@ -1,0 +1,19 @@
+package io.tidemark.sql.bind;
+
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.types.SqlType;
+import java.util.List;
+
+/**
+ * A statement that is ready to run.
+ *
+ * @param parameterTypes the declared or inferred type of each parameter; never UNKNOWN
+ * @param named the relations that its own text names, without those behind views
+ */
+public record BoundStatement(
+    Statement statement, List<SqlType> parameterTypes, List<Relation> named) {
+  public BoundStatement(Statement statement, List<SqlType> parameterTypes) {
+    this(statement, parameterTypes, List.of());
+  }
+}

@@ -1,0 +1,260 @@
+package io.tidemark.sql.bind;
+
+import static io.tidemark.sql.bind.Terms.call;
+import static io.tidemark.sql.bind.Terms.choose;
+import static io.tidemark.sql.bind.Terms.failure;
+import static io.tidemark.sql.bind.Terms.integer;
+import static io.tidemark.sql.bind.Terms.lookUp;
+import static io.tidemark.sql.bind.Terms.text;
+import static io.tidemark.sql.bind.Terms.texts;
+
+import com.google.common.base.Suppliers;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogSchema;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Relation;
+import io.tidemark.sql.grammar.SqlParser.NamedTableContext;
+import io.tidemark.sql.grammar.SqlParser.TypeContext;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.types.CatalogType;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.WireType;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.tree.Trees;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the catalog's functions, and the casts between its objects' ids and their names. */
+public final class CatalogTerms {
+  private static final SqlType TEXTS = SqlType.arrayOf(SqlType.TEXT);
+  private static final Set<String> TEXT_TYPES = Set.of("name", "char", "json", "jsonb");
+
+  private final Binding binding;
+  private final ParserRuleContext statement;
+  private final Supplier<Descriptions> descriptions;
+  private final Supplier<Boolean> namesCatalog;
+  private boolean readsCatalog;
+
+  public CatalogTerms(Binding binding, Catalog catalog, ParserRuleContext statement) {
+    this.binding = binding;
+    this.statement = statement;
+    descriptions = Suppliers.memoize(() -> new Descriptions(catalog));
+    namesCatalog = Suppliers.memoize(this::namesCatalog);
+  }
+
+  /** Finds a relation of the catalog for the statement to read. */
+  public Optional<Relation> relation(String name) {
+    Optional<Relation> found = CatalogSchema.find(name);
+    readsCatalog |= found.isPresent();
+    return found;
+  }
+
+  /** Returns whether the constructs are allowed whose limits only suit the catalog's small rows. */
+  public boolean isCatalogQuery() {
+    return !binding.definesView() && (readsCatalog || namesCatalog.get());
+  }
+
+  private boolean namesCatalog() {
+    return Trees.getDescendants(statement).stream()
+        .anyMatch(node ->
+            node instanceof NamedTableContext table
+                && CatalogSchema.find(Names.relation(table.qualifiedName())).isPresent());
+  }
+
+  /** Returns the type, if it is one that only casts may name. */
+  public Optional<SqlType> type(TypeContext written) {
+    String name =
+        written.typeName() != null ? written.typeName().getText() : written.name().getText();
+    Optional<SqlType> type =
+        TEXT_TYPES.contains(name) && isCatalogQuery()
+            ? Optional.of(SqlType.TEXT)
+            : CatalogType.named(name).filter(_ -> !binding.definesView()).map(CatalogType::type);
+    return written.dimensions.isEmpty() ? type : type.map(SqlType::arrayOf);
+  }
+
+  /** Binds an explicit cast. */
+  public Expr cast(Expr value, SqlType type) {
+    if (isText(type)) {
+      return binding.typing().cast(shown(value), type);
+    }
+    Optional<CatalogType> named = withNames(type);
+    if (named.isEmpty() || !isText(value.type())) {
+      return binding.typing().cast(value, type);
+    }
+    Expr name = binding.typing().settle(value);
+    boolean relation = named.get() == CatalogType.REGCLASS;
+    Expr message =
+        call(
+            "||",
+            call("||", text(relation ? "relation \"" : "object \""), name),
+            text("\" does not exist"));
+    Expr missing =
+        failure(relation ? SqlState.UNDEFINED_TABLE : SqlState.UNDEFINED_OBJECT, message);
+    Expr number = Terms.cast(name, SqlType.INTEGER);
+    Expr otherwise = choose(call("~", name, text("^[0-9]+$")), number, missing);
+    return Terms.cast(call("coalesce", idOf(name, named.get()), otherwise), type);
+  }
+
+  /** Returns a value as clients see it: an object's id as its name, and an int2vector as text. */
+  public Expr shown(Expr value) {
+    if (!CatalogType.occursIn(value.type())) {
+      return value;
+    }
+    if (value.type().equals(CatalogType.INT2VECTOR.type())) {
+      return call("array_to_string", value, text(" "));
+    }
+    return withNames(value.type())
+        .map(type ->
+            call(
+                "coalesce",
+                lookUp(value, descriptions.get().names(type)),
+                Terms.cast(call("nullif", value, integer(0)), SqlType.TEXT),
+                choose(Exprs.isNotNull(value), text("-"), Exprs.nullOf(SqlType.TEXT))))
+        .orElse(value);
+  }
+
+  /** Binds an operator between two values. */
+  public Expr infix(String operator, Expr left, Expr right) {
+    Typing typing = binding.typing();
+    return switch (operator) {
+      case "~~" -> typing.call("like", left, right);
+      case "!~~" -> Exprs.not(typing.call("like", left, right));
+      case "||" ->
+          left.type().equals(TEXTS) && right.type().equals(TEXTS) && isCatalogQuery()
+              ? call("(join arrays)", left, right)
+              : typing.call(operator, shown(left), shown(right));
+      default -> typing.call(operator, left, right);
+    };
+  }
+
+  /** Binds a call, if the function is one of the catalog's. */
+  public Optional<Expr> function(String name, List<Expr> arguments) {
+    if (binding.definesView()) {
+      return Optional.empty();
+    }
+    Expr privilege = PrivilegeFunctions.bind(name, arguments, binding);
+    if (privilege != null) {
+      return Optional.of(privilege);
+    }
+    if (name.equals("format")) {
+      return Optional.of(binding.typing().call(name, Expr.map(arguments, this::shown)));
+    }
+    Expr result = arguments.isEmpty() ? constant(name) : describing(name, arguments);
+    if (result != null) {
+      // A parameter needs a type even if the result does not depend on it.
+      arguments.stream()
+          .filter(argument -> !Exprs.anyMatch(result, part -> isSameParameter(part, argument)))
+          .forEach(binding.typing()::settle);
+    }
+    return Optional.ofNullable(result);
+  }
+
+  private static boolean isSameParameter(Expr one, Expr other) {
+    return one instanceof Expr.Parameter a
+        && other instanceof Expr.Parameter b
+        && a.index() == b.index();
+  }
+
+  private static @Nullable Expr constant(String name) {
+    return switch (name) {
+      case "current_database" -> text("tidemark");
+      case "current_schema" -> text("public");
+      case "pg_is_in_recovery" -> Exprs.FALSE;
+      // No session can take such a lock, but pools release them all.
+      case "pg_advisory_unlock_all" -> text("");
+      default -> null;
+    };
+  }
+
+  private @Nullable Expr describing(String name, List<Expr> arguments) {
+    Expr first = arguments.getFirst();
+    Typing typing = binding.typing();
+    return switch (name) {
+      case "current_schemas" ->
+          choose(
+              typing.condition(first, name),
+              texts(List.of("pg_catalog", "public")),
+              texts(List.of("public")));
+      case "to_regclass" ->
+          Terms.cast(idOf(typing.settle(first), CatalogType.REGCLASS), CatalogType.REGCLASS.type());
+      case "to_regtype" ->
+          Terms.cast(idOf(typing.settle(first), CatalogType.REGTYPE), CatalogType.REGTYPE.type());
+      case "pg_table_is_visible" ->
+          Terms.cast(lookUp(id(first), descriptions.get().visibility()), SqlType.BOOLEAN);
+      case "pg_get_viewdef" ->
+          lookUp(cast(first, CatalogType.REGCLASS.type()), descriptions.get().queries());
+      case "pg_get_constraintdef" -> lookUp(id(first), descriptions.get().constraints());
+      case "pg_get_indexdef" -> {
+        Expr column = arguments.size() > 1 ? id(arguments.get(1)) : integer(0);
+        yield lookUp(
+            typing.call("concat_ws", text(" "), id(first), column), descriptions.get().indexes());
+      }
+      case "pg_table_size",
+          "pg_relation_size",
+          "pg_total_relation_size",
+          "pg_indexes_size",
+          "pg_database_size" ->
+          Exprs.nullOf(SqlType.BIGINT);
+      case "pg_typeof" ->
+          Terms.cast(
+              integer(WireType.oidOf(typing.settle(first).type())), CatalogType.REGTYPE.type());
+      case "pg_get_userbyid" -> text("tidemark");
+      case "pg_encoding_to_char" -> text("UTF8");
+      case "pg_type_is_visible", "pg_collation_is_visible", "pg_function_is_visible" -> Exprs.TRUE;
+      case "pg_is_other_temp_schema", "pg_relation_is_publishable" -> Exprs.FALSE;
+      // There are no comments, defaults, sequences, rules or users' functions to describe.
+      case "obj_description",
+          "col_description",
+          "shobj_description",
+          "pg_get_expr",
+          "pg_get_serial_sequence",
+          "pg_get_statisticsobjdef_columns",
+          "pg_get_ruledef",
+          "pg_get_function_result",
+          "pg_get_function_arguments" ->
+          Exprs.nullOf(SqlType.TEXT);
+      default -> isCatalogQuery() ? formatting(name, arguments) : null;
+    };
+  }
+
+  /** These only ever see the names and options that the catalog has, or nothing at all. */
+  private @Nullable Expr formatting(String name, List<Expr> arguments) {
+    return switch (name) {
+      case "json_build_object" -> refusedIfReached(name, arguments.getLast());
+      default -> null;
+    };
+  }
+
+  /** Clients apply some functions only to what is never there. Each fails for any actual row. */
+  private Expr refusedIfReached(String name, Expr argument) {
+    Expr message =
+        binding.typing().call("concat", text(name + " is not supported, as for "), argument);
+    return Terms.cast(failure(SqlState.FEATURE_NOT_SUPPORTED, message), SqlType.TEXT);
+  }
+
+  private Expr id(Expr value) {
+    return binding.typing().argument(value, SqlType.BIGINT, "a catalog function");
+  }
+
+  private Expr idOf(Expr name, CatalogType type) {
+    Map<String, Integer> ids = descriptions.get().ids(type);
+    Expr folded =
+        choose(
+            call("like", name, text("%\"%")), Terms.cast(name, SqlType.TEXT), call("lower", name));
+    return Terms.cast(lookUp(folded, ids), SqlType.INTEGER);
+  }
+
+  private static Optional<CatalogType> withNames(SqlType type) {
+    return CatalogType.of(type).filter(found -> found.sqlName().startsWith("reg"));
+  }
+
+  private static boolean isText(SqlType type) {
+    return Set.of(SqlType.Kind.TEXT, SqlType.Kind.VARCHAR, SqlType.Kind.UNKNOWN)
+        .contains(type.kind());
+  }
+}

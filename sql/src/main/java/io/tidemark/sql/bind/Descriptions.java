@@ -1,0 +1,139 @@
+package io.tidemark.sql.bind;
+
+import com.google.common.collect.Streams;
+import io.tidemark.expression.function.Quoting;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SortKey;
+import io.tidemark.plan.postgres.CatalogRows;
+import io.tidemark.plan.postgres.ClassEntry;
+import io.tidemark.sql.grammar.SqlParser.QueryContext;
+import io.tidemark.sql.syntax.ScriptParser;
+import io.tidemark.types.CatalogType;
+import io.tidemark.types.TypeNames;
+import io.tidemark.types.WireType;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What the catalog's functions say about one version of the definitions, by object id. */
+final class Descriptions {
+
+  private final List<ClassEntry> entries;
+
+  Descriptions(Catalog catalog) {
+    entries = ClassEntry.allOf(catalog);
+  }
+
+  /** Returns the names that the values of a type such as regclass are shown with. */
+  Map<Integer, String> names(CatalogType type) {
+    Map<Integer, String> names = new LinkedHashMap<>();
+    if (type == CatalogType.REGCLASS) {
+      entries.forEach(entry ->
+          names.put(
+              entry.oid(), (entry.isVisible() ? "" : entry.schema() + ".") + quoted(entry.name())));
+    } else {
+      ids(type).forEach((name, id) -> names.putIfAbsent(id, name));
+    }
+    return names;
+  }
+
+  /** Returns each way to write the values of such a type, the usual one first. */
+  Map<String, Integer> ids(CatalogType type) {
+    Map<String, Integer> ids = new LinkedHashMap<>();
+    switch (type) {
+      case REGCLASS ->
+          entries.forEach(entry -> spellings(entry).forEach(name -> ids.put(name, entry.oid())));
+      case REGTYPE ->
+          CatalogRows.types()
+              .forEach((name, known) ->
+                  Stream.of(TypeNames.of(known), name, "pg_catalog." + name)
+                      .forEach(spelling -> ids.put(spelling, WireType.oidOf(known))));
+      case REGNAMESPACE -> ids.putAll(ClassEntry.SCHEMAS);
+      case REGPROC ->
+          Stream.of("array_in", "pg_catalog.array_in")
+              .forEach(name -> ids.put(name, CatalogRows.ARRAY_IN));
+      case OID, INT2VECTOR -> {}
+    }
+    return ids;
+  }
+
+  Map<Integer, Boolean> visibility() {
+    return entries.stream().collect(Collectors.toMap(ClassEntry::oid, ClassEntry::isVisible));
+  }
+
+  /** Returns the query of each view, as it was written. */
+  Map<Integer, String> queries() {
+    Map<Integer, String> queries = new LinkedHashMap<>();
+    for (ClassEntry entry : entries) {
+      if (!entry.isIndex()
+          && entry.table() instanceof Relation.Derived view
+          && !entry.schema().equals("tidemark")) {
+        String sql = view.definition().sql();
+        QueryContext query =
+            ScriptParser.parse(sql).getFirst().definition().getChild(QueryContext.class, 0);
+        queries.put(entry.oid(), ScriptParser.sourceOf(query, sql) + ";");
+      }
+    }
+    return queries;
+  }
+
+  /** Returns each index's statement under "id 0", and its columns under "id 1" and so on. */
+  Map<String, String> indexes() {
+    Map<String, String> texts = new LinkedHashMap<>();
+    for (ClassEntry index : entries.stream().filter(ClassEntry::isIndex).toList()) {
+      texts.put(
+          index.oid() + " 0",
+          "CREATE %sINDEX %s ON public.%s USING btree (%s)"
+              .formatted(
+                  index.isPrimaryKey() ? "UNIQUE " : "",
+                  quoted(index.name()),
+                  quoted(index.table().name()),
+                  key(index)));
+      for (int i = 0; i < index.key().size(); i++) {
+        texts.put(index.oid() + " " + (i + 1), quoted(index.columns().get(i).name()));
+      }
+    }
+    return texts;
+  }
+
+  Map<Integer, String> constraints() {
+    return entries.stream()
+        .filter(ClassEntry::isPrimaryKey)
+        .collect(
+            Collectors.toMap(
+                ClassEntry::constraintOid, index -> "PRIMARY KEY (" + key(index) + ")"));
+  }
+
+  private static String key(ClassEntry index) {
+    return Streams.zip(
+            index.columns().stream(),
+            index.key().stream(),
+            (column, part) -> quoted(column.name()) + direction(part))
+        .collect(Collectors.joining(", "));
+  }
+
+  private static String direction(SortKey part) {
+    String nulls = part.nullsFirst() ? " NULLS FIRST" : " NULLS LAST";
+    return (part.descending() ? " DESC" : "")
+        + (part.descending() == part.nullsFirst() ? "" : nulls);
+  }
+
+  private static Stream<String> spellings(ClassEntry entry) {
+    return Stream.of(entry.schema() + ".", inQuotes(entry.schema()) + ".", "")
+        .filter(schema -> !schema.isEmpty() || entry.isVisible())
+        .flatMap(
+            schema -> Stream.of(schema + quoted(entry.name()), schema + inQuotes(entry.name())))
+        .flatMap(name -> Stream.of(name, name.matches("\"[a-z_]+\"") ? entry.name() : name));
+  }
+
+  private static String quoted(String name) {
+    return Quoting.name(name);
+  }
+
+  private static String inQuotes(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+}

@@ -1,0 +1,132 @@
+package io.tidemark.sql.bind.scalar;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.BoundQuery;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.OutputColumn;
+import io.tidemark.sql.bind.Typing;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
+import io.tidemark.sql.optimize.ConstantFolding;
+import io.tidemark.sql.syntax.StatementLimits;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds {@code generate_series} of integers in FROM. A short one of constants is a list of its
+ * values. In a query any other comes in pieces, so that it may be of any length.
+ */
+public final class Series {
+  private static final String FUNCTION = "(series)";
+
+  private static final int MAX_ROWS = 100_000;
+  private static final int PIECE_ROWS = 1024;
+
+  private Series() {}
+
+  /** Returns nothing for a series that is left to {@link RowFunctions}, as one array. */
+  public static Optional<BoundQuery> bind(List<Expr> arguments, String name, Binding binding) {
+    Expr.Call call = array(arguments, binding.typing());
+    List<Expr> bounds = Expr.map(call.arguments(), ConstantFolding::fold);
+    SqlType type = bounds.getFirst().type();
+    LogicalNode.Values values =
+        bounds.stream().allMatch(Series::isInteger) ? list(bounds, binding) : null;
+    if (values != null) {
+      return Optional.of(
+          new BoundQuery(values, List.of(new OutputColumn(name, values.columns().getFirst()))));
+    }
+    return binding.definesView() || !(type.equals(SqlType.INTEGER) || type.equals(SqlType.BIGINT))
+        ? Optional.empty()
+        : Optional.of(inPieces(bounds, name, binding));
+  }
+
+  /** Returns the values as an array. */
+  static Expr.Call array(List<Expr> arguments, Typing typing) {
+    try {
+      return typing.call(FUNCTION, arguments);
+    } catch (SqlException e) {
+      throw new SqlException(e.state(), e.getMessage().replace(FUNCTION, "generate_series"));
+    }
+  }
+
+  private static BoundQuery inPieces(List<Expr> bounds, String name, Binding binding) {
+    Typing typing = binding.typing();
+    SqlType type = bounds.getFirst().type();
+    Expr last = bounds.get(1);
+    Expr step = bounds.size() == 3 ? bounds.get(2) : new Expr.Literal("1", type);
+    Expr exactStep = typing.implicit(step, SqlType.NUMERIC);
+    Expr stride = typing.call("*", exactStep, Exprs.bigint(PIECE_ROWS));
+    ColumnRef start = binding.ids().next(SqlType.NUMERIC);
+    Expr reach = typing.call("+", start, typing.call("-", stride, exactStep));
+    Expr end =
+        new Expr.Case(
+            List.of(typing.call(">", step, Exprs.bigint(0))),
+            List.of(typing.call("least", reach, last)),
+            typing.call("greatest", reach, last),
+            SqlType.NUMERIC);
+    LogicalNode starts =
+        unnest(
+            LogicalNodes.ONE_ROW,
+            start,
+            typing.call(FUNCTION, bounds.getFirst(), last, stride),
+            binding);
+    ColumnRef value = binding.ids().next(type);
+    Expr piece = typing.call(FUNCTION, typing.cast(start, type), typing.cast(end, type), step);
+    return new BoundQuery(
+        unnest(starts, value, piece, binding), List.of(new OutputColumn(name, value)));
+  }
+
+  private static LogicalNode unnest(
+      LogicalNode rows, ColumnRef element, Expr array, Binding binding) {
+    return new LogicalNode.Unnest(
+        rows, Map.of(element, array), binding.ids().next(SqlType.BIGINT), false);
+  }
+
+  /** Returns null if the list would be long. */
+  private static LogicalNode.@Nullable Values list(List<Expr> bounds, Binding binding) {
+    boolean wide = bounds.stream().anyMatch(bound -> bound.type().equals(SqlType.BIGINT));
+    SqlType type = wide ? SqlType.BIGINT : SqlType.INTEGER;
+    BigInteger first = valueOf(bounds.get(0));
+    BigInteger step = bounds.size() == 3 ? valueOf(bounds.get(2)) : BigInteger.ONE;
+    if (step.signum() == 0) {
+      throw Errors.of(SqlState.INVALID_PARAMETER_VALUE, "step size cannot equal zero");
+    }
+    BigInteger count =
+        valueOf(bounds.get(1)).subtract(first).add(step).divide(step).max(BigInteger.ZERO);
+    if (count.compareTo(BigInteger.valueOf(binding.definesView() ? MAX_ROWS : PIECE_ROWS)) > 0) {
+      if (binding.definesView()) {
+        throw StatementLimits.tooLarge(MAX_ROWS, "values in generate_series");
+      }
+      return null;
+    }
+    binding.countNodes(count.longValue());
+    List<List<Expr>> rows =
+        Stream.iterate(first, step::add)
+            .limit(count.longValue())
+            .map(value -> List.<Expr>of(new Expr.Literal(value.toString(), type)))
+            .toList();
+    return new LogicalNode.Values(rows, List.of(binding.ids().next(type)));
+  }
+
+  private static boolean isInteger(Expr expr) {
+    return expr instanceof Expr.Literal(String text, SqlType type)
+        && text != null
+        && (type.equals(SqlType.INTEGER) || type.equals(SqlType.BIGINT));
+  }
+
+  private static BigInteger valueOf(Expr literal) {
+    return new BigInteger(requireNonNull(((Expr.Literal) literal).text()));
+  }
+}

@@ -1,0 +1,25 @@
+package io.tidemark.storage.node;
+
+import io.tidemark.runtime.Platform;
+import io.tidemark.storage.Store;
+import java.util.function.Supplier;
+
+/** Opens stores. */
+public final class Stores {
+  private Stores() {}
+
+  /**
+   * Loads the copies in the node's folder {@code shards}, and returns when they are readable.
+   *
+   * @param memoryBudgetBytes rows beyond it are evicted, and read from disk when they are needed
+   * @throws StorageFailure if the disk cannot be read or written
+   */
+  public static Store open(Platform platform, long memoryBudgetBytes) {
+    return opener(platform, memoryBudgetBytes).get();
+  }
+
+  /** Returns a way to {@link #open} the store each time that it has failed, without new threads. */
+  public static Supplier<Store> opener(Platform platform, long memoryBudgetBytes) {
+    return new StoreOpener(platform, StoreLimits.of(memoryBudgetBytes));
+  }
+}

@@ -1,0 +1,154 @@
+package io.tidemark.storage.segment;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.storage.TableId;
+import io.tidemark.storage.table.Key;
+import io.tidemark.types.BytesVector;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Walks over the keys of one table in several sources at once, in scan order. */
+public final class MergingIterator {
+  private static final int RECORDS_PER_PAGE = 256;
+
+  private static final class Source {
+    final RecordReader records;
+    final Key key;
+    long order;
+
+    /** Whether it is at the merge's current key, and so must move on before the next. */
+    boolean isCurrent = true;
+
+    Source(RecordReader records, Key key) {
+      this.records = records;
+      this.key = key;
+    }
+  }
+
+  private final TableId table;
+  private Source[] sources = {};
+  private @Nullable Source first;
+
+  public MergingIterator(TableId table) {
+    this.table = table;
+  }
+
+  /** Adds a source that is older than those so far. */
+  public MergingIterator add(RecordReader records) {
+    sources = Arrays.copyOf(sources, sources.length + 1);
+    sources[sources.length - 1] = new Source(records, Key.of(table));
+    return this;
+  }
+
+  /** Adds all that the segments hold of the table. They need no index. */
+  public MergingIterator addAll(List<Segment> segments) {
+    for (Segment segment : segments) {
+      Directory.Part part = segment.directory.parts().get(table);
+      if (part != null) {
+        add(new RecordReader(segment.readAll(part), segment.directory.after()));
+      }
+    }
+    return this;
+  }
+
+  /** Adds the segments that an epoch reads, each from a little before the key on. */
+  public MergingIterator addFrom(
+      SegmentStack stack, long epoch, @Nullable Key from, boolean mayBlock) {
+    for (Segment segment : stack.segments()) {
+      PartIndex index = segment.indexOf(table);
+      if (index != null && epoch > segment.directory.after()) {
+        int entry = from == null ? 0 : index.entryOf(from);
+        long start = index.position(entry);
+        long end = requireNonNull(segment.directory.parts().get(table)).end();
+        BlockReader blocks =
+            new BlockReader(segment, mayBlock).seek(start, end, index.position(entry + 1) - start);
+        add(new RecordReader(blocks, segment.directory.after()));
+      }
+    }
+    return this;
+  }
+
+  /** Moves to the next key, and tells whether there is one. */
+  public boolean next() {
+    Source lowest = null;
+    int lowestAt = 0;
+    for (int i = 0; i < sources.length; ) {
+      Source source = sources[i];
+      if (source.isCurrent && !advance(source)) {
+        remove(i);
+        continue;
+      }
+      int order = lowest == null ? -1 : compare(source, lowest);
+      source.isCurrent = order <= 0;
+      if (order < 0) {
+        for (; lowestAt < i; lowestAt++) {
+          sources[lowestAt].isCurrent = false;
+        }
+        lowest = source;
+      }
+      i++;
+    }
+    first = lowest;
+    return lowest != null;
+  }
+
+  public Key key() {
+    return requireNonNull(first).key;
+  }
+
+  /** Appends the current key and its value if the epoch sees one, and tells whether it does. */
+  public boolean append(long epoch, BytesVector keys, BytesVector values) {
+    for (Source source : sources) {
+      RecordReader records = source.records;
+      int length = source.isCurrent ? records.find(epoch) : RecordWriter.OLDER;
+      if (length >= 0) {
+        keys.add(records.data, records.keyAt, records.keyLength);
+        values.add(records.data, records.valueAt, length);
+      }
+      if (length != RecordWriter.OLDER) {
+        return length >= 0;
+      }
+    }
+    return false;
+  }
+
+  /** Writes the next few keys with all their versions, and tells whether more may follow. */
+  public boolean writePage(RecordWriter writer) {
+    for (int i = 0; i < RECORDS_PER_PAGE; i++) {
+      if (!next()) {
+        return false;
+      }
+      RecordReader newest = requireNonNull(first).records;
+      writer.begin(newest.data, newest.keyAt, newest.keyLength);
+      newest.copyVersionsTo(writer);
+      for (int at = 0; at < sources.length && writer.wantsOlder(); at++) {
+        if (sources[at].isCurrent && sources[at] != first) {
+          sources[at].records.copyVersionsTo(writer);
+        }
+      }
+      writer.end();
+    }
+    return true;
+  }
+
+  private boolean advance(Source source) {
+    if (!source.records.next()) {
+      return false;
+    }
+    source.order = source.records.point(source.key).scanOrder(table.ordered());
+    return true;
+  }
+
+  private void remove(int index) {
+    System.arraycopy(sources, index + 1, sources, index, sources.length - index - 1);
+    sources = Arrays.copyOf(sources, sources.length - 1);
+  }
+
+  private static int compare(Source left, Source right) {
+    return left.order != right.order
+        ? Long.compare(left.order, right.order)
+        : left.key.compareBytes(right.key);
+  }
+}

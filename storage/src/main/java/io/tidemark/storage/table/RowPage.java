@@ -1,0 +1,149 @@
+package io.tidemark.storage.table;
+
+import io.tidemark.storage.format.NativeWords;
+import io.tidemark.storage.memory.Prefetch;
+import io.tidemark.types.BytesVector;
+import java.util.Arrays;
+
+/** The addresses of rows that follow each other in a scan. */
+public final class RowPage {
+  /** Enough to overlap cache misses, and few enough to keep a writer waiting only microseconds. */
+  public static final int MAX_ROWS = 256;
+
+  private long[] rows = new long[8];
+
+  /** All zero for an ordered table. */
+  private int[] hashes = new int[8];
+
+  private int size;
+  private int limit;
+  private boolean last = true;
+
+  public int size() {
+    return size;
+  }
+
+  public long row(int index) {
+    return rows[index];
+  }
+
+  /** Tells whether the scan ends with this page. */
+  public boolean isLast() {
+    return last;
+  }
+
+  /** Compares rows of two pages of one table, in scan order. */
+  public int compare(int index, RowPage other, int otherIndex) {
+    int order = Integer.compare(hashes[index], other.hashes[otherIndex]);
+    return order != 0 ? order : Row.compareKeys(rows[index], other.rows[otherIndex]);
+  }
+
+  /** Empties the page, and sets how many rows it takes. */
+  public void reset(int limit) {
+    this.limit = limit;
+    size = 0;
+    last = true;
+  }
+
+  /** Adds a row, or returns false if the page is full. */
+  public boolean add(long row) {
+    if (size == limit) {
+      last = false;
+      return false;
+    }
+    if (size == rows.length) {
+      resize(Math.min(limit, size * 8));
+    }
+    rows[size++] = row;
+    return true;
+  }
+
+  /** Takes the entries from a slot on. Half the slots are empty, so it does not branch on that. */
+  void fill(HashIndex index, int slot, RowHeap heap) {
+    if (rows.length < limit) {
+      resize(limit);
+    }
+    int count = 0;
+    for (; count < limit && slot < index.capacity; slot++) {
+      long entry = index.get(slot);
+      rows[count] = entry;
+      count += (int) (~entry >>> (Long.SIZE - 1));
+    }
+    for (int i = 0; i < count; i++) {
+      hashes[i] = (int) HashIndex.hashOf(rows[i]);
+      rows[i] = heap.address((int) rows[i]);
+    }
+    size = count;
+    last = slot == index.capacity;
+  }
+
+  private void resize(int capacity) {
+    rows = Arrays.copyOf(rows, capacity);
+    hashes = Arrays.copyOf(hashes, capacity);
+  }
+
+  void prefetch(int bytes) {
+    Prefetch.each(rows, 0, size, bytes);
+  }
+
+  /** Puts another version of a row in its place, or {@link Row#NONE} until {@link #closeGaps}. */
+  public void set(int index, long row) {
+    rows[index] = row;
+  }
+
+  /** Removes the places without a row. The page can then no longer be compared. */
+  public void closeGaps() {
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      rows[kept] = rows[i];
+      kept += rows[i] == Row.NONE ? 0 : 1;
+    }
+    size = kept;
+  }
+
+  /** Appends the keys and values of the rows that are not tombstones. */
+  public void copyTo(BytesVector keys, BytesVector values) {
+    keys.reserve(keys.size + size);
+    values.reserve(values.size + size);
+    for (int i = copyShort(0, keys, values); i < size; i = copyShort(i + 1, keys, values)) {
+      long row = rows[i];
+      if (!Row.isDeleted(row)) {
+        Row.addKey(row, keys);
+        Row.addValue(row, values);
+      }
+    }
+  }
+
+  /** Appends rows up to the first that is not short, and returns its index. */
+  private int copyShort(int from, BytesVector keys, BytesVector values) {
+    keys.reserveBytes((size - from) * Row.MAX_SHORT_KEY + NativeWords.LOAD_SLACK_BYTES);
+    values.reserveBytes((size - from) * Row.MAX_SHORT_VALUE + NativeWords.LOAD_SLACK_BYTES);
+    int keyAt = keys.used;
+    int valueAt = values.used;
+    int keyShift = keys.size - from;
+    int valueShift = values.size - from;
+    int i = from;
+    for (; i < size; i++) {
+      long row = rows[i];
+      long header = Row.header(row);
+      int keyLength = Row.keyLengthIn(header);
+      int length = Row.valueLengthIn(header);
+      if (!Row.isShort(keyLength, length)) {
+        break;
+      }
+      NativeWords.load(row + Row.HEADER_BYTES, keyLength, keys.data, keyAt);
+      keys.starts[keyShift + i] = keyAt;
+      keys.lengths[keyShift + i] = keyLength;
+      keyAt += keyLength;
+      NativeWords.load(Row.shortValue(row, keyLength), length, values.data, valueAt);
+      values.starts[valueShift + i] = valueAt;
+      values.lengths[valueShift + i] = length;
+      valueAt += length;
+    }
+    keys.used = keyAt;
+    values.used = valueAt;
+    keys.size = keyShift + i;
+    values.size = valueShift + i;
+    return i;
+  }
+}

@@ -1,0 +1,28 @@
+package io.tidemark.worker.context;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Network;
+import io.tidemark.storage.Shard;
+import io.tidemark.storage.Store;
+import io.tidemark.types.NodeId;
+import java.util.List;
+
+/** What the parts of a worker share during one generation. */
+public record WorkerContext(
+    Network network,
+    Clock clock,
+    Store store,
+    List<Lane> lanes,
+    GenerationScope tenure,
+    Runnable statusChanged) {
+  public NodeId self() {
+    return network.self();
+  }
+
+  /** Returns a copy that this node is known to have. */
+  public Shard shard(int shard) {
+    return requireNonNull(store.shard(shard));
+  }
+}

@@ -1,0 +1,79 @@
+package io.tidemark.worker.epochs;
+
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.lane.DataflowPlan;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.types.RelationId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A catalog, compiled, with the instances of its dataflow. Each belongs to one lane. */
+final class CompiledCatalog {
+  private final Catalog catalog;
+  private final DataflowPlan plan;
+
+  // A lane reads the next epoch's events between the stages of this one, so it needs one of each.
+  private final @Nullable Dataflow[] forSources;
+  private final @Nullable Dataflow[] forStages;
+
+  CompiledCatalog(
+      Catalog catalog,
+      int shards,
+      int lanes,
+      LongSupplier clockNanos,
+      @Nullable CompiledCatalog earlier) {
+    this.catalog = catalog;
+    this.plan = DataflowPlan.of(catalog, shards, clockNanos, earlier == null ? null : earlier.plan);
+    this.forSources = new Dataflow[lanes];
+    this.forStages = new Dataflow[lanes];
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  DataflowPlan plan() {
+    return plan;
+  }
+
+  Dataflow forSources(int lane) {
+    return instance(forSources, lane);
+  }
+
+  Dataflow forStages(int lane) {
+    return instance(forStages, lane);
+  }
+
+  /** Returns what each view does with each shard under an epoch's plan. */
+  Dataflow.Backfill backfill(EpochPlan epoch) {
+    Map<RelationId, EpochPlan.Load> loads = new HashMap<>();
+    catalog
+        .views()
+        .filter(Relation.View::building)
+        .forEach(view -> loads.put(view.id(), new EpochPlan.Load(view.id(), 0, 0)));
+    epoch.loads().forEach(load -> loads.put(load.view(), load));
+    return (view, shard) -> {
+      EpochPlan.Load load = loads.get(view);
+      if (load == null) {
+        return Dataflow.Phase.LIVE;
+      }
+      if (shard < load.from()) {
+        return Dataflow.Phase.CONTINUING;
+      }
+      return shard < load.to() ? Dataflow.Phase.LOADING : Dataflow.Phase.WAITING;
+    };
+  }
+
+  private Dataflow instance(@Nullable Dataflow[] instances, int lane) {
+    Dataflow dataflow = instances[lane];
+    if (dataflow == null) {
+      dataflow = plan.newDataflow();
+      instances[lane] = dataflow;
+    }
+    return dataflow;
+  }
+}

@@ -1,0 +1,38 @@
+package io.tidemark.worker.epochs;
+
+import io.tidemark.protocol.Assignment;
+import io.tidemark.protocol.Timings;
+import io.tidemark.types.NodeId;
+import io.tidemark.worker.exchange.Routes;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What one member does under an assignment.
+ *
+ * @param member its position among the members
+ * @param members how many there are
+ * @param shards those that it leads, in order
+ */
+record MemberDuties(
+    int member, int members, int[] shards, List<Routes.Hop> hops, Timings tempo, ShardHeat heat) {
+  static MemberDuties of(Assignment assignment, int member) {
+    NodeId self = assignment.members().get(member).node();
+    int[] shards =
+        IntStream.range(0, assignment.leaders().length)
+            .filter(shard -> assignment.leaders()[shard] == member)
+            .toArray();
+    return new MemberDuties(
+        member,
+        assignment.members().size(),
+        shards,
+        Routes.of(assignment, self),
+        assignment.grid().tempo(),
+        new ShardHeat(shards));
+  }
+
+  boolean leads(int shard) {
+    return Arrays.binarySearch(shards, shard) >= 0;
+  }
+}

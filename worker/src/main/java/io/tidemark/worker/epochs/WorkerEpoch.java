@@ -1,0 +1,68 @@
+package io.tidemark.worker.epochs;
+
+import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.EpochResult;
+import io.tidemark.types.Stamp;
+import io.tidemark.worker.exchange.Exchange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One epoch on one worker, from its plan until it is sealed. The control loop owns its fields. */
+final class WorkerEpoch {
+  final EpochPlan plan;
+  final CompiledCatalog program;
+  final MemberDuties duties;
+  final Exchange exchange;
+
+  /** The shards that another worker led in the epoch before. */
+  int[] inherited = {};
+
+  final List<EpochResult.Reading> readings = new ArrayList<>();
+  final List<ViewError> errors = new ArrayList<>();
+  int mostEvents;
+  boolean changedRows;
+  WriteSequencer.@Nullable Turn writes;
+
+  /**
+   * Whether the leader lets it stay open for long, and no events have come for it here. Lanes clear
+   * it.
+   */
+  volatile boolean resting;
+
+  long timeMicros;
+
+  /** The stage that is running, or else the last one that this node finished. */
+  int stage;
+
+  /** That stage, unless it is the one that reads sources. */
+  @Nullable StageRun run;
+
+  /** What is left of that stage: lanes in stage 0, and shards in the others. */
+  int partsLeft;
+
+  WorkerEpoch(
+      EpochPlan plan, CompiledCatalog program, MemberDuties duties, Exchange exchange, int lanes) {
+    this.plan = plan;
+    this.program = program;
+    this.duties = duties;
+    this.exchange = exchange;
+    this.partsLeft = lanes;
+  }
+
+  Stamp stamp() {
+    return plan.stamp();
+  }
+
+  EpochResult result() {
+    return new EpochResult(
+        stamp().epoch(),
+        readings,
+        writes == null ? errors : Stream.concat(errors.stream(), writes.locks().stream()).toList(),
+        mostEvents,
+        changedRows,
+        writes == null ? List.of() : writes.written());
+  }
+}

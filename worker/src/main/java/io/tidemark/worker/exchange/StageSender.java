@@ -1,0 +1,63 @@
+package io.tidemark.worker.exchange;
+
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Network;
+import io.tidemark.types.NodeId;
+import java.util.Arrays;
+import java.util.List;
+
+/** Sends one stage's rows over one hop, and behind them its barrier. */
+final class StageSender {
+  private final Network network;
+  private final Routes.Hop hop;
+  private final DataMessage.Leg leg;
+  private final Parcels.Builder[] waiting;
+  private final int[] sent;
+  private boolean finished;
+
+  StageSender(Network network, Routes.Hop hop, DataMessage.Leg leg) {
+    this.network = network;
+    this.hop = hop;
+    this.leg = leg;
+    sent = new int[hop.own().receivers().size()];
+    waiting = new Parcels.Builder[sent.length];
+    Arrays.setAll(waiting, _ -> new Parcels.Builder());
+  }
+
+  void add(int stage, int shard, byte[] rows) {
+    waiting[hop.receiverByShard()[shard]].add(stage, shard, rows);
+  }
+
+  void flush() {
+    send(false);
+  }
+
+  void finish() {
+    finished = true;
+    NodeId teller = hop.own().teller();
+    send(teller == null);
+    if (teller != null) {
+      network.send(teller, Channel.DATA, new DataMessage.Sent(leg, sent));
+    }
+  }
+
+  boolean isFinished() {
+    return finished;
+  }
+
+  private void send(boolean withBarriers) {
+    List<NodeId> receivers = hop.own().receivers();
+    // Each sender starts behind itself, so that not all of them turn to one receiver at once.
+    int first = receivers.indexOf(network.self()) + 1;
+    for (int turn = 0; turn < sent.length; turn++) {
+      int i = (first + turn) % sent.length;
+      if (withBarriers || !waiting[i].isEmpty()) {
+        sent[i]++;
+        network.send(
+            receivers.get(i),
+            Channel.DATA,
+            new DataMessage.Rows(leg, waiting[i].take(), withBarriers ? sent[i] : 0));
+      }
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.tidemark.worker.replicas;
+
+import io.tidemark.storage.Delta;
+import io.tidemark.worker.context.WorkerContext;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deltas that wait for a lane, oldest epoch first. Any lane takes the next, so one that is busy
+ * or has lost its CPU delays no commit. A copy has at most one run of deltas here at a time.
+ */
+final class ApplyQueue {
+  /** Waking another lane is worth it for about this much work. */
+  private static final int BYTES_PER_LANE = 16 << 10;
+
+  private final WorkerContext context;
+  private final Consumer<List<Delta>> onApplied;
+  private final Queue<List<Delta>> runs =
+      new PriorityQueue<>(Comparator.comparingLong(ApplyQueue::epochOf));
+  private int nextLane;
+
+  /** The listener gets the last delta of each run that has been applied, on the control loop. */
+  ApplyQueue(WorkerContext context, Consumer<List<Delta>> onApplied) {
+    this.context = context;
+    this.onApplied = onApplied;
+  }
+
+  /** Takes runs of consecutive deltas, each of one copy, on the control loop. */
+  void add(List<List<Delta>> added) {
+    long bytes = 0;
+    for (List<Delta> run : added) {
+      for (Delta delta : run) {
+        bytes += delta.changes().length;
+      }
+    }
+    synchronized (runs) {
+      runs.addAll(added);
+    }
+    int lanes = context.lanes().size();
+    for (long left = Math.min(lanes, Math.ceilDiv(bytes, BYTES_PER_LANE)); left > 0; left--) {
+      nextLane = (nextLane + 1) % lanes;
+      context.tenure().run(context.lanes().get(nextLane).loop(), () -> applyBefore(Long.MAX_VALUE));
+    }
+  }
+
+  /** Applies the runs that start before an epoch, on the calling lane. */
+  void applyBefore(long epoch) {
+    List<Delta> run = takeBefore(epoch);
+    while (run != null) {
+      List<Delta> heads = new ArrayList<>();
+      for (long oldest = epochOf(run);
+          run != null && epochOf(run) <= oldest;
+          run = takeBefore(epoch)) {
+        run.forEach(delta -> context.shard(delta.shard()).apply(delta));
+        heads.add(run.getLast());
+      }
+      context.tenure().onControlLoop(() -> onApplied.accept(heads));
+    }
+  }
+
+  private @Nullable List<Delta> takeBefore(long epoch) {
+    synchronized (runs) {
+      List<Delta> next = runs.peek();
+      return next == null || epochOf(next) >= epoch || context.tenure().hasEnded()
+          ? null
+          : runs.remove();
+    }
+  }
+
+  private static long epochOf(List<Delta> run) {
+    return run.getFirst().stamp().epoch();
+  }
+}

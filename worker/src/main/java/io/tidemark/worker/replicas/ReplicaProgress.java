@@ -1,0 +1,44 @@
+package io.tidemark.worker.replicas;
+
+import io.tidemark.storage.Delta;
+import io.tidemark.types.Stamp;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the control loop knows of one local copy of a shard. */
+final class ReplicaProgress {
+  final int shard;
+
+  /** Deltas that cannot be applied yet, by epoch. */
+  final NavigableMap<Long, Delta> early = new TreeMap<>();
+
+  /** The head once the lanes have applied all that they were given. */
+  Stamp queued;
+
+  Stamp applied;
+
+  /** What the disk is known to hold. Null if nothing is, as during a transfer. */
+  @Nullable Stamp durable;
+
+  /** Whether the placement counts on it for commits. */
+  boolean inSync;
+
+  boolean transferring;
+
+  /** How many transfers have begun. */
+  int attempts;
+
+  long retryNanos;
+
+  ReplicaProgress(int shard, Stamp head, long nowNanos) {
+    this.shard = shard;
+    this.queued = head;
+    this.applied = head;
+    this.retryNanos = nowNanos;
+  }
+
+  boolean isIdle() {
+    return !transferring && queued.equals(applied);
+  }
+}

@@ -1,0 +1,180 @@
+package io.tidemark.worker.sources;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.plan.NeededDeletes;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.WantedColumns;
+import java.util.BitSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A position in each of a worker's partitions of one source, and the reader that moves them. Lanes
+ * may poll it at once, but no poll may overlap {@link #assign}, {@link #connectAs} or {@link
+ * #close}.
+ */
+final class SourcePosition implements AutoCloseable {
+  final PollPace pace = new PollPace();
+
+  private final Connectors connectors;
+  private final Runnable onArrival;
+  private Relation.Source source;
+  private final SortedMap<Integer, Long> positions = new TreeMap<>();
+  private final SortedMap<Integer, Integer> marks = new TreeMap<>();
+  private String identity = "";
+  private WantedColumns columns = new WantedColumns(new BitSet());
+  private NeededDeletes deletes = NeededDeletes.NONE;
+  private @Nullable SourceReader reader;
+  private boolean announces;
+
+  SourcePosition(Connectors connectors, Relation.Source source, Runnable onArrival) {
+    this.onArrival = onArrival;
+    this.connectors = connectors;
+    this.source = source;
+  }
+
+  /**
+   * Takes on the partitions. Those that it has already never go back, unless it {@code rewinds}
+   * because what it read since the starts was rolled back.
+   */
+  synchronized void assign(
+      String logIdentity,
+      WantedColumns columnsRead,
+      int[] partitions,
+      long[] starts,
+      int[] startMarks,
+      boolean rewinds) {
+    SortedMap<Integer, Long> before = positions();
+    if (!logIdentity.equals(identity)
+        || !columnsRead.equals(columns)
+        || (rewinds && failure() != null)) {
+      close();
+    }
+    identity = logIdentity;
+    columns = columnsRead;
+    positions.clear();
+    for (int partition : partitions) {
+      long reached = before.getOrDefault(partition, -1L);
+      long position = rewinds ? starts[partition] : Math.max(reached, starts[partition]);
+      positions.put(partition, position);
+      if (position != reached) {
+        marks.put(
+            partition,
+            partition < startMarks.length ? startMarks[partition] : SourceReader.NO_MARK);
+        if (reader != null) {
+          seek(reader, partition, position);
+        }
+      }
+    }
+    marks.keySet().retainAll(positions.keySet());
+    if (reader != null) {
+      before.keySet().stream()
+          .filter(partition -> !positions.containsKey(partition))
+          .forEach(reader::unassign);
+    }
+  }
+
+  /** Goes on from the same positions with other columns, or options such as a new password. */
+  synchronized void connectAs(Relation.Source current) {
+    if (!current.options().equals(source.options())
+        || !current.columns().equals(source.columns())) {
+      close();
+      source = current;
+    }
+  }
+
+  /** Returns a copy of the positions. */
+  synchronized SortedMap<Integer, Long> positions() {
+    SourceReader open = reader;
+    if (open != null) {
+      positions.replaceAll((partition, _) -> open.position(partition));
+      marks.replaceAll((partition, _) -> open.mark(partition));
+    }
+    return new TreeMap<>(positions);
+  }
+
+  /** Returns a copy of the marks that belong to the {@link #positions} last returned. */
+  synchronized SortedMap<Integer, Integer> marks() {
+    return new TreeMap<>(marks);
+  }
+
+  /** See {@link SourceReader#needs}. */
+  synchronized void needs(NeededDeletes needed) {
+    deletes = needed;
+  }
+
+  int poll(int maxEvents, long horizonMillis, SourceReader.Sink sink) {
+    SourceReader open;
+    synchronized (this) {
+      if (positions.isEmpty()) {
+        return 0;
+      }
+      open = reader();
+      open.needs(deletes);
+    }
+    return open.poll(maxEvents, horizonMillis, sink);
+  }
+
+  /** Returns whether events may come without a call of the listener. */
+  synchronized boolean needsPolling() {
+    return reader != null && !announces;
+  }
+
+  synchronized void aimAt(long nanos) {
+    if (reader != null) {
+      reader.aimAt(nanos);
+    }
+  }
+
+  synchronized void limit(SortedMap<Integer, Long> ends) {
+    ends.forEach((partition, end) -> reader().limit(partition, end));
+  }
+
+  synchronized long oldestUnreadMillis() {
+    if (positions.isEmpty()) {
+      return SourceReader.UNLIMITED;
+    }
+    return reader == null ? SourceReader.Backlog.UNKNOWN : reader.backlog().oldestMillis();
+  }
+
+  synchronized @Nullable String failure() {
+    return reader == null ? null : reader.failure().orElse(null);
+  }
+
+  synchronized @Nullable String obstacle() {
+    return reader == null ? null : reader.obstacle().orElse(null);
+  }
+
+  synchronized boolean isCutOff() {
+    return reader != null && reader.isCutOff();
+  }
+
+  /** Lets go of the reader and keeps the positions. The next poll opens another. */
+  @Override
+  public synchronized void close() {
+    if (reader != null) {
+      positions();
+      reader.close();
+      reader = null;
+    }
+  }
+
+  private void seek(SourceReader open, int partition, long position) {
+    open.seek(identity, partition, position);
+    open.expect(partition, requireNonNull(marks.get(partition)));
+  }
+
+  private SourceReader reader() {
+    if (reader == null) {
+      SourceReader opened = connectors.reader(source, columns);
+      positions.forEach((partition, position) -> seek(opened, partition, position));
+      announces = opened.onArrival(onArrival);
+      reader = opened;
+    }
+    return reader;
+  }
+}

@@ -1,0 +1,286 @@
+package io.tidemark.worker.sources;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.WantedColumns;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.EpochResult;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's reading of one source. A new view has a cursor of its own, which may not pass the
+ * live one. Once the two are level, the live cursor feeds that view too. Lanes may poll it at once,
+ * but no poll may overlap {@link #open}.
+ */
+final class SourceReading implements AutoCloseable {
+  /**
+   * A replay that runs at all may outpace the live cursor, or under overload it would never end.
+   */
+  static final int REPLAYED_PER_LIVE = 2;
+
+  /**
+   * A replay this close is met by holding the live cursor, which it could otherwise chase for ever.
+   */
+  private static final long MEETING_DISTANCE = 100_000;
+
+  /** The longest that the live cursor is held at a time. */
+  private static final long MEETING_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final long BETWEEN_MEETINGS_NANOS = Duration.ofMillis(400).toNanos();
+
+  private final Connectors connectors;
+  private final Clock clock;
+  private final Runnable onArrival;
+  private Relation.Source source;
+  private final SourcePosition live;
+  private final SortedMap<RelationId, SourcePosition> replays = new TreeMap<>();
+  private final SortedSet<RelationId> joined = new TreeSet<>();
+
+  /** The cursors of replays that have joined, which a lane may still be polling. */
+  private final List<SourcePosition> retired = new ArrayList<>();
+
+  private Set<RelationId> liveViews = Set.of();
+  private int livePolls;
+
+  /** How many more events each replay that runs may read in this epoch. */
+  private final Map<RelationId, Long> allowances = new HashMap<>();
+
+  private boolean reading;
+  private long horizonMillis;
+  private long heldNanos;
+
+  SourceReading(Connectors connectors, Clock clock, Relation.Source source, Runnable onArrival) {
+    this.onArrival = onArrival;
+    this.connectors = connectors;
+    this.clock = clock;
+    this.source = source;
+    live = new SourcePosition(connectors, source, onArrival);
+    heldNanos = clock.nanos() - BETWEEN_MEETINGS_NANOS;
+  }
+
+  /** Prepares for an epoch. */
+  synchronized void open(
+      EpochPlan.Feed feed,
+      Catalog catalog,
+      WantedColumns columns,
+      int[] partitions,
+      boolean rewinds,
+      int lanes) {
+    reading = feed.reading();
+    horizonMillis = feed.horizonMillis();
+    closeRetired();
+    SortedMap<Integer, Long> before = live.positions();
+    source = (Relation.Source) catalog.get(source.id());
+    live.connectAs(source);
+    replays.values().forEach(replay -> replay.connectAs(source));
+    live.assign(feed.identity(), columns, partitions, feed.starts(), feed.marks(), rewinds);
+    live.needs(feed.deletes());
+    if (!reading) {
+      live.close();
+    }
+    Set<RelationId> building =
+        rewinds
+            ? Set.of()
+            : feed.replays().stream().map(EpochPlan.Replay::view).collect(Collectors.toSet());
+    joined.retainAll(building);
+    List.copyOf(replays.keySet()).stream()
+        .filter(view -> !building.contains(view))
+        .forEach(this::endReplay);
+    allowances.clear();
+    for (EpochPlan.Replay replay : feed.replays()) {
+      if (replay.budget() > 0) {
+        allowances.put(replay.view(), (long) lanes * replay.budget());
+      }
+      long[] starts = replay.starts().clone();
+      if (joined.remove(replay.view())) {
+        // It joins again below, unless it is behind in a partition that has just come here.
+        SortedMap<Integer, Long> now = live.positions();
+        before.keySet().stream()
+            .filter(now::containsKey)
+            .forEach(p -> starts[p] = requireNonNull(now.get(p)));
+      }
+      replays
+          .computeIfAbsent(replay.view(), _ -> new SourcePosition(connectors, source, onArrival))
+          .assign(feed.identity(), columns, partitions, starts, new int[0], false);
+    }
+    Set<RelationId> views = new HashSet<>();
+    // An upsert source feeds a table of its own.
+    views.add(source.id());
+    catalog.views().filter(view -> !view.building()).map(Relation::id).forEach(views::add);
+    liveViews = views;
+    joinLevelReplays();
+  }
+
+  /** Reads a batch for the live views, and returns its size. */
+  int pollLive(int maxEvents, long roomBytes, Dataflow dataflow) {
+    Ingestion sink;
+    synchronized (this) {
+      if (!reading || isHeldForMeeting()) {
+        return 0;
+      }
+      livePolls++;
+      sink = new Ingestion(dataflow, source, liveViews::contains, true, roomBytes);
+    }
+    int events = 0;
+    try {
+      events = poll(live, sink.maxEvents(maxEvents), horizonMillis, sink);
+      return events;
+    } finally {
+      endLivePoll(events);
+    }
+  }
+
+  private int poll(SourcePosition cursor, int maxEvents, long horizon, Ingestion sink) {
+    long startNanos = clock.nanos();
+    int events = cursor.poll(Math.min(maxEvents, cursor.pace.events()), horizon, sink);
+    cursor.pace.observe(events, clock.nanos() - startNanos);
+    return events;
+  }
+
+  private synchronized void endLivePoll(int events) {
+    livePolls--;
+    allowances.replaceAll((_, left) -> left + (long) REPLAYED_PER_LIVE * events);
+  }
+
+  /** Reads a batch for each view that replays history, and returns the total size. */
+  int pollReplays(int maxEvents, long roomBytes, Dataflow dataflow) {
+    int events = 0;
+    for (RelationId view : replayingViews()) {
+      SourcePosition replay;
+      long allowance;
+      synchronized (this) {
+        replay = replays.get(view);
+        allowance = allowances.getOrDefault(view, 0L);
+        if (replay == null || allowance <= 0) {
+          continue;
+        }
+        replay.limit(live.positions());
+      }
+      Ingestion sink = new Ingestion(dataflow, source, view::equals, false, roomBytes);
+      int read =
+          poll(
+              replay, sink.maxEvents(Math.min(maxEvents, allowance)), SourceReader.UNLIMITED, sink);
+      synchronized (this) {
+        allowances.computeIfPresent(view, (_, left) -> left - read);
+        joinLevelReplays();
+      }
+      events += read;
+    }
+    return events;
+  }
+
+  /** Returns whether there may be work that no reader announces, such as the end of a meeting. */
+  synchronized boolean needsPolling() {
+    return live.needsPolling() || !replays.isEmpty();
+  }
+
+  private synchronized List<RelationId> replayingViews() {
+    return List.copyOf(replays.keySet());
+  }
+
+  /** Returns the most events that a live poll takes, for want of time. */
+  int pacedEvents() {
+    return live.pace.events();
+  }
+
+  void aimAt(long nanos) {
+    live.aimAt(nanos);
+  }
+
+  long horizonMillis() {
+    return horizonMillis;
+  }
+
+  long oldestUnreadMillis() {
+    return live.oldestUnreadMillis();
+  }
+
+  /** Returns where all cursors stand. */
+  synchronized List<EpochResult.Reading> readings() {
+    List<EpochResult.Reading> readings = new ArrayList<>();
+    readings.add(reading(null, live));
+    joined.forEach(view -> readings.add(reading(view, live)));
+    replays.forEach((view, cursor) -> readings.add(reading(view, cursor)));
+    return readings;
+  }
+
+  @Override
+  public synchronized void close() {
+    closeRetired();
+    live.close();
+    replays.values().forEach(SourcePosition::close);
+  }
+
+  private EpochResult.Reading reading(@Nullable RelationId view, SourcePosition cursor) {
+    return new EpochResult.Reading(
+        source.id(),
+        view,
+        cursor.positions(),
+        cursor.marks(),
+        cursor.failure(),
+        cursor.obstacle(),
+        cursor.isCutOff());
+  }
+
+  private boolean isHeldForMeeting() {
+    if (replays.isEmpty() || !isAnyReplayClose()) {
+      return false;
+    }
+    if (clock.nanos() - heldNanos >= BETWEEN_MEETINGS_NANOS) {
+      heldNanos = clock.nanos();
+    }
+    return clock.nanos() - heldNanos < MEETING_NANOS;
+  }
+
+  private boolean isAnyReplayClose() {
+    long livePosition = total(live);
+    return replays.entrySet().stream()
+        .anyMatch(replay ->
+            livePosition - total(replay.getValue())
+                < Math.min(MEETING_DISTANCE, allowances.getOrDefault(replay.getKey(), 0L)));
+  }
+
+  /** A live poll that is under way may yet take events, which it would not give to the view. */
+  private void joinLevelReplays() {
+    for (RelationId view : livePolls > 0 ? List.<RelationId>of() : replayingViews()) {
+      if (requireNonNull(replays.get(view)).positions().equals(live.positions())) {
+        retired.add(requireNonNull(replays.remove(view)));
+        joined.add(view);
+        liveViews = new HashSet<>(liveViews);
+        liveViews.add(view);
+      }
+    }
+  }
+
+  private void closeRetired() {
+    retired.forEach(SourcePosition::close);
+    retired.clear();
+  }
+
+  private void endReplay(RelationId view) {
+    requireNonNull(replays.remove(view)).close();
+  }
+
+  private static long total(SourcePosition cursor) {
+    return cursor.positions().values().stream().mapToLong(Long::longValue).sum();
+  }
+}

@@ -1,0 +1,174 @@
+package io.tidemark.worker.sources;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.WantedColumns;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.EpochResult;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.TimeSlice;
+import io.tidemark.types.RelationId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * All that one worker reads. It outlives generations, so that a recovery seeks its readers back
+ * rather than connecting them again. Lanes may poll it at once, and {@link SharedSources} keeps
+ * their polls apart from the other calls.
+ */
+public final class WorkerSources {
+  private static final int BATCH_EVENTS = 4096;
+
+  private final Connectors connectors;
+  private final Clock clock;
+  private final int lanes;
+  private final Runnable onArrival;
+  private final SortedMap<RelationId, SourceReading> sources = new TreeMap<>();
+  private long generation = -1;
+
+  /** Makes an intake for one thread, which polls it regularly. */
+  public WorkerSources(Connectors connectors, Clock clock) {
+    this(connectors, clock, 1, () -> {});
+  }
+
+  WorkerSources(Connectors connectors, Clock clock, int lanes, Runnable onArrival) {
+    this.lanes = lanes;
+    this.onArrival = onArrival;
+    this.connectors = connectors;
+    this.clock = clock;
+  }
+
+  /**
+   * Prepares for an epoch. The first of a generation takes all readers back to the commit.
+   *
+   * @param isOwn picks this worker among the {@linkplain EpochPlan.Feed#readers readers}
+   */
+  public void open(
+      EpochPlan plan,
+      Catalog catalog,
+      Function<RelationId, WantedColumns> columnsRead,
+      IntPredicate isOwn) {
+    boolean rewinds = plan.stamp().generation() != generation;
+    generation = plan.stamp().generation();
+    retain(plan.feeds().stream().map(EpochPlan.Feed::source).collect(Collectors.toSet()));
+    for (EpochPlan.Feed feed : plan.feeds()) {
+      int[] partitions =
+          IntStream.range(0, feed.readers().length)
+              .filter(partition -> isOwn.test(feed.readers()[partition]))
+              .toArray();
+      sources
+          .computeIfAbsent(
+              feed.source(),
+              id ->
+                  new SourceReading(
+                      connectors, clock, (Relation.Source) catalog.get(id), onArrival))
+          .open(feed, catalog, columnsRead.apply(feed.source()), partitions, rewinds, lanes);
+    }
+  }
+
+  /**
+   * Reads a batch, of no more than the budget, from each source for the live views, and returns the
+   * number of events.
+   *
+   * @param roomBytes how much the views may make of them, whatever they contain
+   */
+  public int poll(Dataflow dataflow, int budget, long roomBytes) {
+    long share = shareOf(roomBytes);
+    int batch = Math.min(BATCH_EVENTS, budget);
+    int events = 0;
+    for (SourceReading source : sources.values()) {
+      SourceReading oldest = oldestBeside(source);
+      int read = oldest.pollLive(batch, share, dataflow);
+      events +=
+          read == 0 && !oldest.equals(source) ? source.pollLive(batch, share, dataflow) : read;
+      TimeSlice.check();
+    }
+    return events;
+  }
+
+  /**
+   * Sources that are cut at one horizon give their turns to the one that is furthest behind, since
+   * their views are only as fresh as that one.
+   */
+  private SourceReading oldestBeside(SourceReading source) {
+    return source.horizonMillis() == SourceReader.UNLIMITED
+        ? source
+        : sources.values().stream()
+            .filter(other -> other.horizonMillis() == source.horizonMillis())
+            .min(Comparator.comparingLong(SourceReading::oldestUnreadMillis))
+            .orElseThrow();
+  }
+
+  /**
+   * Reads a batch of history for each new view that has budget left, and returns the number of
+   * events.
+   */
+  public int pollReplays(Dataflow dataflow, long roomBytes) {
+    int events = 0;
+    for (SourceReading source : sources.values()) {
+      events +=
+          source.pollReplays(
+              SourceReading.REPLAYED_PER_LIVE * BATCH_EVENTS, shareOf(roomBytes), dataflow);
+    }
+    return events;
+  }
+
+  /** Returns how many events the smallest of the batches that fill some room has. */
+  public int smallestBatch(Dataflow dataflow, long roomBytes) {
+    int events = BATCH_EVENTS;
+    for (Map.Entry<RelationId, SourceReading> source : sources.entrySet()) {
+      int fitting = dataflow.costOf(source.getKey()).rowsIn(shareOf(roomBytes));
+      events = Math.min(events, Math.min(fitting, source.getValue().pacedEvents()));
+    }
+    return events;
+  }
+
+  private long shareOf(long roomBytes) {
+    return roomBytes / Math.max(1, sources.size());
+  }
+
+  /** See {@link SourceReader#aimAt}. */
+  public void aimAt(long nanos) {
+    sources.values().forEach(source -> source.aimAt(nanos));
+  }
+
+  /** Returns whether there may be work that nobody announces. */
+  boolean needsPolling() {
+    return sources.values().stream().anyMatch(SourceReading::needsPolling);
+  }
+
+  public SortedMap<RelationId, Long> oldestUnreadMillis() {
+    SortedMap<RelationId, Long> oldest = new TreeMap<>();
+    sources.forEach((id, source) -> oldest.put(id, source.oldestUnreadMillis()));
+    return oldest;
+  }
+
+  public List<EpochResult.Reading> readings() {
+    return sources.values().stream().flatMap(source -> source.readings().stream()).toList();
+  }
+
+  /** Closes all readers. */
+  public void clear() {
+    retain(Set.of());
+  }
+
+  private void retain(Set<RelationId> kept) {
+    sources.forEach((id, source) -> {
+      if (!kept.contains(id)) {
+        source.close();
+      }
+    });
+    sources.keySet().retainAll(kept);
+  }
+}
