@@ -288,7 +288,7 @@ public final class ClusterClient implements Cluster {
     EpochSnapshot newest = feed.newest();
     if (newest != null) {
       pinned.keySet().retainAll(newest.pinned());
-      gauge.observe(newest.committed(), placement.grid().tempo());
+      gauge.observe(newest.committed(), placement.grid().timings());
     }
   }
 

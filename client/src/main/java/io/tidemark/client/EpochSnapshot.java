@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** A committed epoch, read through a gateway's connection to the cluster. */
 final class EpochSnapshot implements Snapshot {
   /**
-   * What the copies in this process can tell about all tables at this epoch.
+   * What the replicas in this process can tell about all tables at this epoch.
    *
    * @param missing the shards of which they know nothing
    */

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The copies that this process holds, which a gateway reads in place.
+ * The replicas that this process holds, which a gateway reads in place.
  *
  * @param directory gives that of the store which is open at the moment, if one is
  */
@@ -15,9 +15,9 @@ public record LocalShards(Readers readers, Supplier<@Nullable TableDirectory> di
   /** For a node that is no worker. */
   public static final LocalShards NONE = new LocalShards((_, _) -> null, () -> null);
 
-  /** Opens copies. */
+  /** Opens replicas. */
   public interface Readers {
-    /** Returns a reader of a committed epoch, or null if there is no copy here that holds it. */
+    /** Returns a reader of a committed epoch, or null if there is no replica here that holds it. */
     @Nullable ShardReader snapshot(int shard, Stamp stamp);
   }
 }

@@ -23,9 +23,9 @@ final class PressureGauge {
   }
 
   /** Takes the newest commit's word on whether ingest is behind. */
-  void observe(CommittedEpoch epoch, Timings tempo) {
+  void observe(CommittedEpoch epoch, Timings timings) {
     if (observedEpoch.getAndSet(epoch.epoch()) != epoch.epoch()
-        && tempo.isBehind(epoch.lagMillis())) {
+        && timings.isBehind(epoch.lagMillis())) {
       behindUntilNanos = clock.nanos() + BEHIND_FOR_NANOS;
     }
   }

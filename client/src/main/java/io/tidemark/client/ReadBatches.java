@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the point reads that one thread makes in a row as one message for each worker. Those that a
- * worker declines go to the {@link ReadRouter}. Those that it is slow with go to other copies as
+ * worker declines go to the {@link ReadRouter}. Those that it is slow with go to other replicas as
  * well, again in batches and ever more rarely, so that slow workers do not get more work. Safe from
  * any thread.
  */
@@ -83,12 +83,12 @@ final class ReadBatches {
 
     /**
      * A message costs many times what a read does, so a worker that gets one anyway comes first.
-     * This node is never chosen: its copy has just failed to answer in place.
+     * This node is never chosen: its replica has just failed to answer in place.
      */
-    private @Nullable NodeId choose(List<NodeId> copies) {
+    private @Nullable NodeId choose(List<NodeId> replicas) {
       Batch smallest = null;
-      for (NodeId copy : copies) {
-        Batch batch = shunned.containsKey(copy) ? null : open.get(copy);
+      for (NodeId replica : replicas) {
+        Batch batch = shunned.containsKey(replica) ? null : open.get(replica);
         if (batch != null && (smallest == null || batch.results.size() < smallest.results.size())) {
           smallest = batch;
         }
@@ -99,20 +99,21 @@ final class ReadBatches {
       NodeId best = null;
       NodeId fallback = null;
       long first = ids.get();
-      for (int i = 0; i < copies.size(); i++) {
-        NodeId copy = copies.get(Math.floorMod(first + i, copies.size()));
-        if (!copy.equals(network.self()) && !network.isUnreachable(copy, Channel.REQUEST)) {
-          if (!shunned.containsKey(copy) && (best == null || loads.isClearlyBusier(best, copy))) {
-            best = copy;
+      for (int i = 0; i < replicas.size(); i++) {
+        NodeId replica = replicas.get(Math.floorMod(first + i, replicas.size()));
+        if (!replica.equals(network.self()) && !network.isUnreachable(replica, Channel.REQUEST)) {
+          if (!shunned.containsKey(replica)
+              && (best == null || loads.isClearlyBusier(best, replica))) {
+            best = replica;
           }
-          fallback = fallback == null ? copy : fallback;
+          fallback = fallback == null ? replica : fallback;
         }
       }
       if (best != null) {
         return best;
       }
-      // A copy here is better than a slow one elsewhere.
-      return copies.contains(network.self()) ? null : fallback;
+      // A replica here is better than a slow one elsewhere.
+      return replicas.contains(network.self()) ? null : fallback;
     }
   }
 

@@ -25,8 +25,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
- * Gets a read answered by some copy of its shard. Copies answer at exactly the epoch or not at all,
- * so when one is slow another can be asked too, and the first answer wins. Safe from any thread.
+ * Gets a read answered by some replica of its shard. Replicas answer at exactly the epoch or not at
+ * all, so when one is slow another can be asked too, and the first answer wins. Safe from any
+ * thread.
  */
 final class ReadRouter {
   private static final long POINT_PATIENCE_NANOS = Duration.ofMillis(150).toNanos();
@@ -34,7 +35,7 @@ final class ReadRouter {
   static final long POINT_DEADLINE_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long BULK_DEADLINE_NANOS = Duration.ofSeconds(30).toNanos();
 
-  /** How long to wait once every copy has said that it cannot answer. */
+  /** How long to wait once every replica has said that it cannot answer. */
   private static final long PAUSE_NANOS = Duration.ofMillis(30).toNanos();
 
   private final Network network;
@@ -151,7 +152,7 @@ final class ReadRouter {
     var _ = holding(stamp, () -> start(stamp, shard, request, Kind.POINT, result));
   }
 
-  /** Another copy may be asked long after the epoch would otherwise have been given up. */
+  /** Another replica may be asked long after the epoch would otherwise have been given up. */
   private CompletableFuture<byte[]> holding(Stamp stamp, Supplier<CompletableFuture<byte[]>> read) {
     Snapshot.Hold hold = lease.hold(stamp.epoch());
     CompletableFuture<byte[]> result = read.get();
@@ -195,7 +196,7 @@ final class ReadRouter {
           new SqlException(
               SqlState.SNAPSHOT_TOO_OLD,
               "epoch %d is no longer kept".formatted(read.read.stamp().epoch())));
-    } else if (read.attempts.get() % copies(read).size() == 0) {
+    } else if (read.attempts.get() % replicas(read).size() == 0) {
       read.retryNanos = clock.nanos() + PAUSE_NANOS;
     } else {
       askNext(read);
@@ -222,25 +223,29 @@ final class ReadRouter {
   }
 
   private void askNext(Pending read) {
-    List<NodeId> copies = copies(read);
+    List<NodeId> replicas = replicas(read);
     long now = clock.nanos();
     // Ever more rarely, since asking again adds to the load that may be the cause.
     long pointPatienceNanos = Math.max(POINT_PATIENCE_NANOS, (now - read.startedNanos) / 2);
     read.retryNanos = now + (read.read.bulk() ? BULK_PATIENCE_NANOS : pointPatienceNanos);
     network.send(
-        copies.get(read.attempts.getAndIncrement() % copies.size()), Channel.REQUEST, read.read);
+        replicas.get(read.attempts.getAndIncrement() % replicas.size()),
+        Channel.REQUEST,
+        read.read);
   }
 
-  /** Returns the copies to try, best first. Scans are spread; a point read stays here if it can. */
-  private List<NodeId> copies(Pending read) {
+  /**
+   * Returns the replicas to try, best first. Scans are spread; a point read stays here if it can.
+   */
+  private List<NodeId> replicas(Pending read) {
     ShardPlacement shard = feed.placement().shards().get(read.read.shard());
-    List<NodeId> copies = new ArrayList<>(shard.holders());
-    List<NodeId> inSync = copies.subList(0, shard.inSync().size());
+    List<NodeId> replicas = new ArrayList<>(shard.holders());
+    List<NodeId> inSync = replicas.subList(0, shard.inSync().size());
     boolean point = read.kind == Kind.POINT;
     int local = point ? inSync.indexOf(network.self()) : -1;
     Collections.rotate(
         inSync, local >= 0 ? -local : -inSync.indexOf(shard.leader()) - (point ? 1 : 0));
 
-    return copies;
+    return replicas;
   }
 }

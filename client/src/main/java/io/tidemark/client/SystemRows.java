@@ -129,7 +129,7 @@ final class SystemRows {
               node.state(),
               node.leader(),
               node.shardsLed(),
-              node.copiesInSync(),
+              node.replicasInSync(),
               node.detail()));
     }
     return batch(SystemRelations.NODES, rows);

@@ -154,7 +154,7 @@ class ConfirmationTest {
               none.lineage(),
               none.members(),
               none.addresses(),
-              none.minCopies(),
+              none.minReplicas(),
               none.shards(),
               none.grid());
       CommittedEpoch epoch =

@@ -164,8 +164,8 @@ final class Voter implements ReplicatedLog {
     return voters.all().contains(network.self());
   }
 
-  private void receive(NodeId from, Envelope letter) {
-    switch (letter) {
+  private void receive(NodeId from, Envelope envelope) {
+    switch (envelope) {
       case Envelope.Moved(Era era) -> moveTo(era);
       case Envelope.Knock(int era) -> compare(from, era);
       case Envelope.Within(int era, VoterMessage message) -> {

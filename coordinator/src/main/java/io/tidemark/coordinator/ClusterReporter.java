@@ -70,16 +70,17 @@ final class ClusterReporter {
     nodes.addAll(state.placement().addresses().keySet());
     nodes.addAll(workers.known());
     nodes.addAll(gateways.known());
-    nodes.removeIf(leader.steward().departures()::isGone);
-    Map<NodeId, List<ShardPlacement>> copies = new HashMap<>();
+    nodes.removeIf(leader.membershipManager().departures()::isGone);
+    Map<NodeId, List<ShardPlacement>> replicas = new HashMap<>();
     for (ShardPlacement shard : state.placement().shards()) {
       shard
           .holders()
-          .forEach(node -> copies.computeIfAbsent(node, _ -> new ArrayList<>()).add(shard));
+          .forEach(node -> replicas.computeIfAbsent(node, _ -> new ArrayList<>()).add(shard));
     }
     return new ClusterReport(
         nodes.stream()
-            .map(node -> node(node, state.placement(), copies, leader, coordinators.contains(node)))
+            .map(node ->
+                node(node, state.placement(), replicas, leader, coordinators.contains(node)))
             .toList(),
         SourceWatch.sourcesOf(state.history().newestCatalog()).stream()
             .filter(source -> !source.building())
@@ -159,7 +160,7 @@ final class ClusterReporter {
   private NodeReport node(
       NodeId node,
       Placement placement,
-      Map<NodeId, List<ShardPlacement>> copies,
+      Map<NodeId, List<ShardPlacement>> replicas,
       Leader leader,
       boolean coordinates) {
     List<Role> roles = new ArrayList<>();
@@ -173,10 +174,10 @@ final class ClusterReporter {
       roles.add(Role.GATEWAY);
     }
     Heard peer = coordinates ? peers.get(node) : null;
-    LeavingNodes leavers = leader.steward().departures();
+    LeavingNodes leavers = leader.membershipManager().departures();
     boolean peerHeard =
         peer != null && clock.nanos() - peer.atNanos < WorkerHeartbeats.SILENCE.toNanos();
-    List<ShardPlacement> own = copies.getOrDefault(node, List.of());
+    List<ShardPlacement> own = replicas.getOrDefault(node, List.of());
     int led = (int) own.stream().filter(shard -> shard.leader().equals(node)).count();
     int inSync = (int) own.stream().filter(shard -> shard.inSync().contains(node)).count();
     int missing = own.size() - inSync;
@@ -197,7 +198,7 @@ final class ClusterReporter {
       detail = peer.status.waitingFor();
     } else if (missing > 0) {
       detail = missing + " copies are not in sync";
-    } else if (inSync == 0 && leader.awaitsCopies(node)) {
+    } else if (inSync == 0 && leader.awaitsReplicas(node)) {
       detail = "it has yet to be given copies";
     } else {
       state = "up";

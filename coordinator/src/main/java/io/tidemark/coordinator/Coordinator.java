@@ -230,7 +230,7 @@ public final class Coordinator {
   private void accept(NodeId worker, WorkerStatus status, boolean direct) {
     workers.accept(worker, status, direct);
     if (leader != null) {
-      leader.herald().heard(worker, status);
+      leader.notifier().heard(worker, status);
     }
   }
 
@@ -265,7 +265,7 @@ public final class Coordinator {
     Outcome outcome = receipts.outcomeOf(id);
     if (command instanceof Command.Administer order && !(outcome instanceof Outcome.Failed)) {
       if (leader != null) {
-        leader.steward().submit(gateway, id, order);
+        leader.membershipManager().submit(gateway, id, order);
       }
     } else if (outcome != null) {
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, outcome));
@@ -290,7 +290,7 @@ public final class Coordinator {
   }
 
   private void announce() {
-    workers.setTempo(state.placement().grid().tempo());
+    workers.setTimings(state.placement().grid().timings());
     if (log != null && log.isCaughtUp()) {
       witness.announce(log.era().number(), Announcement.of(state));
     }
@@ -316,9 +316,9 @@ public final class Coordinator {
       Placement placement = state.placement();
       if (placement.version() != before.version()) {
         leader.placed(placement.generation() != before.generation());
-        leader.herald().placed(before);
+        leader.notifier().placed(before);
       } else if (record instanceof CommitLogRecord.Commit) {
-        leader.herald().committed();
+        leader.notifier().committed();
       } else if (record instanceof CommitLogRecord.StopSource stop) {
         LOG.error(
             "Source {} has stopped: {}",

@@ -53,9 +53,9 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>{@code Recovering}, at first and after a failure. It goes on to {@code Placing} once every
- *       shard has a copy of the last commit.
+ *       shard has a replica of the last commit.
  *   <li>{@code Placing}, while a placement is on its way into the log. No commit may be decided by
- *       copies that it is about to replace. A new generation then starts {@code Running}, and any
+ *       replicas that it is about to replace. A new generation then starts {@code Running}, and any
  *       other change goes back to the phase before.
  *   <li>{@code Running}, which commits epochs and moves work. A failure leads to {@code
  *       Recovering}.
@@ -82,10 +82,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final ClusterState state;
   private final WorkerHeartbeats workers;
   private final GatewayLeases gateways;
-  private final MembershipManager steward;
-  private final PlacementManager supervisor;
+  private final MembershipManager membershipManager;
+  private final PlacementManager placementManager;
   private final Broadcast broadcast;
-  private final WorkerNotifier herald;
+  private final WorkerNotifier notifier;
   private final SourceWatch watch;
   private final BackfillMeter meter;
   private final Resumptions resumptions;
@@ -124,17 +124,17 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     this.state = state;
     this.workers = workers;
     this.gateways = gateways;
-    steward = new MembershipManager(platform, log, state, workers, register);
+    membershipManager = new MembershipManager(platform, log, state, workers, register);
     Optional<RestorePoint> origin =
         state.placement().version() == 0
             ? RestorePointFile.read(platform.disk())
             : Optional.empty();
     origin.ifPresent(backup -> append(new CommitLogRecord.Restore(backup)));
-    supervisor =
+    placementManager =
         new PlacementManager(
             clock,
             workers,
-            steward.departures(),
+            membershipManager.departures(),
             origin
                 .map(backup ->
                     new PlacementManager.Formation(
@@ -142,7 +142,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
                 .orElse(formation),
             state.placement());
     broadcast = new Broadcast(platform.network(), state, workers);
-    herald = new WorkerNotifier(platform, state, workers, broadcast);
+    notifier = new WorkerNotifier(platform, state, workers, broadcast);
     watch = new SourceWatch(clock, connectors);
     meter = new BackfillMeter(state, watch);
     resumptions = new Resumptions(clock, state, watch, this::append);
@@ -160,16 +160,16 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     watch.follow(state.history().newestCatalog());
   }
 
-  WorkerNotifier herald() {
-    return herald;
+  WorkerNotifier notifier() {
+    return notifier;
   }
 
-  boolean awaitsCopies(NodeId node) {
-    return supervisor.awaitsCopies(node, state.placement());
+  boolean awaitsReplicas(NodeId node) {
+    return placementManager.awaitsReplicas(node, state.placement());
   }
 
-  MembershipManager steward() {
-    return steward;
+  MembershipManager membershipManager() {
+    return membershipManager;
   }
 
   SourceWatch watch() {
@@ -186,9 +186,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     long lagMillis = state.history().latest().lagMillis();
     List<Decision> all = new ArrayList<>();
     all.add(new Decision("lag_millis", null, lagMillis));
-    all.add(new Decision("behind", null, tempo().isBehind(lagMillis) ? 1 : 0));
+    all.add(new Decision("behind", null, timings().isBehind(lagMillis) ? 1 : 0));
     all.add(new Decision("generation", null, state.placement().generation()));
-    all.add(new Decision("patience_millis", null, stalls.patienceNanos(tempo()) / 1_000_000));
+    all.add(new Decision("patience_millis", null, stalls.patienceNanos(timings()) / 1_000_000));
     all.addAll(pacing.decisions(workers.worstStrain()));
     for (Placement.Member member : state.placement().members()) {
       all.add(new Decision("weight", member.node(), member.weight()));
@@ -196,7 +196,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     }
     for (NodeId node : workers.up()) {
       all.add(
-          new Decision("probation_seconds", node, supervisor.trust().probation(node).toSeconds()));
+          new Decision(
+              "probation_seconds", node, placementManager.trust().probation(node).toSeconds()));
     }
     return all;
   }
@@ -208,11 +209,11 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   /** Returns why no epochs commit, if the reason needs an operator or a node to come back. */
   @Nullable String obstacle() {
     Placement placement = state.placement();
-    if (driver().isPresent() && copies().lacksCopies()) {
+    if (driver().isPresent() && replicas().lacksReplicas()) {
       return "commits wait until every shard has %d copies in sync"
-          .formatted(placement.minCopies());
+          .formatted(placement.minReplicas());
     }
-    return supervisor.obstacle();
+    return placementManager.obstacle();
   }
 
   /** Logs a gateway's command, at once unless it has to wait for a source's answer. */
@@ -226,10 +227,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   void step() {
     if (!(phase instanceof Placing) && clock.nanos() - checkedNanos >= checkNanos()) {
       checkedNanos = clock.nanos();
-      herald.check();
-      steward.check(finishing());
-      gateways.forget(steward.departures()::isGone);
-      steward.succession().prefer(watch.betterPlaced());
+      notifier.check();
+      membershipManager.check(finishing());
+      gateways.forget(membershipManager.departures()::isGone);
+      membershipManager.voterChange().prefer(watch.betterPlaced());
       supervise();
       expirePins();
       writeTimers.lapsed(state, gateways::isHeard).forEach(this::append);
@@ -239,7 +240,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       case Running(EpochDriver driver) -> driver.step();
       case Abdicating(EpochDriver driver) -> {
         driver.step();
-        if (driver.hasWoundDown() && !steward.succession().proceed()) {
+        if (driver.hasWoundDown() && !membershipManager.voterChange().proceed()) {
           recover("the log was to pass to another coordinator");
         }
       }
@@ -290,12 +291,12 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     append(new CommitLogRecord.Commit(predecessor, epoch, floor, gateways.holds(history), written));
     proposed = epoch.stamp();
     meter.observe();
-    stalls.committed(driver().orElseThrow().overdueNanos(), tempo());
+    stalls.committed(driver().orElseThrow().overdueNanos(), timings());
   }
 
   @Override
-  public ReplicaIndex copies() {
-    return supervisor.index(state.placement());
+  public ReplicaIndex replicas() {
+    return placementManager.index(state.placement());
   }
 
   @Override
@@ -322,12 +323,12 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
                 between));
   }
 
-  private Timings tempo() {
-    return state.placement().grid().tempo();
+  private Timings timings() {
+    return state.placement().grid().timings();
   }
 
   private long checkNanos() {
-    return tempo().check().toNanos();
+    return timings().check().toNanos();
   }
 
   private Optional<EpochDriver> driver() {
@@ -353,13 +354,13 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private void supervise() {
     switch (phase) {
       case Recovering(String reason) -> {
-        if (!steward.succession().proceed()) {
+        if (!membershipManager.voterChange().proceed()) {
           recover(reason);
         }
       }
       case Running(EpochDriver driver) -> {
         if (canGoOn(driver)) {
-          if (steward.succession().isDue() && !copies().lacksCopies()) {
+          if (membershipManager.voterChange().isDue() && !replicas().lacksReplicas()) {
             driver.windDown();
             phase = new Abdicating(driver);
           } else {
@@ -380,18 +381,18 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     }
     loggedObstacle = obstacle;
     if (obstacle != null && state.placement().version() > 0) {
-      // While commits wait, no further notice would tell a copy that it is behind.
-      herald.committed();
+      // While commits wait, no further notice would tell a replica that it is behind.
+      notifier.committed();
     }
   }
 
   /** Starts a recovery, and returns false, if the uncommitted epochs cannot be finished. */
   private boolean canGoOn(EpochDriver driver) {
     Optional<String> trouble =
-        supervisor
+        placementManager
             .failedNode(state.placement(), driver.working())
             .map(node -> node + " failed or restarted");
-    if (trouble.isEmpty() && driver.hasBegun() && copies().lacksCopies()) {
+    if (trouble.isEmpty() && driver.hasBegun() && replicas().lacksReplicas()) {
       trouble = Optional.of("a shard has too few copies");
     }
     trouble = trouble.or(() -> judgeStall(driver));
@@ -405,13 +406,13 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
         stalls
             .judge(
                 driver.holdup().believing(workers::isPrompt),
-                tempo(),
-                supervisor.trust()::isTrusted)
+                timings(),
+                placementManager.trust()::isTrusted)
             .orElse(null);
     if (verdict == null) {
       return Optional.empty();
     }
-    verdict.culprits().forEach(supervisor.trust()::withdraw);
+    verdict.culprits().forEach(placementManager.trust()::withdraw);
     String reason =
         "epoch %d waits for %s"
             .formatted(
@@ -428,11 +429,12 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     long now = clock.nanos();
     if (now - reviewedNanos >= PlacementLimits.REVIEW.toNanos()) {
       reviewedNanos = now;
-      supervisor.review(state.placement(), tempo().isBehind(state.history().latest().lagMillis()));
+      placementManager.review(
+          state.placement(), timings().isBehind(state.history().latest().lagMillis()));
     }
     boolean grow = mayGrow && now - grownNanos > PlacementLimits.CHECKS_PER_STEP * checkNanos();
     grownNanos = grow ? now : grownNanos;
-    Placement next = supervisor.adjust(state.placement(), proposed.epoch(), grow);
+    Placement next = placementManager.adjust(state.placement(), proposed.epoch(), grow);
     if (next != null) {
       propose(next);
     }
@@ -440,7 +442,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   private void recover(String reason) {
     phase = new Recovering(reason);
-    Placement next = supervisor.recover(state.placement(), proposed);
+    Placement next = placementManager.recover(state.placement(), proposed);
     if (next != null) {
       LOG.info(
           "Starting generation {} after epoch {} on {}, because {}",

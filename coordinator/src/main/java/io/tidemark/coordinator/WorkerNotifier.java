@@ -101,7 +101,7 @@ final class WorkerNotifier {
   }
 
   private long resendNanos() {
-    return state.placement().grid().tempo().resend().toNanos();
+    return state.placement().grid().timings().resend().toNanos();
   }
 
   private ToWorker notice() {

@@ -34,7 +34,7 @@ public record ClusterReport(
       String state,
       boolean leader,
       int shardsLed,
-      int copiesInSync,
+      int replicasInSync,
       @Nullable String detail) {}
 
   /** One source. Its lag is unknown while it cannot be reached. */

@@ -5,15 +5,15 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Where each generation took over from the one before. It tells, from a copy's newest stamp alone,
- * how much of that copy is committed history, whatever announcements the copy missed.
+ * Where each generation took over from the one before. It tells, from a replica's newest stamp
+ * alone, how much of that replica is committed history, whatever announcements the replica missed.
  *
  * @param starts each generation that began at a later epoch than its predecessor, with that epoch
  */
 public record Lineage(List<Stamp> starts) {
   public static final Lineage NONE = new Lineage(List.of());
 
-  /** A copy that slept through more recoveries than this is rebuilt. */
+  /** A replica that slept through more recoveries than this is rebuilt. */
   private static final int REMEMBERED = 256;
 
   /** Adds a generation that goes on from the given committed epoch. */

@@ -4,7 +4,7 @@ package io.tidemark.protocol;
 public enum NodeVerb {
   /** Puts nodes back in service. One that was never drained or removed joins by itself. */
   ADD_NODES,
-  /** Moves all copies off the nodes. */
+  /** Moves all replicas off the nodes. */
   DRAIN_NODES,
   /** Drains the nodes, stops them and forgets them. */
   REMOVE_NODES,

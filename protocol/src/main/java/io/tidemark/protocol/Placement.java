@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import java.util.Collections;
@@ -14,7 +15,7 @@ import java.util.TreeMap;
  * @param base the committed epoch from which this generation goes on
  * @param members the processes that lead shards and read sources, from the next barrier on
  * @param addresses where each worker listens
- * @param minCopies how many copies of each shard a commit needs
+ * @param minReplicas how many replicas of each shard a commit needs
  */
 public record Placement(
     long version,
@@ -23,7 +24,7 @@ public record Placement(
     Lineage lineage,
     List<Member> members,
     SortedMap<NodeId, String> addresses,
-    int minCopies,
+    @JsonProperty("minCopies") int minReplicas,
     List<ShardPlacement> shards,
     WorkerGroups grid) {
   /** Before the cluster is first formed. */
@@ -50,7 +51,7 @@ public record Placement(
     public static final int FULL_WEIGHT = 100;
   }
 
-  /** Returns the last epoch of a copy with this head that no recovery so far has rolled back. */
+  /** Returns the last epoch of a replica with this head that no recovery so far has rolled back. */
   public long survivingEpoch(Stamp head) {
     return head.generation() >= generation
         ? head.epoch()
@@ -64,9 +65,9 @@ public record Placement(
     return news;
   }
 
-  public Placement withShards(List<ShardPlacement> others, int leastCopies) {
+  public Placement withShards(List<ShardPlacement> others, int leastReplicas) {
     return new Placement(
-        version, generation, base, lineage, members, addresses, leastCopies, others, grid);
+        version, generation, base, lineage, members, addresses, leastReplicas, others, grid);
   }
 
   public List<NodeId> memberNodes() {

@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.protocol.Placement.Member;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.runtime.codec.Stored;
@@ -36,7 +37,7 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
       long generation,
       Stamp base,
       @Nullable Lineage lineage,
-      int minCopies,
+      @JsonProperty("minCopies") int minReplicas,
       List<Member> members,
       List<NodeId> formerMembers,
       SortedMap<NodeId, String> addresses,
@@ -50,9 +51,9 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
 
     SortedMap<Integer, ShardPlacement> shards = new TreeMap<>();
     for (int shard = 0; shard < next.shards().size(); shard++) {
-      ShardPlacement copies = next.shards().get(shard);
-      if (shard >= old.shards().size() || !copies.equals(old.shards().get(shard))) {
-        shards.put(shard, copies);
+      ShardPlacement replicas = next.shards().get(shard);
+      if (shard >= old.shards().size() || !replicas.equals(old.shards().get(shard))) {
+        shards.put(shard, replicas);
       }
     }
     boolean lineageFollows =
@@ -62,7 +63,7 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
             next.generation(),
             next.base(),
             lineageFollows ? null : next.lineage(),
-            next.minCopies(),
+            next.minReplicas(),
             next.members().stream().filter(member -> !oldMembers.contains(member)).toList(),
             old.memberNodes().stream().filter(node -> !members.contains(node)).toList(),
             next.addressesSince(old),
@@ -102,11 +103,11 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
     difference.forgotten.forEach(addresses::remove);
     addresses.putAll(difference.addresses);
     List<ShardPlacement> shards = new ArrayList<>(old.shards());
-    difference.shards.forEach((shard, copies) -> {
+    difference.shards.forEach((shard, replicas) -> {
       if (shard < shards.size()) {
-        shards.set(shard, copies);
+        shards.set(shard, replicas);
       } else {
-        shards.add(copies);
+        shards.add(replicas);
       }
     });
     return new Placement(
@@ -117,7 +118,7 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
             difference.lineage, lineageAfter(old, difference.generation, difference.base)),
         List.copyOf(members.values()),
         addresses,
-        difference.minCopies,
+        difference.minReplicas,
         shards,
         Objects.requireNonNullElse(difference.grid, old.grid()));
   }

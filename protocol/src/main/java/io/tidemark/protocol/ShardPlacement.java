@@ -1,30 +1,32 @@
 package io.tidemark.protocol;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.types.NodeId;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The copies of one shard.
+ * The replicas of one shard.
  *
- * @param leader the copy that runs the dataflow, from the next barrier on
- * @param homes the nodes that should have a copy
- * @param inSync the copies that hold every committed epoch, and that each commit waits for
+ * @param leader the replica that runs the dataflow, from the next barrier on
+ * @param assigned the nodes that should have a replica
+ * @param inSync the replicas that hold every committed epoch, and that each commit waits for
  */
-public record ShardPlacement(NodeId leader, List<NodeId> homes, List<NodeId> inSync) {
-  /** How many copies a shard has when there are enough workers. */
-  public static final int COPIES = 3;
+public record ShardPlacement(
+    NodeId leader, @JsonProperty("homes") List<NodeId> assigned, List<NodeId> inSync) {
+  /** How many replicas a shard has when there are enough workers. */
+  public static final int REPLICAS = 3;
 
   /** Returns the nodes that get the shard's deltas, those in sync first. */
   public List<NodeId> holders() {
-    return Stream.concat(inSync.stream(), homes.stream()).distinct().toList();
+    return Stream.concat(inSync.stream(), assigned.stream()).distinct().toList();
   }
 
   public ShardPlacement withLeader(NodeId node) {
-    return new ShardPlacement(node, homes, inSync);
+    return new ShardPlacement(node, assigned, inSync);
   }
 
   public ShardPlacement withInSync(List<NodeId> nodes) {
-    return new ShardPlacement(leader, homes, nodes);
+    return new ShardPlacement(leader, assigned, nodes);
   }
 }

@@ -23,7 +23,7 @@ public sealed interface ShardResponse {
       implements ShardResponse {}
 
   /**
-   * This copy cannot answer at that epoch. Another may.
+   * This replica cannot answer at that epoch. Another may.
    *
    * @param collected whether that is because the epoch is no longer kept
    */

@@ -20,8 +20,8 @@ public sealed interface ToCoordinator {
    *
    * @param sequence rises within an incarnation
    * @param fault why the worker is out of service
-   * @param cold whether its process has yet to run or rehearse the dataflow
-   * @param loading whether it is still reading its copies from its disk
+   * @param cold whether its process has yet to run or warm up the dataflow
+   * @param loading whether it is still reading its replicas from its disk
    * @param placementVersion the newest placement that it has
    * @param durable what its disk holds
    * @param work its part in the newest generation that it has rolled back to
@@ -86,7 +86,7 @@ public sealed interface ToCoordinator {
     }
   }
 
-  /** Copies that are on disk up to the same head. */
+  /** Replicas that are on disk up to the same head. */
   record Holding(Stamp head, BitSet shards) {}
 
   /**
@@ -156,7 +156,7 @@ public sealed interface ToCoordinator {
   /**
    * Any node's occasional call.
    *
-   * @param era of the roster that it has
+   * @param era of the list of coordinators that it has
    * @param run names its process
    * @param stopping whether it asks for leave to stop
    */

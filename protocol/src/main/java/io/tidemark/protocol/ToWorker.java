@@ -36,7 +36,7 @@ public sealed interface ToWorker {
    * @param early whether no generation runs yet. The worker then still counts as cold afterwards,
    *     or the first to finish would get all the work.
    */
-  record Rehearse(EpochPlan plan, boolean early) implements ToWorker {}
+  record WarmUpPipelines(EpochPlan plan, boolean early) implements ToWorker {}
 
   /** Changes of the placement that are in the log. */
   record Assign(List<PlacementChange> changes) implements ToWorker {}

@@ -27,7 +27,7 @@ public record WorkerGroups(List<List<NodeId>> groups) {
   public static final int CROWDED_GROUPED_FROM = 20;
 
   /**
-   * Returns the grid of the next generation. Until the cluster has changed in size by about a
+   * Returns the groups of the next generation. Until the cluster has changed in size by about a
    * quarter, members keep their seats.
    *
    * @param members with those of one machine next to each other
@@ -69,7 +69,7 @@ public record WorkerGroups(List<List<NodeId>> groups) {
     return groups.isEmpty();
   }
 
-  public Timings tempo() {
+  public Timings timings() {
     return isDirect() ? Timings.DIRECT : Timings.grouped(groups.size());
   }
 }

@@ -13,7 +13,7 @@ class PlacementTest {
       Lineage.NONE.then(1, 0).then(2, 100).then(3, 100).then(4, 140);
 
   @Test
-  void aCopyThatMissedRollbacksKeepsOnlyWhatItsOwnGenerationCommitted() {
+  void aReplicaThatMissedRollbacksKeepsOnlyWhatItsOwnGenerationCommitted() {
     assertThat(surviving(LINEAGE, 4, new Stamp(1, 90))).isEqualTo(90);
     assertThat(surviving(LINEAGE, 4, new Stamp(1, 102))).isEqualTo(100);
     assertThat(surviving(LINEAGE, 4, new Stamp(2, 103))).isEqualTo(100);
@@ -21,12 +21,12 @@ class PlacementTest {
   }
 
   @Test
-  void aCopyOfTheCurrentGenerationKeepsAll() {
+  void aReplicaOfTheCurrentGenerationKeepsAll() {
     assertThat(surviving(LINEAGE, 4, new Stamp(4, 150))).isEqualTo(150);
   }
 
   @Test
-  void aCopyFromAForgottenGenerationKeepsNothing() {
+  void aReplicaFromAForgottenGenerationKeepsNothing() {
     Lineage lineage = Lineage.NONE;
     for (int generation = 1; generation <= 1000; generation++) {
       lineage = lineage.then(generation, 10L * generation);

@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 public interface ShardAccess {
   int shardCount();
 
-  /** Returns a reader if this process has a copy that holds the epoch, to be used in place. */
+  /** Returns a reader if this process has a replica that holds the epoch, to be used in place. */
   @Nullable ShardReader local(int shard);
 
   /**
-   * Has some copy of the shard run a request through {@link ShardRequests#read}. Other copies are
-   * tried if one fails or is slow, so a request may run more than once. The future completes on any
-   * thread, and fails with {@link SqlException}. Cancel it if the answer is no longer needed.
+   * Has some replica of the shard run a request through {@link ShardRequests#read}. Other replicas
+   * are tried if one fails or is slow, so a request may run more than once. The future completes on
+   * any thread, and fails with {@link SqlException}. Cancel it if the answer is no longer needed.
    *
    * @param bulk whether the request scans, so that it must not delay point reads
    */

@@ -20,7 +20,7 @@ final class FakeAccess implements ShardAccess {
   enum Copy {
     LOCAL,
     NONE,
-    /** A copy that loses the epoch after it has appended rows. */
+    /** A replica that loses the epoch after it has appended rows. */
     FAILING
   }
 

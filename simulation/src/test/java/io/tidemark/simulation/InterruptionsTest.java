@@ -156,7 +156,7 @@ class InterruptionsTest {
   }
 
   @Test
-  void whileCommitsWaitForCopiesNoHealthyNodeIsBlamed() {
+  void whileCommitsWaitForReplicasNoHealthyNodeIsBlamed() {
     List<NodeId> cutOff = List.of(node(4).id(), node(5).id());
 
     loseFor(15, letter -> cutOff.contains(letter.from()) != cutOff.contains(letter.to()));
@@ -180,7 +180,7 @@ class InterruptionsTest {
   }
 
   @Test
-  void afterAPowerCutNoCopyMovesBecauseItsWorkerIsSlowToLoad() {
+  void afterAPowerCutNoReplicaMovesBecauseItsWorkerIsSlowToLoad() {
     simulation.nodes().forEach(SimulatedNode::crash);
     List.of(node(4), node(5))
         .forEach(node -> node.slowLoops(name -> name.equals("copy"), Duration.ofSeconds(15)));
@@ -189,7 +189,7 @@ class InterruptionsTest {
     simulation.runFor(Duration.ofSeconds(16));
     awaitEvenLeads();
 
-    assertThat(placements).extracting(InterruptionsTest::homes).containsOnly(homes(first()));
+    assertThat(placements).extracting(InterruptionsTest::assigned).containsOnly(assigned(first()));
   }
 
   @Test
@@ -223,7 +223,7 @@ class InterruptionsTest {
                 healthy.stream()
                     .filter(node ->
                         placements.stream()
-                            .allMatch(any -> any.shards().get(number).homes().contains(node)))
+                            .allMatch(any -> any.shards().get(number).assigned().contains(node)))
                     .toList());
       }
     }
@@ -281,8 +281,8 @@ class InterruptionsTest {
     return placements.getFirst();
   }
 
-  private static List<List<NodeId>> homes(Placement placement) {
-    return placement.shards().stream().map(ShardPlacement::homes).toList();
+  private static List<List<NodeId>> assigned(Placement placement) {
+    return placement.shards().stream().map(ShardPlacement::assigned).toList();
   }
 
   private SimulatedNode victim(boolean isLeader) {

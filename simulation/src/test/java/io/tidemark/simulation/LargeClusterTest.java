@@ -53,11 +53,11 @@ class LargeClusterTest {
     simulation.network().isolate(machine(0).stream().map(SimulatedNode::id).toList());
     checkResumes("a machine with a relay was cut off");
     simulation.network().heal();
-    awaitEveryCopy();
+    awaitEveryReplica();
     machine(5).forEach(SimulatedNode::crash);
     checkResumes("a machine crashed");
     machine(5).forEach(SimulatedNode::start);
-    awaitEveryCopy();
+    awaitEveryReplica();
     machine(7).getLast().pause();
     checkResumes("a worker paused");
     for (int i = 0; i < SERVERS; i++) {
@@ -116,8 +116,8 @@ class LargeClusterTest {
     awaitEpochs(2, RESUMES_WITHIN);
   }
 
-  /** A second failure before then could leave a shard with one copy, and commits would wait. */
-  private void awaitEveryCopy() {
+  /** A second failure before then could leave a shard with one replica, and commits would wait. */
+  private void awaitEveryReplica() {
     Duration deadline = simulation.now().plus(PATIENCE);
     String sql = "SELECT name, state FROM tidemark.nodes WHERE state <> 'up'";
     do {

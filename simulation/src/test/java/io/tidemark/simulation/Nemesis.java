@@ -15,7 +15,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Brings faults about at random, several at a time. Only one node loses or damages its disk in a
- * run, though it may do so often, because two such losses at once can take all copies of an epoch.
+ * run, though it may do so often, because two such losses at once can take all replicas of an
+ * epoch.
  */
 final class Nemesis {
   /** A status and the refusal that it causes can each be two seconds late. */

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
-/** What a gateway's point reads of other nodes' copies cost in messages. */
+/** What a gateway's point reads of other nodes' replicas cost in messages. */
 class RemoteReadsTest {
   private static final int NODES = 6;
   private static final int QUERIES = 200;

@@ -29,7 +29,7 @@ final class SimulatedCluster {
 
   private final Simulation simulation;
   private final Map<NodeId, Platform> stopping = new HashMap<>();
-  private final Map<NodeId, NodeLifecycle> attendances = new HashMap<>();
+  private final Map<NodeId, NodeLifecycle> lifecycles = new HashMap<>();
   private final SortedMap<NodeId, Session> sessions = new TreeMap<>();
 
   /**
@@ -99,7 +99,7 @@ final class SimulatedCluster {
     Platform process = node.platform();
     stopping.put(node.id(), process);
     var _ =
-        attendances
+        lifecycles
             .get(node.id())
             .leave()
             .thenRun(() ->
@@ -126,18 +126,18 @@ final class SimulatedCluster {
   }
 
   private void start(NodeConfig config, Platform platform, Map<String, EventLog> logs) {
-    NodeLifecycle attendance = new NodeLifecycle(platform, config);
-    attendances.put(config.name(), attendance);
+    NodeLifecycle lifecycle = new NodeLifecycle(platform, config);
+    lifecycles.put(config.name(), lifecycle);
     Roles.start(
             config,
             platform,
             new LogConnectors(logs, platform.clock()),
-            attendance,
+            lifecycle,
             /* warmedUp= */ false)
         .ifPresent(gateway ->
             sessions.put(config.name(), new Session(gateway, platform.newLoop("session"))));
     var _ =
-        attendance
+        lifecycle
             .removed()
             .thenRun(() ->
                 stop(

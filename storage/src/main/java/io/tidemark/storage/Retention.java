@@ -6,8 +6,8 @@ import java.util.function.Predicate;
 /**
  * What the commit log says must stay readable.
  *
- * @param committed the latest committed epoch. It counts for a copy only if that copy's own chain
- *     of deltas contains this very stamp.
+ * @param committed the latest committed epoch. It counts for a replica only if that replica's own
+ *     chain of deltas contains this very stamp.
  * @param floor every epoch from this one on stays readable
  * @param pins so do these, which are sorted
  * @param isDropped tells the tables that no readable epoch has a use for

@@ -4,7 +4,7 @@ import io.tidemark.types.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's copy of one shard: an unbroken chain of deltas, of which the newest may not be
+ * This node's replica of one shard: an unbroken chain of deltas, of which the newest may not be
  * committed. Changes come from one thread at a time, though not always the same one. Snapshots and
  * exports may be used from any thread meanwhile.
  *
@@ -14,7 +14,7 @@ public interface Shard {
   /** Returns the stamp of the newest delta. */
   Stamp head();
 
-  /** Returns the writer of the open epoch, for the copy that leads. */
+  /** Returns the writer of the open epoch, for the replica that leads. */
   ShardWriter writer();
 
   /** Closes the open epoch, which becomes the head, and queues it for the disk. */
@@ -30,22 +30,25 @@ public interface Shard {
   void rollBackTo(long epoch);
 
   /**
-   * Returns a reader of exactly this committed epoch, or null if this copy does not hold it: it is
-   * behind, has another generation's epoch of that number, or has collected it. This is cheap and
-   * holds nothing back. If the epoch is collected later, the reader throws {@link EpochGone}.
+   * Returns a reader of exactly this committed epoch, or null if this replica does not hold it: it
+   * is behind, has another generation's epoch of that number, or has collected it. This is cheap
+   * and holds nothing back. If the epoch is collected later, the reader throws {@link EpochGone}.
    */
   @Nullable ShardReader snapshot(Stamp committed);
 
   /**
-   * Starts to send another copy what it lacks, pinned versions included. That is the deltas after
-   * {@code theirHead} if this copy still has them, and otherwise the whole shard.
+   * Starts to send another replica what it lacks, pinned versions included. That is the deltas
+   * after {@code theirHead} if this replica still has them, and otherwise the whole shard.
    *
-   * @param theirHead the other copy's head, a committed stamp
-   * @param committed a stamp that this copy holds. The export ends at a committed epoch no earlier.
+   * @param theirHead the other replica's head, a committed stamp
+   * @param committed a stamp that this replica holds. The export ends at a committed epoch no
+   *     earlier.
    */
   Export export(Stamp theirHead, Stamp committed);
 
-  /** Starts to take in an export. Nothing else may change this copy until the import is closed. */
+  /**
+   * Starts to take in an export. Nothing else may change this replica until the import is closed.
+   */
   Import beginImport();
 
   /** The sending side of a transfer. Its calls may read the disk. */
@@ -59,7 +62,7 @@ public interface Shard {
 
   /**
    * The receiving side. Its calls may write the disk. If it is closed early or the node crashes,
-   * the copy is left whole at some committed epoch.
+   * the replica is left whole at some committed epoch.
    */
   interface Import extends AutoCloseable {
     void accept(byte[] chunk);

@@ -17,7 +17,7 @@ public interface ShardReader {
   /**
    * Appends up to {@code limit} rows, and returns how many. Fewer than the limit means the end. An
    * ordered table is scanned in key order. Any other takes only {@link KeyRange#ALL} and has an
-   * order that depends on the keys alone, so a scan can go on at another copy.
+   * order that depends on the keys alone, so a scan can go on at another replica.
    *
    * @param after the last key of the previous page, or null at the start
    */
@@ -82,7 +82,7 @@ public interface ShardReader {
 
   /**
    * Returns a reader for one thread of only the rows that differ between this epoch and an earlier
-   * one. It throws {@link EpochGone} if this copy does not hold that.
+   * one. It throws {@link EpochGone} if this replica does not hold that.
    *
    * @param before whether it shows them as the earlier epoch has them
    */

@@ -6,23 +6,23 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All copies of shards on one node, with their files and compaction. Safe from any thread. After a
- * restart each copy is back at a head no earlier than its last sync, or, if its files are damaged,
- * at an earlier one or missing.
+ * All replicas of shards on one node, with their files and compaction. Safe from any thread. After
+ * a restart each replica is back at a head no earlier than its last sync, or, if its files are
+ * damaged, at an earlier one or missing.
  */
 public interface Store extends AutoCloseable {
-  /** Returns the shards that have a copy here. */
+  /** Returns the shards that have a replica here. */
   BitSet shards();
 
   @Nullable Shard shard(int shard);
 
-  /** Creates an empty copy at {@link Stamp#ORIGIN}, in place of any other. */
+  /** Creates an empty replica at {@link Stamp#ORIGIN}, in place of any other. */
   Shard create(int shard);
 
   void remove(int shard);
 
   /**
-   * Makes durable all that was done to any copy before this call, with one fsync that concurrent
+   * Makes durable all that was done to any replica before this call, with one fsync that concurrent
    * calls share. The future fails with {@link StorageFailure}, and then so do all later ones.
    */
   CompletableFuture<Void> sync();
@@ -36,7 +36,7 @@ public interface Store extends AutoCloseable {
 
   long memoryBudgetBytes();
 
-  /** Visits every copy, but takes no lock. */
+  /** Visits every replica, but takes no lock. */
   Usage usage();
 
   /** Returns {@link Usage#pressure}, without the visits. */

@@ -6,14 +6,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Which of a store's copies have ever had rows of each table, and when each table last changed in
- * any of them. It speaks for a copy at every epoch that the copy has held before the question was
- * asked. Safe from any thread.
+ * Which of a store's replicas have ever had rows of each table, and when each table last changed in
+ * any of them. It speaks for a replica at every epoch that the replica has held before the question
+ * was asked. Safe from any thread.
  */
 public final class TableDirectory {
   private final Map<TableId, Entry> entries = new ConcurrentHashMap<>();
 
-  /** Nothing is known of changes up to this epoch, since a copy came whole or a table went. */
+  /** Nothing is known of changes up to this epoch, since a replica came whole or a table went. */
   private final AtomicLong unknownUntil = new AtomicLong();
 
   /** Earlier epochs may have tables that have been forgotten. */
@@ -24,8 +24,10 @@ public final class TableDirectory {
     volatile long changedEpoch;
   }
 
-  /** Notes that a copy has come with everything up to an epoch. Its tables are noted as changed. */
-  public void copyAdded(long epoch) {
+  /**
+   * Notes that a replica has come with everything up to an epoch. Its tables are noted as changed.
+   */
+  public void replicaAdded(long epoch) {
     unknownUntil.accumulateAndGet(epoch, Math::max);
   }
 
@@ -42,12 +44,14 @@ public final class TableDirectory {
 
   /** Forgets a table whose relation no epoch from this one on has. */
   public void dropped(TableId table, long epoch) {
-    copyAdded(epoch);
+    replicaAdded(epoch);
     completeFrom.accumulateAndGet(epoch, Math::max);
     entries.remove(table);
   }
 
-  /** Adds those of so many shards to a set whose copies may have rows of the table at an epoch. */
+  /**
+   * Adds those of so many shards to a set whose replicas may have rows of the table at an epoch.
+   */
   public void addShardsWith(TableId table, long epoch, int shardCount, BitSet shards) {
     Entry entry = entries.get(table);
     if (epoch < completeFrom.get()) {
@@ -59,7 +63,7 @@ public final class TableDirectory {
     }
   }
 
-  /** Returns an epoch after which the table has changed in no copy. It may not be committed. */
+  /** Returns an epoch after which the table has changed in no replica. It may not be committed. */
   public long lastChange(TableId table) {
     Entry entry = entries.get(table);
     return Math.max(unknownUntil.get(), entry == null ? 0 : entry.changedEpoch);

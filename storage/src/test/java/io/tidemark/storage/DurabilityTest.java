@@ -182,7 +182,7 @@ class DurabilityTest extends StoreStory {
   }
 
   @Test
-  void anyDamagedByteLeavesTheCopyOlderOrMissingButNeverWrong() {
+  void anyDamagedByteLeavesTheReplicaOlderOrMissingButNeverWrong() {
     Rows.put(shard(), STOCK, "filler", "x".repeat(20_000));
     commit();
     Rows.put(shard(), STOCK, "filler", null);

@@ -162,7 +162,7 @@ class EvictionTest {
   }
 
   @Test
-  void aDamagedBlockIsNeverReturnedAndTakesTheStoreOutOfServiceUntilItDropsTheCopy() {
+  void aDamagedBlockIsNeverReturnedAndTakesTheStoreOutOfServiceUntilItDropsTheReplica() {
     write(STOCK, KEYS, "old");
     settle();
     node.machine

@@ -7,13 +7,13 @@ import io.tidemark.types.Stamp;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Epochs that change few of a node's copies, or none. */
+/** Epochs that change few of a node's replicas, or none. */
 class QuietEpochsTest extends StoreStory {
   private static final int SHARDS = 200;
   private static final int EPOCHS = 30;
 
   @Test
-  void anUnchangedCopyCostsTheLogAFewBytes() {
+  void anUnchangedReplicaCostsTheLogAFewBytes() {
     long before = run(-1);
 
     assertThat(node.store.usage().logBytes() - before).isLessThan(3L * SHARDS * EPOCHS);

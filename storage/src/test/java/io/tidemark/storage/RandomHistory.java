@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 
 /**
  * Three stores under a random history of epochs, commits, pins, recoveries and faults. Each
- * readable epoch of each copy must equal its model, and every copy in service must hold all that is
- * retained.
+ * readable epoch of each replica must equal its model, and every replica in service must hold all
+ * that is retained.
  */
 final class RandomHistory {
   private static final int SHARDS = 2;

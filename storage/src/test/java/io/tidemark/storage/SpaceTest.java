@@ -72,7 +72,7 @@ class SpaceTest extends StoreStory {
   }
 
   @Test
-  void aCopyThatGetsNoDeltasDoesNotHoldTheLog() {
+  void aReplicaThatGetsNoDeltasDoesNotHoldTheLog() {
     IntStream.range(0, SHARDS).forEach(node.store::create);
     churn(20, SHARDS);
     Shard stuck = node.store.shard(SHARDS - 1);

@@ -41,7 +41,7 @@ class TableDirectoryTest extends StoreStory {
   }
 
   @Test
-  void copiesThatComeWholeAreListedAfterATransferAndAfterARestart() {
+  void replicasThatComeWholeAreListedAfterATransferAndAfterARestart() {
     Rows.putAll(shard(), STOCK, Rows.keys(25_000), key -> key.repeat(10));
     Stamp filled = commit();
     commit();

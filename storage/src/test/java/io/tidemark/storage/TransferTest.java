@@ -14,7 +14,7 @@ class TransferTest extends StoreStory {
   private final Shard target = other.store.create(0);
 
   @Test
-  void aCopyThatWasAwayBrieflyGetsOnlyItsMissingDeltas() {
+  void aReplicaThatWasAwayBrieflyGetsOnlyItsMissingDeltas() {
     assertThat(TestNode.transfer(shard(), target, fill())).isGreaterThan(2_000_000);
     Rows.put(shard(), STOCK, "lamp", "5");
     commit();
@@ -27,7 +27,7 @@ class TransferTest extends StoreStory {
   }
 
   @Test
-  void aNewCopyGetsThePinnedVersionsAndKeepsThemThroughARestart() {
+  void aNewReplicaGetsThePinnedVersionsAndKeepsThemThroughARestart() {
     Rows.put(shard(), STOCK, "item 1", "old");
     Stamp pin = commit();
     TestNode.transfer(shard(), target, fill(pin.epoch()));

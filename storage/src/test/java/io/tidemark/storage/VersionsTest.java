@@ -48,7 +48,7 @@ class VersionsTest extends StoreStory {
   }
 
   @Test
-  void aCopyThatAlwaysTrailsTheCommitsStillCollects() {
+  void aReplicaThatAlwaysTrailsTheCommitsStillCollects() {
     for (int epoch = 1; epoch <= 20; epoch++) {
       node.store.retain(new Retention(new Stamp(1, epoch + 3), epoch + 3, new long[0], _ -> false));
       seal();
@@ -119,7 +119,7 @@ class VersionsTest extends StoreStory {
   }
 
   @Test
-  void aRemovedCopyAnswersNoMore() {
+  void aRemovedReplicaAnswersNoMore() {
     Rows.put(shard(), STOCK, "lamp", "5");
     ShardReader reader = shard().snapshot(commit());
     node.store.remove(0);

@@ -20,13 +20,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A worker in one generation: it rolls its copies back to the base, and then takes part. */
+/** A worker in one generation: it rolls its replicas back to the base, and then takes part. */
 final class Generation {
   private final WorkerContext context;
   private final ShardRequests requests;
   private final Transfers transfers;
   private Placement placement;
-  private @Nullable ReplicaManager copies;
+  private @Nullable ReplicaManager replicas;
   private @Nullable EpochPipeline pipeline;
 
   Generation(
@@ -41,8 +41,8 @@ final class Generation {
     return placement.generation();
   }
 
-  GenerationScope tenure() {
-    return context.tenure();
+  GenerationScope scope() {
+    return context.scope();
   }
 
   Transfers transfers() {
@@ -50,8 +50,8 @@ final class Generation {
   }
 
   /** Returns null until the rollback is on disk. */
-  @Nullable ReplicaManager copies() {
-    return copies;
+  @Nullable ReplicaManager replicas() {
+    return replicas;
   }
 
   /** Rolls back and starts. Nothing of an earlier generation may still be running. */
@@ -67,7 +67,7 @@ final class Generation {
     for (int i = 0; i < lanes; i++) {
       int index = i;
       Lane lane = context.lanes().get(index);
-      tenure()
+      scope()
           .run(
               lane.loop(),
               () -> {
@@ -75,12 +75,12 @@ final class Generation {
                   rollBack(entered, shards[next]);
                 }
                 if (!member) {
-                  lane.intake().clear();
+                  lane.workerSources().clear();
                 }
-                tenure()
+                scope()
                     .onControlLoop(() -> {
                       if (--lanesLeft[0] == 0) {
-                        tenure()
+                        scope()
                             .afterSync(
                                 context.store(), () -> start(incarnation, member, onBaseMissing));
                       }
@@ -91,8 +91,8 @@ final class Generation {
 
   void place(Placement next) {
     placement = next;
-    if (copies != null) {
-      copies.place(next);
+    if (replicas != null) {
+      replicas.place(next);
     }
     if (pipeline != null && !leads(Dataflow.SINGLETON_SHARD)) {
       pipeline.dropWaitingWrites();
@@ -116,8 +116,8 @@ final class Generation {
         }
       }
       case DataMessage.Deltas deltas -> {
-        if (copies != null) {
-          copies.receive(deltas.deltas());
+        if (replicas != null) {
+          replicas.receive(deltas.deltas());
         }
       }
     }
@@ -130,26 +130,26 @@ final class Generation {
   }
 
   void committed(ToWorker.Committed notice) {
-    if (notice.generation() != number() || copies == null) {
+    if (notice.generation() != number() || replicas == null) {
       return;
     }
     // Far behind, the tables will be fresh sooner with this worker back at work than without.
-    Timings tempo = placement.grid().tempo();
-    copies.committed(
+    Timings timings = placement.grid().timings();
+    replicas.committed(
         notice.stamp(),
-        tempo.isBehind(notice.lagMillis()) && !tempo.isFarBehind(notice.lagMillis()));
+        timings.isBehind(notice.lagMillis()) && !timings.isFarBehind(notice.lagMillis()));
     if (pipeline != null) {
       pipeline.committed(notice.stamp().epoch());
     }
   }
 
   ToCoordinator.Work work() {
-    if (copies == null) {
+    if (replicas == null) {
       return ToCoordinator.Work.idle(0, List.of());
     }
     return pipeline == null
-        ? ToCoordinator.Work.idle(number(), copies.awaitedLeaders())
-        : pipeline.work(copies.awaitedLeaders(), copies.owedStep());
+        ? ToCoordinator.Work.idle(number(), replicas.awaitedLeaders())
+        : pipeline.work(replicas.awaitedLeaders(), replicas.owedStep());
   }
 
   private boolean leads(int shard) {
@@ -157,18 +157,18 @@ final class Generation {
   }
 
   private void rollBack(Placement entered, int shard) {
-    Shard copy = context.shard(shard);
-    long surviving = entered.survivingEpoch(copy.head());
+    Shard replica = context.shard(shard);
+    long surviving = entered.survivingEpoch(replica.head());
     if (surviving == 0) {
       context.store().create(shard);
     } else {
-      copy.rollBackTo(surviving);
+      replica.rollBackTo(surviving);
     }
   }
 
   private void start(long incarnation, boolean member, Runnable onBaseMissing) {
     ReplicaManager started = new ReplicaManager(context, placement, transfers);
-    copies = started;
+    replicas = started;
     boolean holdsBase =
         IntStream.range(0, placement.shards().size())
             .filter(shard -> member && leads(shard))

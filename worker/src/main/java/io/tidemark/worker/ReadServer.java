@@ -115,7 +115,7 @@ final class ReadServer {
     if (queue.offer(job, read.large())) {
       return;
     }
-    // A scan may have come a long way, so it tries another copy, or this one later.
+    // A scan may have come a long way, so it tries another replica, or this one later.
     Outcome refusal =
         new Outcome.Failed(
             SqlState.INSUFFICIENT_RESOURCES, "too many reads wait for a disk; try again later");
@@ -138,7 +138,7 @@ final class ReadServer {
         : new ShardResponse.Answer(read.id(), outcome, strained);
   }
 
-  /** Returns null if this copy cannot answer. */
+  /** Returns null if this replica cannot answer. */
   private @Nullable Outcome run(
       Stamp stamp, int shard, byte[] request, UnaryOperator<ShardReader> manner) {
     try {
@@ -146,8 +146,8 @@ final class ReadServer {
       if (reader != null) {
         IntFunction<@Nullable ShardReader> others =
             other -> {
-              ShardReader copy = worker.snapshot(other, stamp);
-              return copy == null ? null : manner.apply(copy);
+              ShardReader replica = worker.snapshot(other, stamp);
+              return replica == null ? null : manner.apply(replica);
             };
         return new Outcome.Done(requests.read(request, manner.apply(reader), others));
       }

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Opens a worker's store, and opens it again after each failure. That keeps what is intact, and
- * other copies repair the rest. It belongs to the control loop.
+ * other replicas repair the rest. It belongs to the control loop.
  */
 final class StoreKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(StoreKeeper.class);

@@ -71,7 +71,7 @@ public final class Worker {
   private final Connectors connectors;
   private final StoreKeeper keeper;
   private final Loop control;
-  private final Loop copyLoop;
+  private final Loop transferLoop;
   private final Ticker ticker;
   private final List<Lane> lanes;
   private final Utilisation utilisation;
@@ -98,20 +98,23 @@ public final class Worker {
     warm = settings.warmedUp();
     control = platform.newLoop("worker");
     ticker = new Ticker(control, platform.clock(), this::tick);
-    copyLoop = platform.newBulkLoop("copy");
+    transferLoop = platform.newBulkLoop("copy");
     keeper =
         new StoreKeeper(
-            Stores.opener(platform, settings.storeBytes()), control, copyLoop, this::serve);
+            Stores.opener(platform, settings.storeBytes()), control, transferLoop, this::serve);
     utilisation = new Utilisation(platform.clock());
     uplink = new CoordinatorLink(platform, control, () -> settings.roster().get().coordinators());
     reports =
         new StatusReports(platform.clock(), control, uplink, settings, utilisation, this::standing);
-    SharedSources intake = new SharedSources(connectors, platform.clock(), settings.lanes());
+    SharedSources workerSources = new SharedSources(connectors, platform.clock(), settings.lanes());
     Overruns overruns = new Overruns(platform.clock());
     lanes =
         IntStream.range(0, settings.lanes())
             .mapToObj(i ->
-                new Lane(utilisation.measure(platform.newLaneLoop("lane-" + i)), intake, overruns))
+                new Lane(
+                    utilisation.measure(platform.newLaneLoop("lane-" + i)),
+                    workerSources,
+                    overruns))
             .toList();
     random = platform.newRandom();
     copyRandom = platform.newRandom();
@@ -125,13 +128,13 @@ public final class Worker {
     worker.keeper.open();
     platform.offerProbe(worker.control, worker::obstacle);
     worker.control.execute(() -> worker.ticker.within(TICK));
-    worker.reports.start(worker.copyLoop, worker.keeper::store);
+    worker.reports.start(worker.transferLoop, worker.keeper::store);
     return worker;
   }
 
   /**
-   * Returns a reader of a local copy that holds a committed epoch, or null. It never waits for the
-   * disk, and is safe from any thread.
+   * Returns a reader of a local replica that holds a committed epoch, or null. It never waits for
+   * the disk, and is safe from any thread.
    */
   public @Nullable ShardReader snapshotInMemory(int shard, Stamp stamp) {
     ShardReader reader = snapshot(shard, stamp);
@@ -146,8 +149,8 @@ public final class Worker {
 
   @Nullable ShardReader snapshot(int shard, Stamp stamp) {
     Store open = keeper.store();
-    Shard copy = open == null ? null : open.shard(shard);
-    return copy == null ? null : copy.snapshot(stamp);
+    Shard replica = open == null ? null : open.shard(shard);
+    return replica == null ? null : replica.snapshot(stamp);
   }
 
   boolean isCollected(long epoch) {
@@ -171,7 +174,7 @@ public final class Worker {
     NodeId self = network.self();
     long behind =
         placement.shards().stream()
-            .filter(shard -> shard.homes().contains(self) && !shard.inSync().contains(self))
+            .filter(shard -> shard.assigned().contains(self) && !shard.inSync().contains(self))
             .count();
     return behind == 0 ? "" : behind + " copies are not in sync";
   }
@@ -205,11 +208,11 @@ public final class Worker {
 
   private void inGeneration(Consumer<Generation> action) {
     Generation current = generation;
-    if (current != null && !current.tenure().hasEnded()) {
+    if (current != null && !current.scope().hasEnded()) {
       try {
         action.accept(current);
       } catch (StorageFailure e) {
-        current.tenure().end();
+        current.scope().end();
         reportFailure(e);
       }
     }
@@ -231,7 +234,7 @@ public final class Worker {
         reports.changed();
       }
       case ToWorker.Assign(var changes) -> place(PlacementChange.apply(placement, changes));
-      case ToWorker.Rehearse(EpochPlan plan, boolean early) -> rehearse(plan, early);
+      case ToWorker.WarmUpPipelines(EpochPlan plan, boolean early) -> warmUp(plan, early);
       case ToWorker.Barrier barrier -> {
         setResting(barrier.resting());
         warm = true;
@@ -244,7 +247,7 @@ public final class Worker {
     }
   }
 
-  private void rehearse(EpochPlan plan, boolean early) {
+  private void warmUp(EpochPlan plan, boolean early) {
     if (!warm && rehearsal == null) {
       Runnable ended =
           () -> {
@@ -287,9 +290,9 @@ public final class Worker {
                 cause -> abandonGeneration(next.generation(), cause)),
             reports::changed);
     Generation entering =
-        new Generation(context, next, requests, new Transfers(context, copyLoop, copyRandom));
+        new Generation(context, next, requests, new Transfers(context, transferLoop, copyRandom));
     leaveGeneration(() ->
-        entering.tenure().onControlLoop(() -> entering.enter(incarnation, this::renewIncarnation)));
+        entering.scope().onControlLoop(() -> entering.enter(incarnation, this::renewIncarnation)));
     generation = entering;
   }
 
@@ -298,10 +301,11 @@ public final class Worker {
     Generation leaving = generation;
     generation = null;
     if (leaving != null) {
-      leaving.tenure().end();
-      copyLoop.execute(leaving.transfers()::close);
+      leaving.scope().end();
+      transferLoop.execute(leaving.transfers()::close);
     }
-    List<Loop> loops = Stream.concat(lanes.stream().map(Lane::loop), Stream.of(copyLoop)).toList();
+    List<Loop> loops =
+        Stream.concat(lanes.stream().map(Lane::loop), Stream.of(transferLoop)).toList();
     AtomicInteger left = new AtomicInteger(loops.size());
     loops.forEach(loop ->
         loop.execute(() -> {
@@ -344,9 +348,9 @@ public final class Worker {
 
   private Duration tick() {
     inGeneration(current -> {
-      ReplicaManager copies = current.copies();
-      if (copies != null) {
-        copies.tick();
+      ReplicaManager replicas = current.replicas();
+      if (replicas != null) {
+        replicas.tick();
       }
     });
     return resting ? RESTING_TICK : TICK;
@@ -354,9 +358,9 @@ public final class Worker {
 
   private StatusReports.Standing standing() {
     Generation current = generation;
-    ReplicaManager copies = current == null ? null : current.copies();
-    if (copies != null) {
-      durable = copies.durable();
+    ReplicaManager replicas = current == null ? null : current.replicas();
+    if (replicas != null) {
+      durable = replicas.durable();
     }
     return new StatusReports.Standing(
         incarnation,

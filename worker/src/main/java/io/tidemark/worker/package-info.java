@@ -1,4 +1,4 @@
-/** Runs epochs for the shards it leads and keeps copies of others. */
+/** Runs epochs for the shards it leads and keeps replicas of others. */
 @NullMarked
 package io.tidemark.worker;
 

@@ -27,7 +27,7 @@ final class Replacements {
         history.answersByEpoch(Query.versioned()).stream()
             .filter(read -> read.rows().length > 0)
             .toList();
-    checkSuccession(reads, finding);
+    checkVoterChange(reads, finding);
     checkOutcomes(history, reads, finding);
   }
 
@@ -41,7 +41,7 @@ final class Replacements {
         .isPresent();
   }
 
-  private static void checkSuccession(List<Read> byEpoch, Finding finding) {
+  private static void checkVoterChange(List<Read> byEpoch, Finding finding) {
     Set<Long> seen = new HashSet<>();
     Read before = null;
     for (Read read : byEpoch) {

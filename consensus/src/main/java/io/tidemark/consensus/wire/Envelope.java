@@ -12,6 +12,6 @@ public sealed interface Envelope {
   /** Names the sender's era, so that whichever side is behind hears of the later one. */
   record Knock(int era) implements Envelope {}
 
-  /** Answers a letter of an earlier era. */
+  /** Answers an envelope of an earlier era. */
   record Moved(Era era) implements Envelope {}
 }

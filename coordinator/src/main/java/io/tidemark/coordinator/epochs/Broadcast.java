@@ -15,7 +15,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Sends one message to many workers: in a grid, once to each group, whose relay hands it on. */
+/**
+ * Sends one message to many workers: in a cluster with groups, once to each group, whose relay
+ * hands it on.
+ */
 public final class Broadcast {
   /** So few get a message directly, which is how a repeat gets past a broken link. */
   private static final int FEW = 2;

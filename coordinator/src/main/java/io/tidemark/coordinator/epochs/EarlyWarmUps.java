@@ -20,7 +20,7 @@ import java.util.Set;
 
 /**
  * Has cold workers run the views' code while a generation waits for the last of them to load its
- * copies. Otherwise the first epoch would load that code, and take seconds.
+ * replicas. Otherwise the first epoch would load that code, and take seconds.
  */
 public final class EarlyWarmUps {
   private final Network network;
@@ -47,7 +47,8 @@ public final class EarlyWarmUps {
     invited.addAll(cold);
     EpochPlan plan = planAfter(state.history().latest());
     if (!plan.feeds().isEmpty()) {
-      cold.forEach(node -> network.send(node, Channel.WORKER, new ToWorker.Rehearse(plan, true)));
+      cold.forEach(
+          node -> network.send(node, Channel.WORKER, new ToWorker.WarmUpPipelines(plan, true)));
     }
   }
 

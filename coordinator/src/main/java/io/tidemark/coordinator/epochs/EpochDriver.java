@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Drives one generation: sends barriers, and commits each epoch once every member has sealed it and
- * every in-sync copy has it on disk. A generation has one driver ever, so an epoch has one plan.
+ * every in-sync replica has it on disk. A generation has one driver ever, so an epoch has one plan.
  * Each barrier can bring the newest placement's members and leaders into force.
  */
 public final class EpochDriver {
@@ -78,9 +78,9 @@ public final class EpochDriver {
   private boolean windingDown;
   private boolean lastClosed;
 
-  /** Where the driver's records go, and whose copies they wait for. */
+  /** Where the driver's records go, and whose replicas they wait for. */
   public interface Commits {
-    ReplicaIndex copies();
+    ReplicaIndex replicas();
 
     void commit(Stamp predecessor, CommittedEpoch epoch, List<RelationId> written);
 
@@ -230,7 +230,7 @@ public final class EpochDriver {
 
   /** Describes what the next step waits for. */
   public StallDetector.Holdup holdup() {
-    List<NodeId> inSync = commits.copies().inSyncNodes();
+    List<NodeId> inSync = commits.replicas().inSyncNodes();
     Epoch due = epochs.peekFirst();
     long overdueNanos = overdueNanos();
     if (overdueNanos == 0) {
@@ -265,8 +265,8 @@ public final class EpochDriver {
 
   /** Does whatever is due. */
   public void step() {
-    if (commits.copies().lacksCopies()) {
-      // A copy that is built now would lack the deltas of any epoch that was sealed meanwhile.
+    if (commits.replicas().lacksReplicas()) {
+      // A replica that is built now would lack the deltas of any epoch that was sealed meanwhile.
       restartDeadline();
       return;
     }
@@ -281,21 +281,21 @@ public final class EpochDriver {
     if (epochs.isEmpty() ? allHaveStored() : isTimeToClose(epochs.getLast())) {
       sendBarrier();
     }
-    if (clock.nanos() - resentNanos > tempo().resend().toNanos()) {
+    if (clock.nanos() - resentNanos > timings().resend().toNanos()) {
       resendBarriers();
     }
   }
 
   private boolean allHaveStored() {
-    return storing.allMatch(commits.copies().inSyncNodes(), this::hasStored);
+    return storing.allMatch(commits.replicas().inSyncNodes(), this::hasStored);
   }
 
-  /** Returns whether a node is in this generation, with its copies of the next epoch on disk. */
+  /** Returns whether a node is in this generation, with its replicas of the next epoch on disk. */
   private boolean hasStored(NodeId node) {
     if (workers.work(node, generation) == null) {
       return false;
     }
-    BitSet lacking = (BitSet) requireNonNull(commits.copies().inSync().get(node)).clone();
+    BitSet lacking = (BitSet) requireNonNull(commits.replicas().inSync().get(node)).clone();
     lacking.andNot(workers.holding(node, state.placement(), proposed.epoch() + 1));
     return epochs.isEmpty() || lacking.isEmpty();
   }
@@ -319,7 +319,7 @@ public final class EpochDriver {
     watch.follow(state.history().newestCatalog());
     return windingDown
         || isAwaited(open)
-        || !commits.copies().unsettled().isEmpty()
+        || !commits.replicas().unsettled().isEmpty()
         || (open.opener.resting() && workers.haveEventsIn(open.planned.plan().stamp()))
         || open.planned.plan().feeds().stream().anyMatch(this::hasUnread);
   }
@@ -364,16 +364,16 @@ public final class EpochDriver {
             plan,
             reassigns ? assignment : null,
             cadence.isQuiet() && !lastClosed,
-            Duration.ofNanos(cadence.lengthNanos(tempo(), pacing)));
+            Duration.ofNanos(cadence.lengthNanos(timings(), pacing)));
     epochs.add(new Epoch(planned, barrier, assignment, List.copyOf(addressees), clock.nanos()));
     broadcast.send(addressees, barrier);
-    inviteToRehearse(planned);
+    inviteToWarmUp(planned);
   }
 
-  private void inviteToRehearse(EpochPlanner.Planned planned) {
+  private void inviteToWarmUp(EpochPlanner.Planned planned) {
     EpochPlan plan = planned.plan();
     ToWorker invitation =
-        new ToWorker.Rehearse(
+        new ToWorker.WarmUpPipelines(
             new EpochPlan(
                 plan.stamp(), planned.catalog(), plan.eventBudget(), plan.feeds(), List.of()),
             false);
@@ -388,7 +388,7 @@ public final class EpochDriver {
   private void resendBarriers() {
     resentNanos = clock.nanos();
     for (Epoch epoch : epochs) {
-      if (resentNanos - epoch.openedNanos > tempo().resend().toNanos()) {
+      if (resentNanos - epoch.openedNanos > timings().resend().toNanos()) {
         broadcast.send(unopened(epoch), epoch.opener);
       }
     }
@@ -404,8 +404,8 @@ public final class EpochDriver {
         .toList();
   }
 
-  private Timings tempo() {
-    return assignment.grid().tempo();
+  private Timings timings() {
+    return assignment.grid().timings();
   }
 
   private boolean tryCommit(Epoch epoch) {
@@ -422,7 +422,7 @@ public final class EpochDriver {
           clock.nanos(),
           epoch.results.stream().mapToInt(EpochResult::mostEvents).max().orElse(0),
           epoch.planned.plan(),
-          tempo().overhead());
+          timings().overhead());
     }
     if (!allHaveStored()) {
       return false;
@@ -439,9 +439,9 @@ public final class EpochDriver {
         next,
         epoch.results.stream().flatMap(result -> result.written().stream()).toList());
     proposed = next;
-    pacing.trailing(next.lagMillis(), tempo(), clock.nanos());
+    pacing.trailing(next.lagMillis(), timings(), clock.nanos());
     proposedNanos = clock.nanos();
-    cadence.committed(proposedNanos - epoch.closedNanos, tempo());
+    cadence.committed(proposedNanos - epoch.closedNanos, timings());
     if (!next.builds().isEmpty()
         || next.errors().stream().anyMatch(ViewError::passes)
         || epoch.results.stream()

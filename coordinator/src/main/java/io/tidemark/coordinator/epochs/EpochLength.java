@@ -30,15 +30,16 @@ final class EpochLength {
   }
 
   /** Learns from an epoch that was committed this long after its barrier. */
-  void committed(long tookNanos, Timings tempo) {
+  void committed(long tookNanos, Timings timings) {
     // Epochs that queue behind each other only add their fixed cost and their wait.
-    // The last quarter of the time, in which copies catch up, can overlap the next epoch's stages.
-    stagesNanos = Math.min(tempo.longestEpoch().toNanos(), (stagesNanos + tookNanos * 3 / 4) / 2);
+    // The last quarter of the time, in which replicas catch up, can overlap the next epoch's
+    // stages.
+    stagesNanos = Math.min(timings.longestEpoch().toNanos(), (stagesNanos + tookNanos * 3 / 4) / 2);
   }
 
   /** Returns the length of an epoch that somebody needs. */
-  long lengthNanos(Timings tempo, EpochSizer pacing) {
-    return Math.max(stagesNanos, pacing.leastLength(tempo).toNanos());
+  long lengthNanos(Timings timings, EpochSizer pacing) {
+    return Math.max(stagesNanos, pacing.leastLength(timings).toNanos());
   }
 
   /** Returns the length of one that nobody needs, which was opened at this time. */

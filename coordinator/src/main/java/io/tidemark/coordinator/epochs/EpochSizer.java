@@ -32,18 +32,18 @@ public final class EpochSizer {
   }
 
   /** Takes note of the lag of an epoch that commits. */
-  void trailing(long millis, Timings tempo, long nowNanos) {
-    behind = tempo.isBehind(millis);
-    deepBacklog = tempo.isFarBehind(millis);
-    builds.trailing(tempo.isBehind(millis) ? millis : 0, nowNanos);
+  void trailing(long millis, Timings timings, long nowNanos) {
+    behind = timings.isBehind(millis);
+    deepBacklog = timings.isFarBehind(millis);
+    builds.trailing(timings.isBehind(millis) ? millis : 0, nowNanos);
   }
 
   /** Returns how long an epoch is at least. Behind, its fixed cost matters more than its delay. */
-  Duration leastLength(Timings tempo) {
+  Duration leastLength(Timings timings) {
     Duration least =
-        behind && tempo.epoch().compareTo(PlacementLimits.BEHIND_EPOCH) < 0
+        behind && timings.epoch().compareTo(PlacementLimits.BEHIND_EPOCH) < 0
             ? PlacementLimits.BEHIND_EPOCH
-            : tempo.epoch();
+            : timings.epoch();
     return deepBacklog ? least.multipliedBy(2) : least;
   }
 

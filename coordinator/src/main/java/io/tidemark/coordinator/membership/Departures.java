@@ -18,14 +18,14 @@ public final class Departures implements LeavingNodes {
   private final Network network;
   private final ClusterState state;
   private final NodeRegistry register;
-  private final VoterChange succession;
+  private final VoterChange voterChange;
 
   public Departures(
-      Network network, ClusterState state, NodeRegistry register, VoterChange succession) {
+      Network network, ClusterState state, NodeRegistry register, VoterChange voterChange) {
     this.network = network;
     this.state = state;
     this.register = register;
-    this.succession = succession;
+    this.voterChange = voterChange;
   }
 
   @Override
@@ -70,13 +70,13 @@ public final class Departures implements LeavingNodes {
     Set<NodeId> needed = new HashSet<>();
     for (ShardPlacement shard : state.placement().shards()) {
       long staying = staying(shard);
-      if (staying >= state.placement().minCopies()) {
+      if (staying >= state.placement().minReplicas()) {
         needed.addAll(shard.inSync());
       } else if (staying > 0) {
         needed.add(shard.leader());
       }
     }
-    if (!succession.heirs().isEmpty()) {
+    if (!voterChange.heirs().isEmpty()) {
       needed.add(network.self());
     }
     return needed;

@@ -20,7 +20,7 @@ public final class MembershipManager {
   private final ReplicatedLog log;
   private final ClusterState state;
   private final NodeRegistry register;
-  private final VoterChange succession;
+  private final VoterChange voterChange;
   private final Departures departures;
   private final NodeCommands administration;
 
@@ -34,13 +34,13 @@ public final class MembershipManager {
     this.log = log;
     this.state = state;
     this.register = register;
-    succession = new VoterChange(platform, log, state, register);
-    departures = new Departures(network, state, register, succession);
+    voterChange = new VoterChange(platform, log, state, register);
+    departures = new Departures(network, state, register, voterChange);
     administration = new NodeCommands(state, register, workers, departures);
   }
 
-  public VoterChange succession() {
-    return succession;
+  public VoterChange voterChange() {
+    return voterChange;
   }
 
   public Departures departures() {
@@ -49,7 +49,7 @@ public final class MembershipManager {
 
   /** Does whatever is due, given the former members whose last epochs have yet to commit. */
   public void check(Set<NodeId> finishing) {
-    succession.prepare();
+    voterChange.prepare();
     departures.answer(finishing);
     register.seek(state.placement().addresses());
   }

@@ -156,14 +156,14 @@ public final class NodeCommands {
     long serving =
         workers.up().stream()
             .filter(node -> !departures.isDeparting(node))
-            .limit(ShardPlacement.COPIES)
+            .limit(ShardPlacement.REPLICAS)
             .count();
-    long copies = Math.max(serving, state.placement().shards().getFirst().homes().size());
+    long replicas = Math.max(serving, state.placement().shards().getFirst().assigned().size());
     long remaining = workers.up().stream().filter(node -> !next.isDeparting(node)).count();
-    if (remaining < copies) {
+    if (remaining < replicas) {
       throw refusal(
           "each shard has %d copies, and only %d running workers would remain; start another first"
-              .formatted(copies, remaining));
+              .formatted(replicas, remaining));
     }
   }
 

@@ -32,9 +32,9 @@ final class LeadMoves {
   }
 
   /**
-   * Returns the trusted workers that are fit to lead: members, and those that have all their copies
-   * and have warmed up. When all are cold alike, as after a power cut, that is not held against
-   * any.
+   * Returns the trusted workers that are fit to lead: members, and those that have all their
+   * replicas and have warmed up. When all are cold alike, as after a power cut, that is not held
+   * against any.
    */
   Set<NodeId> ready(Placement placement, List<ShardPlacement> shards) {
     List<NodeId> trusted = workers.up().stream().filter(trust::isTrusted).toList();
@@ -45,7 +45,9 @@ final class LeadMoves {
     Set<NodeId> holding = new HashSet<>();
     for (ShardPlacement shard : shards) {
       holding.addAll(shard.inSync());
-      shard.homes().stream().filter(node -> !shard.inSync().contains(node)).forEach(ready::remove);
+      shard.assigned().stream()
+          .filter(node -> !shard.inSync().contains(node))
+          .forEach(ready::remove);
     }
     ready.retainAll(holding);
     for (Member member : placement.members()) {
@@ -57,7 +59,7 @@ final class LeadMoves {
   }
 
   /**
-   * Replaces the leaders that are not among their shard's best copies, and no others.
+   * Replaces the leaders that are not among their shard's best replicas, and no others.
    *
    * @param canLead which workers could take a lead at all
    */
@@ -66,13 +68,14 @@ final class LeadMoves {
     List<List<NodeId>> candidates = new ArrayList<>();
     for (ShardPlacement shard : shards) {
       List<NodeId> fit = fit(shard, ready, canLead);
-      candidates.add(fit.contains(shard.leader()) ? List.of(shard.leader()) : atHome(shard, fit));
+      candidates.add(
+          fit.contains(shard.leader()) ? List.of(shard.leader()) : assignedHere(shard, fit));
     }
     return led(
         shards, LeaderPlacer.choose(leaders(shards), candidates, weights::of), shards.size());
   }
 
-  /** Takes one step towards leads that match the weights and lie at their shards' homes. */
+  /** Takes one step towards leads that match the weights and lie on their assigned workers. */
   List<ShardPlacement> level(Placement placement, Set<NodeId> ready, Predicate<NodeId> canLead) {
     List<ShardPlacement> shards = placement.shards();
     Map<NodeId, Integer> weighed =
@@ -82,7 +85,7 @@ final class LeadMoves {
       return shards;
     }
     List<List<NodeId>> candidates =
-        shards.stream().map(shard -> atHome(shard, fit(shard, ready, canLead))).toList();
+        shards.stream().map(shard -> assignedHere(shard, fit(shard, ready, canLead))).toList();
     List<ShardPlacement> next =
         led(
             shards,
@@ -92,7 +95,7 @@ final class LeadMoves {
     return next;
   }
 
-  /** Returns the shard's copies in sync, less those that are a worse choice than another. */
+  /** Returns the shard's replicas in sync, less those that are a worse choice than another. */
   private List<NodeId> fit(ShardPlacement shard, Set<NodeId> ready, Predicate<NodeId> canLead) {
     List<NodeId> fit =
         shard.inSync().stream()
@@ -104,13 +107,14 @@ final class LeadMoves {
   }
 
   /** A shard that has moved to newcomers only may keep its leader until one has a full weight. */
-  private List<NodeId> atHome(ShardPlacement shard, List<NodeId> fit) {
+  private List<NodeId> assignedHere(ShardPlacement shard, List<NodeId> fit) {
     boolean leaderMayStay =
         !leavers.isDeparting(shard.leader())
-            && shard.homes().stream().allMatch(home -> weights.of(home) < Member.FULL_WEIGHT);
+            && shard.assigned().stream()
+                .allMatch(assignee -> weights.of(assignee) < Member.FULL_WEIGHT);
     return prefer(
         fit,
-        node -> shard.homes().contains(node) || (leaderMayStay && node.equals(shard.leader())));
+        node -> shard.assigned().contains(node) || (leaderMayStay && node.equals(shard.leader())));
   }
 
   private static List<ShardPlacement> led(

@@ -12,7 +12,7 @@ public final class PlacementLimits {
   /** How often weights and the readers of partitions are reviewed. */
   public static final Duration REVIEW = Duration.ofSeconds(1);
 
-  /** Copies are admitted, and leads moved, on one of the leader's checks in this many. */
+  /** Replicas are admitted, and leads moved, on one of the leader's checks in this many. */
   public static final int CHECKS_PER_STEP = 6;
 
   /** One step moves about one in this many of the leads, or of the partitions. */
@@ -38,16 +38,18 @@ public final class PlacementLimits {
 
   public static final Duration LONGEST_PROBATION = Duration.ofMinutes(30);
 
-  /** How long copies wait for a node that is down or left out before they are rebuilt elsewhere. */
+  /**
+   * How long replicas wait for a node that is down or left out before they are rebuilt elsewhere.
+   */
   public static final Duration REBUILD_AFTER = Duration.ofSeconds(20);
 
-  /** A worker that has been loading its copies for this long is taken to hang, and to be down. */
+  /** A worker that has been loading its replicas for this long is taken to hang, and to be down. */
   public static final Duration LONGEST_LOAD = Duration.ofMinutes(5);
 
   /** Workers that are started together come up within this time, and should share one plan. */
   public static final Duration GATHER = Duration.ofSeconds(2);
 
-  /** After all have started again, how long the first to load their copies wait for the last. */
+  /** After all have started again, how long the first to load their replicas wait for the last. */
   public static final Duration COLD_GATHER = Duration.ofSeconds(6);
 
   /** How long an epoch may wait for a node that is at work. A rollback only starts that again. */

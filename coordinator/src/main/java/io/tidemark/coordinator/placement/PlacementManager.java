@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Works out the leader's next placement from the workers' reports. {@link RecoveryRules} says which
- * copies count, {@link Reassignment} where they should be, and {@link LeadMoves} which of them
+ * replicas count, {@link Reassignment} where they should be, and {@link LeadMoves} which of them
  * lead.
  */
 public final class PlacementManager {
@@ -92,8 +92,8 @@ public final class PlacementManager {
     return index;
   }
 
-  /** Returns whether a worker without copies may yet be given some. */
-  public boolean awaitsCopies(NodeId node, Placement placement) {
+  /** Returns whether a worker without replicas may yet be given some. */
+  public boolean awaitsReplicas(NodeId node, Placement placement) {
     return workers.isUp(node) && !rehoming.accountsFor(node, index(placement));
   }
 
@@ -128,7 +128,7 @@ public final class PlacementManager {
     if (old.shards().isEmpty()) {
       return form(base);
     }
-    RecoveryRules rules = new RecoveryRules(old.minCopies(), trust::isTrusted);
+    RecoveryRules rules = new RecoveryRules(old.minReplicas(), trust::isTrusted);
     Function<NodeId, BitSet> holdings = workers.holdings(old, base.epoch());
     List<NodeId> up = workers.up();
     List<ShardPlacement> shards = new ArrayList<>();
@@ -168,22 +168,22 @@ public final class PlacementManager {
    * Returns the next placement of the same generation, or null if nothing is to change.
    *
    * @param committedEpoch the latest epoch whose commit is in the log or on its way there
-   * @param grow whether to admit copies, move homes and level leads, and not only drop what is
+   * @param grow whether to admit replicas, reassign them and level leads, and not only drop what is
    *     unfit
    */
   public @Nullable Placement adjust(Placement old, long committedEpoch, boolean grow) {
-    ReplicaIndex copies = index(old);
-    RecoveryRules rules = new RecoveryRules(old.minCopies(), trust::isTrusted);
+    ReplicaIndex replicas = index(old);
+    RecoveryRules rules = new RecoveryRules(old.minReplicas(), trust::isTrusted);
     Function<NodeId, BitSet> holdings = workers.holdings(old, committedEpoch);
     List<ShardPlacement> shards = new ArrayList<>(withLeadsMoved(old, grow));
-    List<List<NodeId>> homes = grow ? rehoming.homes(old, copies) : copies.homes();
+    List<List<NodeId>> assigned = grow ? rehoming.assigned(old, replicas) : replicas.assigned();
     BitSet doubtful = new BitSet();
-    if (!homes.equals(copies.homes())) {
-      doubtful.set(0, homes.size());
+    if (!assigned.equals(replicas.assigned())) {
+      doubtful.set(0, assigned.size());
     } else if (grow) {
-      doubtful.or(copies.unsettled());
+      doubtful.or(replicas.unsettled());
     }
-    copies
+    replicas
         .inSync()
         .forEach((node, expected) -> {
           BitSet lacking = (BitSet) expected.clone();
@@ -198,7 +198,7 @@ public final class PlacementManager {
                 shard,
                 rules.adjust(
                     shards.get(shard),
-                    homes.get(shard),
+                    assigned.get(shard),
                     holds(holdings, shard, committedEpoch),
                     grow)));
     SortedMap<NodeId, String> addresses = grow ? addresses(old) : old.addresses();
@@ -230,8 +230,8 @@ public final class PlacementManager {
   /**
    * A new leader waits a moment for workers of which it cannot tell yet whether they will be up.
    * That saves catching up a slow starter, and a second recovery for the former leader's worker.
-   * When all have just started, it waits longer for those that load their copies, since the others
-   * would need their share of the CPUs to catch up.
+   * When all have just started, it waits longer for those that load their replicas, since the
+   * others would need their share of the CPUs to catch up.
    */
   private boolean awaitsStarters(Placement old) {
     if (gatheringSinceNanos.isEmpty()) {
@@ -261,18 +261,18 @@ public final class PlacementManager {
       return null;
     }
     weights.startEqual(up);
-    List<List<NodeId>> homes =
+    List<List<NodeId>> assigned =
         rehoming.spread(Collections.nCopies(formation.shards(), List.of()), up);
     List<NodeId> leaders =
-        LeaderPlacer.choose(homes.stream().map(List::getFirst).toList(), homes, weights::of);
+        LeaderPlacer.choose(assigned.stream().map(List::getFirst).toList(), assigned, weights::of);
     List<ShardPlacement> shards =
-        IntStream.range(0, homes.size())
-            .mapToObj(i -> new ShardPlacement(leaders.get(i), homes.get(i), homes.get(i)))
+        IntStream.range(0, assigned.size())
+            .mapToObj(i -> new ShardPlacement(leaders.get(i), assigned.get(i), assigned.get(i)))
             .toList();
     if (base.equals(Stamp.ORIGIN)) {
       return nextGeneration(Placement.NONE, base, shards, new RecoveryRules(1, trust::isTrusted));
     }
-    // Each shard of a backup lies on some worker, as if it had been that shard's last copy.
+    // Each shard of a backup lies on some worker, as if it had been that shard's last replica.
     Placement restored = recover(Placement.NONE.withShards(shards, Math.min(2, up.size())), base);
     weights.startEqual(up);
     return restored;
@@ -307,7 +307,7 @@ public final class PlacementManager {
         lineage,
         members,
         addresses,
-        rules.minCopiesWith(shards),
+        rules.minReplicasWith(shards),
         shards,
         old.grid().next(byMachine, formation.groupedFrom()));
   }
@@ -324,13 +324,13 @@ public final class PlacementManager {
   private SortedMap<NodeId, String> addresses(Placement old) {
     SortedMap<NodeId, String> addresses = new TreeMap<>(old.addresses());
     workers.up().forEach(node -> addresses.put(node, workers.status(node).address()));
-    ReplicaIndex copies = index(old);
+    ReplicaIndex replicas = index(old);
     addresses
         .keySet()
         .removeIf(node ->
             leavers.isRemoved(node)
-                && !copies.homeNodes().contains(node)
-                && !copies.inSync().containsKey(node));
+                && !replicas.assignedNodes().contains(node)
+                && !replicas.inSync().containsKey(node));
     return addresses;
   }
 

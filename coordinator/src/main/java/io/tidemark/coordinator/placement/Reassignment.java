@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** Decides when copies move to other workers, and which workers may take them. */
+/** Decides when replicas move to other workers, and which workers may take them. */
 final class Reassignment {
   private final Clock clock;
   private final WorkerHeartbeats workers;
@@ -27,7 +27,7 @@ final class Reassignment {
   private final Set<NodeId> known = new HashSet<>();
   private long joinedNanos;
 
-  /** Homes that are right for the sites. */
+  /** Assignments that are right for the sites. */
   private List<List<NodeId>> settled = List.of();
 
   Reassignment(Clock clock, WorkerHeartbeats workers, LeavingNodes leavers, ReliableWorkers trust) {
@@ -38,12 +38,12 @@ final class Reassignment {
     this.joinedNanos = clock.nanos();
   }
 
-  /** Returns the homes that each shard should have now. */
-  List<List<NodeId>> homes(Placement placement, ReplicaIndex copies) {
-    // A worker that is loading its copies will be up sooner than they could be rebuilt.
+  /** Returns the assigned workers that each shard should have now. */
+  List<List<NodeId>> assigned(Placement placement, ReplicaIndex replicas) {
+    // A worker that is loading its replicas will be up sooner than they could be rebuilt.
     downSinceNanos.keySet().removeIf(node -> workers.isUp(node) || workers.isLoading(node));
     Set<NodeId> awaited = new HashSet<>();
-    for (NodeId node : copies.homeNodes()) {
+    for (NodeId node : replicas.assignedNodes()) {
       if (!workers.isUp(node)
           && !leavers.isDeparting(node)
           && downNanos(node) < PlacementLimits.REBUILD_AFTER.toNanos()) {
@@ -53,46 +53,46 @@ final class Reassignment {
     List<NodeId> usable = usable(placement);
     observe(usable);
     boolean nowhereElse =
-        usable.size() < ShardPlacement.COPIES
-            && copies.homeNodes().containsAll(usable)
-            && copies.homeNodes().size() <= ShardPlacement.COPIES;
+        usable.size() < ShardPlacement.REPLICAS
+            && replicas.assignedNodes().containsAll(usable)
+            && replicas.assignedNodes().size() <= ShardPlacement.REPLICAS;
     if (nowhereElse || usable.isEmpty()) {
-      return copies.homes();
+      return replicas.assigned();
     }
     boolean gathering = clock.nanos() - joinedNanos < PlacementLimits.GATHER.toNanos();
     return awaited.isEmpty() && !gathering
-        ? spread(copies.homes(), usable)
-        : unblock(placement, copies, usable);
+        ? spread(replicas.assigned(), usable)
+        : unblock(placement, replicas, usable);
   }
 
   /** Rebuilds only the shards for which commits wait. The others can wait for their nodes. */
   private List<List<NodeId>> unblock(
-      Placement placement, ReplicaIndex copies, List<NodeId> usable) {
+      Placement placement, ReplicaIndex replicas, List<NodeId> usable) {
     Predicate<NodeId> isExpected =
         node -> workers.isUp(node) || downNanos(node) < PlacementLimits.GATHER.toNanos();
     int[] blocked =
-        copies.unsettled().stream()
+        replicas.unsettled().stream()
             .filter(number -> {
               ShardPlacement shard = placement.shards().get(number);
-              return shard.holders().stream().filter(isExpected).count() < placement.minCopies();
+              return shard.holders().stream().filter(isExpected).count() < placement.minReplicas();
             })
             .toArray();
     if (blocked.length == 0) {
-      return copies.homes();
+      return replicas.assigned();
     }
-    List<List<NodeId>> spread = spread(copies.homes(), usable);
-    List<List<NodeId>> homes = new ArrayList<>(copies.homes());
-    IntStream.of(blocked).forEach(shard -> homes.set(shard, spread.get(shard)));
-    return homes;
+    List<List<NodeId>> spread = spread(replicas.assigned(), usable);
+    List<List<NodeId>> assigned = new ArrayList<>(replicas.assigned());
+    IntStream.of(blocked).forEach(shard -> assigned.set(shard, spread.get(shard)));
+    return assigned;
   }
 
   private long downNanos(NodeId node) {
     return clock.nanos() - downSinceNanos.computeIfAbsent(node, _ -> clock.nanos());
   }
 
-  /** Returns whether these homes have been planned with the node in mind. */
-  boolean accountsFor(NodeId node, ReplicaIndex copies) {
-    return sites.containsKey(node) && settled.equals(copies.homes());
+  /** Returns whether this assignment has been planned with the node in mind. */
+  boolean accountsFor(NodeId node, ReplicaIndex replicas) {
+    return sites.containsKey(node) && settled.equals(replicas.assigned());
   }
 
   List<List<NodeId>> spread(List<List<NodeId>> current, List<NodeId> usable) {
@@ -115,7 +115,7 @@ final class Reassignment {
                 !leavers.isDeparting(node)
                     && trust.probation(node).compareTo(PlacementLimits.REBUILD_AFTER) < 0)
             .toList();
-    return staying.size() >= placement.shards().getFirst().homes().size()
+    return staying.size() >= placement.shards().getFirst().assigned().size()
         ? staying
         : up.stream()
             .filter(node -> !leavers.isRemoved(node) || placement.addresses().containsKey(node))

@@ -8,19 +8,19 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rules that say which copies of a shard are in sync, and so whether data survives. A copy
+ * The rules that say which replicas of a shard are in sync, and so whether data survives. A replica
  * counts only for what its node has shown that its disk holds, so an empty or old disk is never
  * promoted, whatever the placement says of it.
  *
- * @param minCopies how many copies a commit needs
+ * @param minReplicas how many replicas a commit needs
  * @param isTrusted false for a node that commits should not wait for if they can help it
  */
-record RecoveryRules(int minCopies, Predicate<NodeId> isTrusted) {
+record RecoveryRules(int minReplicas, Predicate<NodeId> isTrusted) {
   /**
-   * Returns the copies that a new generation starts with, or null if no running node has one.
+   * Returns the replicas that a new generation starts with, or null if no running node has one.
    *
    * @param holds whether a node is up and has shown the last committed epoch of this shard
-   * @param up all running workers, since a restored or abandoned copy may be on any of them
+   * @param up all running workers, since a restored or abandoned replica may be on any of them
    */
   @Nullable ShardPlacement survivors(
       ShardPlacement shard, Predicate<NodeId> holds, List<NodeId> up) {
@@ -30,13 +30,13 @@ record RecoveryRules(int minCopies, Predicate<NodeId> isTrusted) {
   }
 
   /**
-   * Returns the copies within a generation. Those that lack the last committed epoch are dropped.
-   * One that has moved is given up only once all the shard's homes are in sync.
+   * Returns the replicas within a generation. Those that lack the last committed epoch are dropped.
+   * One that has moved is given up only once all the shard's assigned replicas are in sync.
    *
-   * @param admit whether copies that have caught up may join
+   * @param admit whether replicas that have caught up may join
    */
   ShardPlacement adjust(
-      ShardPlacement shard, List<NodeId> homes, Predicate<NodeId> holds, boolean admit) {
+      ShardPlacement shard, List<NodeId> assigned, Predicate<NodeId> holds, boolean admit) {
     NodeId leader = shard.leader();
     List<NodeId> inSync =
         new ArrayList<>(
@@ -46,19 +46,19 @@ record RecoveryRules(int minCopies, Predicate<NodeId> isTrusted) {
     if (!inSync.contains(leader)) {
       inSync.add(leader);
     }
-    if (inSync.containsAll(homes) && homes.size() >= minCopies) {
-      inSync.removeIf(node -> !homes.contains(node) && !node.equals(leader));
+    if (inSync.containsAll(assigned) && assigned.size() >= minReplicas) {
+      inSync.removeIf(node -> !assigned.contains(node) && !node.equals(leader));
     }
-    return new ShardPlacement(leader, homes, inSync);
+    return new ShardPlacement(leader, assigned, inSync);
   }
 
-  /** Once every shard has had two copies, no commit is ever made with fewer. */
-  int minCopiesWith(List<ShardPlacement> shards) {
-    return shards.stream().allMatch(shard -> shard.inSync().size() >= 2) ? 2 : minCopies;
+  /** Once every shard has had two replicas, no commit is ever made with fewer. */
+  int minReplicasWith(List<ShardPlacement> shards) {
+    return shards.stream().allMatch(shard -> shard.inSync().size() >= 2) ? 2 : minReplicas;
   }
 
   private List<NodeId> trusted(List<NodeId> valid) {
     List<NodeId> trusted = valid.stream().filter(isTrusted).toList();
-    return trusted.size() < minCopies ? valid : trusted;
+    return trusted.size() < minReplicas ? valid : trusted;
   }
 }

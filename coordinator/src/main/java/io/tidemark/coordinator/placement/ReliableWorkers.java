@@ -6,7 +6,7 @@ import java.time.Duration;
 
 /**
  * Which running workers the cluster relies on. The others lead nothing, and commits do not wait for
- * their copies unless they must. A restart gives a worker a new chance.
+ * their replicas unless they must. A restart gives a worker a new chance.
  */
 public final class ReliableWorkers {
   private final WorkerHeartbeats workers;

@@ -10,50 +10,52 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** One placement by node, so that checking it costs a step for each node and not for each copy. */
+/**
+ * One placement by node, so that checking it costs a step for each node and not for each replica.
+ */
 public final class ReplicaIndex {
   private final long version;
-  private final List<List<NodeId>> homes;
+  private final List<List<NodeId>> assigned;
   private final SortedMap<NodeId, BitSet> inSync = new TreeMap<>();
-  private final SortedSet<NodeId> homeNodes = new TreeSet<>();
+  private final SortedSet<NodeId> assignedNodes = new TreeSet<>();
   private final BitSet unsettled = new BitSet();
   private final List<NodeId> inSyncNodes;
-  private final boolean lacksCopies;
+  private final boolean lacksReplicas;
 
   ReplicaIndex(Placement placement) {
     version = placement.version();
-    homes = placement.shards().stream().map(ShardPlacement::homes).toList();
-    for (int shard = 0; shard < homes.size(); shard++) {
-      ShardPlacement copies = placement.shards().get(shard);
-      homeNodes.addAll(copies.homes());
-      for (NodeId node : copies.inSync()) {
+    assigned = placement.shards().stream().map(ShardPlacement::assigned).toList();
+    for (int shard = 0; shard < assigned.size(); shard++) {
+      ShardPlacement replicas = placement.shards().get(shard);
+      assignedNodes.addAll(replicas.assigned());
+      for (NodeId node : replicas.inSync()) {
         inSync.computeIfAbsent(node, _ -> new BitSet()).set(shard);
       }
       unsettled.set(
           shard,
-          copies.inSync().size() != copies.homes().size()
-              || !copies.inSync().containsAll(copies.homes()));
+          replicas.inSync().size() != replicas.assigned().size()
+              || !replicas.inSync().containsAll(replicas.assigned()));
     }
     inSyncNodes = List.copyOf(inSync.keySet());
-    lacksCopies =
+    lacksReplicas =
         placement.shards().stream()
-            .anyMatch(shard -> shard.inSync().size() < placement.minCopies());
+            .anyMatch(shard -> shard.inSync().size() < placement.minReplicas());
   }
 
   long version() {
     return version;
   }
 
-  /** Returns each shard's homes. */
-  List<List<NodeId>> homes() {
-    return homes;
+  /** Returns each shard's assigned workers. */
+  List<List<NodeId>> assigned() {
+    return assigned;
   }
 
-  SortedSet<NodeId> homeNodes() {
-    return homeNodes;
+  SortedSet<NodeId> assignedNodes() {
+    return assignedNodes;
   }
 
-  /** Returns the shards of which each node has a copy in sync. */
+  /** Returns the shards of which each node has a replica in sync. */
   public SortedMap<NodeId, BitSet> inSync() {
     return inSync;
   }
@@ -63,12 +65,12 @@ public final class ReplicaIndex {
     return inSyncNodes;
   }
 
-  /** Returns whether some shard has too few copies in sync for a commit. */
-  public boolean lacksCopies() {
-    return lacksCopies;
+  /** Returns whether some shard has too few replicas in sync for a commit. */
+  public boolean lacksReplicas() {
+    return lacksReplicas;
   }
 
-  /** Returns the shards whose copies in sync are not exactly those at their homes. */
+  /** Returns the shards whose replicas in sync are not exactly the assigned ones. */
   public BitSet unsettled() {
     return unsettled;
   }

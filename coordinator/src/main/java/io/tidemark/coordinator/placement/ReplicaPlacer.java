@@ -18,20 +18,20 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads the copies of shards over zones, machines and workers, in that order of width, and moves
- * as few as it can. Shards that have the same homes form a copy set and move in runs, so there stay
- * few sets, and few combinations of failures that take all copies of a shard.
+ * Spreads the replicas of shards over zones, machines and workers, in that order of width, and
+ * moves as few as it can. Shards that have the same assigned workers form a replica set and move in
+ * runs, so there stay few sets, and few combinations of failures that take all replicas of a shard.
  */
 final class ReplicaPlacer {
   /** About how many sets a worker is in, and so over how many others its failure is spread. */
   private static final int SETS_PER_WORKER = 6;
 
-  /** Sharing a machine is worse than sharing a zone with both other copies. */
-  private static final int SAME_MACHINE = ShardPlacement.COPIES;
+  /** Sharing a machine is worse than sharing a zone with both other replicas. */
+  private static final int SAME_MACHINE = ShardPlacement.REPLICAS;
 
   private final List<Host> hosts = new ArrayList<>();
-  private final Map<List<Host>, CopySet> sets = new LinkedHashMap<>();
-  private final int copies;
+  private final Map<List<Host>, ReplicaSet> sets = new LinkedHashMap<>();
+  private final int replicas;
   private final double fairLoad;
   private final int longestRun;
   private int moves;
@@ -44,7 +44,7 @@ final class ReplicaPlacer {
     final int number;
     final int zone;
     final int machine;
-    final SequencedSet<CopySet> sets = new LinkedHashSet<>();
+    final SequencedSet<ReplicaSet> sets = new LinkedHashSet<>();
     int load;
 
     Host(NodeId node, int number, int zone, int machine) {
@@ -59,11 +59,11 @@ final class ReplicaPlacer {
     }
   }
 
-  private static final class CopySet {
+  private static final class ReplicaSet {
     final List<Host> hosts;
     final Deque<Integer> shards = new ArrayDeque<>();
 
-    CopySet(List<Host> hosts) {
+    ReplicaSet(List<Host> hosts) {
       this.hosts = hosts;
     }
 
@@ -82,42 +82,42 @@ final class ReplicaPlacer {
       hosts.add(new Host(node, hosts.size(), zone, machine));
       byNode.put(node, hosts.getLast());
     });
-    copies = Math.min(ShardPlacement.COPIES, hosts.size());
-    fairLoad = (double) copies * current.size() / hosts.size();
-    longestRun = Math.ceilDiv(copies * current.size(), hosts.size() * SETS_PER_WORKER);
+    replicas = Math.min(ShardPlacement.REPLICAS, hosts.size());
+    fairLoad = (double) replicas * current.size() / hosts.size();
+    longestRun = Math.ceilDiv(replicas * current.size(), hosts.size() * SETS_PER_WORKER);
     for (int shard = 0; shard < current.size(); shard++) {
       add(shard, current.get(shard).stream().filter(byNode::containsKey).map(byNode::get).toList());
     }
   }
 
   /**
-   * Returns each shard's homes. Given its own result, it changes nothing.
+   * Returns each shard's assigned workers. Given its own result, it changes nothing.
    *
    * @param sites the workers to use, at least one
    */
   static List<List<NodeId>> spread(List<List<NodeId>> current, SortedMap<NodeId, Site> sites) {
-    ReplicaPlacer homes = new ReplicaPlacer(current, sites);
-    homes.fill();
-    for (int before = -1; before != homes.moves; ) {
-      before = homes.moves;
-      homes.separate();
-      homes.level();
+    ReplicaPlacer assigned = new ReplicaPlacer(current, sites);
+    assigned.fill();
+    for (int before = -1; before != assigned.moves; ) {
+      before = assigned.moves;
+      assigned.separate();
+      assigned.level();
     }
     List<List<NodeId>> result = new ArrayList<>(Collections.nCopies(current.size(), List.of()));
-    for (CopySet set : homes.sets.values()) {
+    for (ReplicaSet set : assigned.sets.values()) {
       List<NodeId> nodes = set.hosts.stream().map(host -> host.node).toList();
       set.shards.forEach(shard -> result.set(shard, nodes));
     }
     return result;
   }
 
-  /** Gives every shard all its copies. */
+  /** Gives every shard all its replicas. */
   private void fill() {
-    for (CopySet set : List.copyOf(sets.values())) {
-      while (set.hosts.size() < copies && !set.shards.isEmpty()) {
+    for (ReplicaSet set : List.copyOf(sets.values())) {
+      while (set.hosts.size() < replicas && !set.shards.isEmpty()) {
         List<Host> chosen = new ArrayList<>(set.hosts);
         int run = longestRun;
-        while (chosen.size() < copies) {
+        while (chosen.size() < replicas) {
           chosen.add(best(chosen));
           run = Math.min(run, room(chosen.getLast()));
         }
@@ -126,9 +126,9 @@ final class ReplicaPlacer {
     }
   }
 
-  /** Moves copies that share a machine or a zone without need. */
+  /** Moves replicas that share a machine or a zone without need. */
   private void separate() {
-    for (CopySet set : List.copyOf(sets.values())) {
+    for (ReplicaSet set : List.copyOf(sets.values())) {
       for (Host from : set.hosts.stream().sorted(busiestFirst()).toList()) {
         List<Host> others = set.without(from);
         while (!set.shards.isEmpty() && closeness(from, others) > 0) {
@@ -142,7 +142,7 @@ final class ReplicaPlacer {
     }
   }
 
-  /** Always takes from the fullest worker, so that no copy moves twice. */
+  /** Always takes from the fullest worker, so that no replica moves twice. */
   private void level() {
     List<Host> givers = new ArrayList<>(hosts);
     while (!givers.isEmpty()) {
@@ -154,9 +154,9 @@ final class ReplicaPlacer {
   }
 
   private boolean relieve(Host from) {
-    CopySet source = null;
+    ReplicaSet source = null;
     Host target = null;
-    for (CopySet set : from.sets) {
+    for (ReplicaSet set : from.sets) {
       Host to = best(set.without(from));
       if (to.level(1) < from.level(0)
           && to != from
@@ -176,7 +176,8 @@ final class ReplicaPlacer {
   }
 
   /** Of two moves to equally empty workers, the one from the smaller set may do away with it. */
-  private static boolean isBetter(CopySet set, Host to, @Nullable CopySet other, Host otherTo) {
+  private static boolean isBetter(
+      ReplicaSet set, Host to, @Nullable ReplicaSet other, Host otherTo) {
     int order = Integer.compare(to.level(1), otherTo.level(1));
     return order < 0 || (order == 0 && other != null && set.shards.size() < other.shards.size());
   }
@@ -230,7 +231,7 @@ final class ReplicaPlacer {
     return Stream.concat(hosts.stream(), Stream.of(added)).toList();
   }
 
-  private void move(CopySet from, List<Host> to, int shards) {
+  private void move(ReplicaSet from, List<Host> to, int shards) {
     moves++;
     for (int i = 0; i < shards && !from.shards.isEmpty(); i++) {
       from.hosts.forEach(host -> host.load--);
@@ -242,11 +243,11 @@ final class ReplicaPlacer {
     }
   }
 
-  private void add(int shard, List<Host> homes) {
-    CopySet set =
+  private void add(int shard, List<Host> assigned) {
+    ReplicaSet set =
         sets.computeIfAbsent(
-            homes.stream().sorted(Comparator.comparingInt(host -> host.number)).toList(),
-            CopySet::new);
+            assigned.stream().sorted(Comparator.comparingInt(host -> host.number)).toList(),
+            ReplicaSet::new);
     set.shards.add(shard);
     for (Host host : set.hosts) {
       host.load++;

@@ -76,10 +76,10 @@ public final class StallDetector {
   }
 
   /** Learns from an epoch that has committed this long after its barrier. */
-  public void committed(long tookNanos, Timings tempo) {
+  public void committed(long tookNanos, Timings timings) {
     deafChecks = 0;
-    // One long wait, as for a second copy, says little about the epochs to come.
-    long counted = Math.min(tookNanos, 2 * tempo.silence().toNanos());
+    // One long wait, as for a second replica, says little about the epochs to come.
+    long counted = Math.min(tookNanos, 2 * timings.silence().toNanos());
     usualNanos += (counted - usualNanos) / PlacementLimits.OUTLIER;
     // If it helped to leave a node out, the patience was not too short.
     if (rollbacks > 0
@@ -90,9 +90,9 @@ public final class StallDetector {
     }
   }
 
-  /** Returns how long a commit may wait for a message or a copy. */
-  public long patienceNanos(Timings tempo) {
-    return Math.max(tempo.silence().toNanos() << rollbacks, PlacementLimits.OUTLIER * usualNanos);
+  /** Returns how long a commit may wait for a message or a replica. */
+  public long patienceNanos(Timings timings) {
+    return Math.max(timings.silence().toNanos() << rollbacks, PlacementLimits.OUTLIER * usualNanos);
   }
 
   /**
@@ -100,8 +100,8 @@ public final class StallDetector {
    *
    * @param isTrusted false for a node that has been left out already
    */
-  public Optional<Verdict> judge(Holdup holdup, Timings tempo, Predicate<NodeId> isTrusted) {
-    long patienceNanos = patienceNanos(tempo);
+  public Optional<Verdict> judge(Holdup holdup, Timings timings, Predicate<NodeId> isTrusted) {
+    long patienceNanos = patienceNanos(timings);
     List<NodeId> late = List.copyOf(holdup.stragglers.keySet());
     List<NodeId> atWork =
         late.stream()
@@ -113,7 +113,7 @@ public final class StallDetector {
     // A node that wakes from a pause seems deaf for a moment too, so it must go on reporting so.
     deafChecks += holdup.isMinority(holdup.deaf) ? 1 : 0;
     if (holdup.isMinority(holdup.deaf)
-        && deafChecks * tempo.check().toNanos() > tempo.silence().toNanos() * 2 / 3) {
+        && deafChecks * timings.check().toNanos() > timings.silence().toNanos() * 2 / 3) {
       return rollBack(holdup.deaf);
     }
     if (holdup.sealedNanos > patienceNanos

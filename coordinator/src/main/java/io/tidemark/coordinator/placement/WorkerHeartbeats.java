@@ -42,7 +42,7 @@ public final class WorkerHeartbeats {
   /** The newest epoch in which some worker does not rest. */
   private Stamp busy = Stamp.ORIGIN;
 
-  private Timings tempo = Timings.DIRECT;
+  private Timings timings = Timings.DIRECT;
 
   private record Heard(
       WorkerStatus status, boolean direct, long atNanos, long lenientUntilNanos, long firstNanos) {}
@@ -66,8 +66,8 @@ public final class WorkerHeartbeats {
   }
 
   /** Follows the cluster's size. */
-  public void setTempo(Timings tempo) {
-    this.tempo = tempo;
+  public void setTimings(Timings timings) {
+    this.timings = timings;
   }
 
   /**
@@ -91,7 +91,7 @@ public final class WorkerHeartbeats {
     } else if (last.status.sequence() < status.sequence()) {
       long silentNanos = now - last.atNanos;
       boolean wasOnlyLate =
-          silentNanos >= tempo.silence().toNanos()
+          silentNanos >= timings.silence().toNanos()
               && silentNanos < PlacementLimits.FALSE_ALARM_NANOS;
       heard.put(
           node,
@@ -137,14 +137,14 @@ public final class WorkerHeartbeats {
     long limitNanos =
         last.atNanos - last.lenientUntilNanos < 0
             ? PlacementLimits.LENIENT_SILENCE_NANOS
-            : tempo.silence().toNanos();
-    if (last.status.placementVersion() == 0 && !tempo.equals(Timings.DIRECT)) {
+            : timings.silence().toNanos();
+    if (last.status.placementVersion() == 0 && !timings.equals(Timings.DIRECT)) {
       // Cold code takes long over the whole placement of a large cluster.
       limitNanos *= 3;
     }
     // One that has missed a few heartbeats and takes no connections has died, and is not waited
     // for.
-    return silentNanos < tempo.late().toNanos() + tempo.check().toNanos() * 3 / 2
+    return silentNanos < timings.late().toNanos() + timings.check().toNanos() * 3 / 2
         || (silentNanos < limitNanos && !network.isUnreachable(node, Channel.WORKER));
   }
 
@@ -153,8 +153,8 @@ public final class WorkerHeartbeats {
     Heard last = heard.get(node);
     return last != null
         && clock.nanos() - last.atNanos
-            <= tempo.late().toNanos()
-                + (last.status.work().resting() ? tempo.restingPause().toNanos() : 0);
+            <= timings.late().toNanos()
+                + (last.status.work().resting() ? timings.restingPause().toNanos() : 0);
   }
 
   public boolean reportsDirectly(NodeId node) {
@@ -181,7 +181,7 @@ public final class WorkerHeartbeats {
   }
 
   /**
-   * Returns whether a worker has started, and is still reading its copies from its disk, and does
+   * Returns whether a worker has started, and is still reading its replicas from its disk, and does
    * not seem to hang.
    */
   public boolean isLoading(NodeId node) {

@@ -26,7 +26,7 @@ public final class GatewayLeases {
   private static final long LEASE_NANOS = PinTimers.LIFETIME.toNanos();
 
   /** A process that is heard for this long is alive, so the node's other processes are not. */
-  private static final long SUCCESSION_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long VOTER_CHANGE_NANOS = Duration.ofSeconds(3).toNanos();
 
   /**
    * A gateway whose floor trails by more than this can send but not receive. All changes since the
@@ -71,7 +71,7 @@ public final class GatewayLeases {
     }
     long now = clock.nanos();
     long sinceNanos = last != null && isHeard(last) ? last.unbrokenSinceNanos : now;
-    if (now - sinceNanos > SUCCESSION_NANOS) {
+    if (now - sinceNanos > VOTER_CHANGE_NANOS) {
       own.values().removeIf(other -> !isHeard(other));
     }
     own.put(status.incarnation(), new Lease(status, now, sinceNanos));

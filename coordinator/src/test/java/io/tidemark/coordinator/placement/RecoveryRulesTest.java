@@ -14,9 +14,9 @@ class RecoveryRulesTest {
   private static final NodeId BOB = new NodeId("bob");
   private static final NodeId CY = new NodeId("cy");
   private static final NodeId DEE = new NodeId("dee");
-  private static final List<NodeId> HOMES = List.of(ANN, BOB, CY);
+  private static final List<NodeId> ASSIGNED = List.of(ANN, BOB, CY);
   private static final List<NodeId> ALL = List.of(ANN, BOB, CY, DEE);
-  private static final ShardPlacement SHARD = new ShardPlacement(ANN, HOMES, HOMES);
+  private static final ShardPlacement SHARD = new ShardPlacement(ANN, ASSIGNED, ASSIGNED);
 
   private final RecoveryRules rules = new RecoveryRules(2, _ -> true);
 
@@ -32,34 +32,36 @@ class RecoveryRulesTest {
   }
 
   @Test
-  void aCopyThatDeeHappensToHoldSavesTheShard() {
+  void aReplicaThatDeeHappensToHoldSavesTheShard() {
     assertThat(rules.survivors(SHARD, DEE::equals, ALL)).isEqualTo(SHARD.withInSync(List.of(DEE)));
   }
 
   @Test
-  void cyIsLeftOutForBeingSlowUnlessCommitsNeedHerCopy() {
+  void cyIsLeftOutForBeingSlowUnlessCommitsNeedHerReplica() {
     RecoveryRules withoutCy = new RecoveryRules(2, node -> !node.equals(CY));
 
-    assertThat(withoutCy.adjust(SHARD, HOMES, _ -> true, true).inSync()).containsExactly(ANN, BOB);
-    assertThat(withoutCy.adjust(SHARD, HOMES, Set.of(ANN, CY)::contains, true).inSync())
+    assertThat(withoutCy.adjust(SHARD, ASSIGNED, _ -> true, true).inSync())
+        .containsExactly(ANN, BOB);
+    assertThat(withoutCy.adjust(SHARD, ASSIGNED, Set.of(ANN, CY)::contains, true).inSync())
         .containsExactly(ANN, CY);
   }
 
   @Test
-  void cysCopyMovesToDeeAndIsGivenUpOnlyOnceDeeHasCaughtUp() {
-    List<NodeId> homes = List.of(ANN, BOB, DEE);
+  void cysReplicaMovesToDeeAndIsGivenUpOnlyOnceDeeHasCaughtUp() {
+    List<NodeId> assigned = List.of(ANN, BOB, DEE);
 
-    ShardPlacement moving = rules.adjust(SHARD, homes, HOMES::contains, true);
-    assertThat(rules.adjust(moving, homes, HOMES::contains, true).inSync()).isEqualTo(HOMES);
-    assertThat(rules.adjust(moving, homes, _ -> true, true).inSync()).isEqualTo(homes);
+    ShardPlacement moving = rules.adjust(SHARD, assigned, ASSIGNED::contains, true);
+    assertThat(rules.adjust(moving, assigned, ASSIGNED::contains, true).inSync())
+        .isEqualTo(ASSIGNED);
+    assertThat(rules.adjust(moving, assigned, _ -> true, true).inSync()).isEqualTo(assigned);
   }
 
   @Test
-  void onceEveryShardHasHadTwoCopiesOneIsNeverEnoughAgain() {
+  void onceEveryShardHasHadTwoReplicasOneIsNeverEnoughAgain() {
     ShardPlacement alone = SHARD.withInSync(List.of(ANN));
 
-    assertThat(new RecoveryRules(1, _ -> true).minCopiesWith(List.of(SHARD, alone))).isOne();
-    assertThat(new RecoveryRules(1, _ -> true).minCopiesWith(List.of(SHARD))).isEqualTo(2);
-    assertThat(rules.minCopiesWith(List.of(alone))).isEqualTo(2);
+    assertThat(new RecoveryRules(1, _ -> true).minReplicasWith(List.of(SHARD, alone))).isOne();
+    assertThat(new RecoveryRules(1, _ -> true).minReplicasWith(List.of(SHARD))).isEqualTo(2);
+    assertThat(rules.minReplicasWith(List.of(alone))).isEqualTo(2);
   }
 }

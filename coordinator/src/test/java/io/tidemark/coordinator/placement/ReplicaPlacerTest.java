@@ -15,29 +15,29 @@ import org.junit.jupiter.api.Test;
 
 class ReplicaPlacerTest {
   @Test
-  void copiesAreSpreadEvenlyAndOverDifferentMachines() {
+  void replicasAreSpreadEvenlyAndOverDifferentMachines() {
     SortedMap<NodeId, ReplicaPlacer.Site> sites = sites(8, 2, 1);
 
-    List<List<NodeId>> homes = fresh(256, sites);
+    List<List<NodeId>> assigned = fresh(256, sites);
 
-    assertApart(homes, sites, 1);
-    assertThat(loads(homes)).allSatisfy(copies -> assertThat(copies).isBetween(95L, 97L));
-    assertThat(ReplicaPlacer.spread(homes, sites)).isEqualTo(homes);
+    assertApart(assigned, sites, 1);
+    assertThat(loads(assigned)).allSatisfy(replicas -> assertThat(replicas).isBetween(95L, 97L));
+    assertThat(ReplicaPlacer.spread(assigned, sites)).isEqualTo(assigned);
   }
 
   @Test
-  void aLostWorkersShardsGetThreeCopiesOnTheRest() {
+  void aLostWorkersShardsGetThreeReplicasOnTheRest() {
     SortedMap<NodeId, ReplicaPlacer.Site> rest = sites(5, 2, 1);
 
-    List<List<NodeId>> homes = ReplicaPlacer.spread(fresh(64, sites(6, 2, 1)), rest);
+    List<List<NodeId>> assigned = ReplicaPlacer.spread(fresh(64, sites(6, 2, 1)), rest);
 
-    assertThat(homes)
+    assertThat(assigned)
         .allSatisfy(nodes ->
             assertThat(nodes).hasSize(3).doesNotHaveDuplicates().isSubsetOf(rest.keySet()));
   }
 
   @Test
-  void doublingAndHalvingEachMoveHalfOfTheCopies() {
+  void doublingAndHalvingEachMoveHalfOfTheReplicas() {
     List<List<NodeId>> before = fresh(256, sites(6, 1, 3));
 
     List<List<NodeId>> doubled = ReplicaPlacer.spread(before, sites(12, 1, 3));
@@ -55,35 +55,35 @@ class ReplicaPlacerTest {
   }
 
   @Test
-  void copiesMoveApartWhenAZoneIsAdded() {
+  void replicasMoveApartWhenAZoneIsAdded() {
     SortedMap<NodeId, ReplicaPlacer.Site> sites = sites(6, 1, 2);
-    List<List<NodeId>> homes = fresh(64, sites);
-    assertApart(homes, sites, 2);
+    List<List<NodeId>> assigned = fresh(64, sites);
+    assertApart(assigned, sites, 2);
 
     sites.put(new NodeId("far"), new ReplicaPlacer.Site("far", "far"));
 
-    assertApart(ReplicaPlacer.spread(homes, sites), sites, 3);
+    assertApart(ReplicaPlacer.spread(assigned, sites), sites, 3);
   }
 
   @Test
-  void aThousandWorkersAllLeadAndShareFewCopySets() {
+  void aThousandWorkersAllLeadAndShareFewReplicaSets() {
     SortedMap<NodeId, ReplicaPlacer.Site> sites = sites(1000, 10, 4);
 
-    List<List<NodeId>> homes = fresh(4096, sites);
+    List<List<NodeId>> assigned = fresh(4096, sites);
     List<NodeId> leaders =
-        LeaderPlacer.choose(homes.stream().map(List::getFirst).toList(), homes, _ -> 100);
+        LeaderPlacer.choose(assigned.stream().map(List::getFirst).toList(), assigned, _ -> 100);
 
-    assertApart(homes, sites, 3);
-    assertThat(loads(homes)).hasSize(1000).containsOnly(12L, 13L);
-    assertThat(homes.stream().distinct().count()).isLessThan(1500);
+    assertApart(assigned, sites, 3);
+    assertThat(loads(assigned)).hasSize(1000).containsOnly(12L, 13L);
+    assertThat(assigned.stream().distinct().count()).isLessThan(1500);
     assertThat(loads(List.of(leaders))).hasSize(1000).containsOnly(4L, 5L);
-    assertThat(moved(homes, ReplicaPlacer.spread(homes, sites(990, 10, 4)))).isLessThan(140);
+    assertThat(moved(assigned, ReplicaPlacer.spread(assigned, sites(990, 10, 4)))).isLessThan(140);
   }
 
   @Test
   void itSettlesWhateverComesAndGoes() {
     Random random = new Random(1);
-    List<List<NodeId>> homes = Collections.nCopies(64, List.of());
+    List<List<NodeId>> assigned = Collections.nCopies(64, List.of());
     for (int step = 0; step < 300; step++) {
       SortedMap<NodeId, ReplicaPlacer.Site> sites = new TreeMap<>();
       int zones = 1 + random.nextInt(4);
@@ -93,18 +93,18 @@ class ReplicaPlacerTest {
               sites.put(
                   new NodeId("w" + i), new ReplicaPlacer.Site("z" + i / 2 % zones, "m" + i / 2)));
 
-      homes = ReplicaPlacer.spread(homes, sites);
+      assigned = ReplicaPlacer.spread(assigned, sites);
 
-      assertThat(homes)
+      assertThat(assigned)
           .allSatisfy(nodes ->
               assertThat(nodes).hasSize(Math.min(3, sites.size())).doesNotHaveDuplicates());
-      assertThat(ReplicaPlacer.spread(homes, sites)).isEqualTo(homes);
+      assertThat(ReplicaPlacer.spread(assigned, sites)).isEqualTo(assigned);
     }
   }
 
   private static void assertApart(
-      List<List<NodeId>> homes, SortedMap<NodeId, ReplicaPlacer.Site> sites, int zones) {
-    for (List<NodeId> nodes : homes) {
+      List<List<NodeId>> assigned, SortedMap<NodeId, ReplicaPlacer.Site> sites, int zones) {
+    for (List<NodeId> nodes : assigned) {
       assertThat(nodes.stream().map(sites::get).map(ReplicaPlacer.Site::machine).distinct())
           .hasSize(3);
       assertThat(nodes.stream().map(sites::get).map(ReplicaPlacer.Site::zone).distinct())
@@ -116,8 +116,8 @@ class ReplicaPlacerTest {
     return ReplicaPlacer.spread(Collections.nCopies(shards, List.of()), sites);
   }
 
-  private static Collection<Long> loads(List<List<NodeId>> homes) {
-    return homes.stream()
+  private static Collection<Long> loads(List<List<NodeId>> assigned) {
+    return assigned.stream()
         .flatMap(List::stream)
         .collect(Collectors.groupingBy(node -> node, Collectors.counting()))
         .values();

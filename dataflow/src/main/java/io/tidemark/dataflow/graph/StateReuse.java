@@ -95,8 +95,8 @@ public final class StateReuse {
         for (int i = 0; i < step.idCount(); i++) {
           RelationId id = requireNonNull(real.get(new RelationId(step.firstId() + i)));
           Relation version = versions.get(i);
-          if (build.adds().contains(id) && catalog.get(id) instanceof Relation.View heir) {
-            Relation.View same = heir.renumbered(each -> provisional.getOrDefault(each, each));
+          if (build.adds().contains(id) && catalog.get(id) instanceof Relation.View successor) {
+            Relation.View same = successor.renumbered(each -> provisional.getOrDefault(each, each));
             // Later steps may have renamed it.
             versions.set(
                 i,
@@ -136,13 +136,13 @@ public final class StateReuse {
         Relation.View candidate = view.inheriting(plan, layout, null);
         try {
           SortedMap<Integer, Integer> kept = keep(candidate, !plan.equals(view.plan()));
-          Relation.View heir = kept.isEmpty() ? view : heir(candidate, kept);
+          Relation.View successor = kept.isEmpty() ? view : successor(candidate, kept);
           long replays =
-              edgesOfNewNodes(compile(heir).nodes(), kept)
+              edgesOfNewNodes(compile(successor).nodes(), kept)
                   .filter(edge -> edge.origin() instanceof Edge.Events)
                   .count();
-          if (replays < leastReplays && !storesAnew(heir, kept)) {
-            best = heir;
+          if (replays < leastReplays && !storesAnew(successor, kept)) {
+            best = successor;
             leastReplays = replays;
           }
         } catch (SqlException _) {
@@ -250,7 +250,7 @@ public final class StateReuse {
         .flatMap(input -> input.edges().stream());
   }
 
-  private Relation.View heir(Relation.View view, SortedMap<Integer, Integer> kept) {
+  private Relation.View successor(Relation.View view, SortedMap<Integer, Integer> kept) {
     Set<Edge.Origin> read =
         edgesOfNewNodes(compile(keeping(view, kept, List.of(), List.of())).nodes(), kept)
             .map(Edge::origin)

@@ -26,7 +26,7 @@ final class ActiveRoutes {
   private final List<Follower> followers = new ArrayList<>();
 
   /** Routes that hear only of the stored rows with some keys. */
-  private record Partial(ActiveRoutes audience, Predicate<byte[]> keys) {
+  private record Partial(ActiveRoutes activeRoutes, Predicate<byte[]> keys) {
     int[] rowsAmong(BytesVector storedKeys) {
       return IntStream.range(0, storedKeys.size)
           .filter(row -> keys.test(storedKeys.bytes(row)))
@@ -37,7 +37,7 @@ final class ActiveRoutes {
   /**
    * A task of a view's next version that shows the same table in its own way, to its own routes.
    */
-  record Follower(StageSchedule.Task task, StoredRows rows, ActiveRoutes audience) {}
+  record Follower(StageSchedule.Task task, StoredRows rows, ActiveRoutes activeRoutes) {}
 
   ActiveRoutes(Wiring wiring) {
     this.wiring = wiring;
@@ -55,13 +55,13 @@ final class ActiveRoutes {
     }
   }
 
-  void addPartial(ActiveRoutes audience, Predicate<byte[]> keys) {
-    partial.add(new Partial(audience, keys));
+  void addPartial(ActiveRoutes activeRoutes, Predicate<byte[]> keys) {
+    partial.add(new Partial(activeRoutes, keys));
   }
 
   /** Lets a follower hear of stored rows. A runner that publishes others has to tell it itself. */
   void add(Follower follower) {
-    if (follower.audience.isListening()) {
+    if (follower.activeRoutes.isListening()) {
       followers.add(follower);
     }
   }
@@ -100,7 +100,7 @@ final class ActiveRoutes {
     publish(rows);
     for (Partial some : partial) {
       int[] chosen = some.rowsAmong(keysOf.apply(rows));
-      some.audience.publish(
+      some.activeRoutes.publish(
           new RowPicker(types, ExprTrees.allColumns(types.size()))
               .pick(rows, chosen, chosen.length));
     }
@@ -118,7 +118,7 @@ final class ActiveRoutes {
 
   private void send(RowReader reader, BytesVector keys, BytesVector values, int sign) {
     for (Follower follower : followers) {
-      follower.audience.send(follower.rows.reader(), keys, values, sign);
+      follower.activeRoutes.send(follower.rows.reader(), keys, values, sign);
     }
     if (listening.isEmpty() && partial.isEmpty()) {
       return;
@@ -130,7 +130,7 @@ final class ActiveRoutes {
     }
     for (Partial some : partial) {
       int[] chosen = some.rowsAmong(keys);
-      some.audience.send(reader, picked(keys, chosen), picked(values, chosen), sign);
+      some.activeRoutes.send(reader, picked(keys, chosen), picked(values, chosen), sign);
     }
   }
 

@@ -29,7 +29,7 @@ final class AppendingRunner implements NodeRunner {
   }
 
   @Override
-  public void run(Turn turn, List<Records> inputs, ActiveRoutes audience) {
+  public void run(Turn turn, List<Records> inputs, ActiveRoutes activeRoutes) {
     changes.load(inputs.getFirst());
     counter.clear();
     turn.state().get(node.counter(), counterKey, counter);
@@ -47,8 +47,8 @@ final class AppendingRunner implements NodeRunner {
     Counts.append(counter, count);
     turn.state().put(node.counter(), counterKey, counter);
     turn.state().put(node.table(), keys, chunks);
-    if (audience.isListening()) {
-      audience.publish(format, keys, chunks);
+    if (activeRoutes.isListening()) {
+      activeRoutes.publish(format, keys, chunks);
     }
   }
 }

@@ -41,12 +41,12 @@ record BackfillScan(
   private static final long PART_NANOS = Duration.ofMillis(100).toNanos();
 
   /** Lets the views listen that have any of the rows. */
-  void tuneIn(ActiveRoutes audience) {
+  void tuneIn(ActiveRoutes activeRoutes) {
     SortedMap<RelationId, byte[]> unfinished = new TreeMap<>();
     for (RelationId view : viewsIn(Phase.CONTINUING)) {
       lastLoaded(view).ifPresent(key -> unfinished.put(view, key));
     }
-    audience.tuneIn(
+    activeRoutes.tuneIn(
         routes,
         view ->
             switch (epoch.backfill().phase(view, shard)) {
@@ -55,7 +55,7 @@ record BackfillScan(
             });
     unfinished.forEach((view, last) -> {
       Comparator<byte[]> order = ScanOrder.of(table);
-      audience.addPartial(audienceOf(view), key -> order.compare(key, last) <= 0);
+      activeRoutes.addPartial(activeRoutesOf(view), key -> order.compare(key, last) <= 0);
     });
   }
 
@@ -82,7 +82,7 @@ record BackfillScan(
             storedBytes < maxBytes
                 && wiring.madeBytes() - madeBefore < 2 * maxBytes
                 && budget.nanos() - startNanos < PART_NANOS;
-    byte[] last = rows.load(state, after, maxBytes, cost, goesOn, audienceOf(view));
+    byte[] last = rows.load(state, after, maxBytes, cost, goesOn, activeRoutesOf(view));
     budget.spend(view, Math.max(0, wiring.madeBytes() - madeBefore) - maxBytes);
     if (after == null && last == null) {
       return;
@@ -131,10 +131,10 @@ record BackfillScan(
     return views;
   }
 
-  private ActiveRoutes audienceOf(RelationId view) {
-    ActiveRoutes audience = new ActiveRoutes(wiring);
-    audience.tuneIn(routes, view::equals);
-    return audience;
+  private ActiveRoutes activeRoutesOf(RelationId view) {
+    ActiveRoutes activeRoutes = new ActiveRoutes(wiring);
+    activeRoutes.tuneIn(routes, view::equals);
+    return activeRoutes;
   }
 
   private static TableId progressOf(RelationId view) {

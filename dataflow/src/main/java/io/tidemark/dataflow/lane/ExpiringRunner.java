@@ -26,8 +26,8 @@ final class ExpiringRunner implements NodeRunner {
   private final CountedRows arriving;
   private final CountedRows leaving;
   private final Timetable timetable;
-  private final TimerTable agenda;
-  private final TimedChanges appointments = new TimedChanges();
+  private final TimerTable timers;
+  private final TimedChanges timedChanges = new TimedChanges();
   private final BytesVector presentCounts = new BytesVector();
 
   ExpiringRunner(OperatorNode.Expiring node, FanOutBudget budget, ErrorLog errors) {
@@ -38,41 +38,41 @@ final class ExpiringRunner implements NodeRunner {
     arriving = new CountedRows(node.input().types(), node.input().key());
     leaving = new CountedRows(node.outputTypes(), List.of());
     timetable = Timetable.of(node.rule(), node.outputTypes().size());
-    agenda =
+    timers =
         node.retractable() ? new RowTimerTable(node.table()) : new ChunkTimerTable(node.table());
   }
 
   @Override
-  public void run(Turn turn, List<Records> inputs, ActiveRoutes audience) {
+  public void run(Turn turn, List<Records> inputs, ActiveRoutes activeRoutes) {
     Records records = inputs.getFirst();
     allowance.beginTurn();
     allowance.countInput(Allowance.bytesOf(records.keys));
     int fallenBehind =
-        agenda.takeDue(
+        timers.takeDue(
             turn.timeMicros(),
             turn.state(),
             (rows, counts) -> {
-              audience.publish(leaving.decode(rows, counts));
+              activeRoutes.publish(leaving.decode(rows, counts));
               return allowance.pay(costPerByte * Allowance.bytesOf(rows));
             });
     errors.addCondition(ViewError.bursts(view, fallenBehind));
     if (records.size() > 0) {
-      admit(arriving.decode(records.keys, records.values), turn, audience);
+      admit(arriving.decode(records.keys, records.values), turn, activeRoutes);
     }
   }
 
-  private void admit(Batch batch, Turn turn, ActiveRoutes audience) {
+  private void admit(Batch batch, Turn turn, ActiveRoutes activeRoutes) {
     long now = turn.timeMicros();
     BytesVector rows = leaving.encodeRows(batch);
     timetable.measure(batch);
-    appointments.clear();
+    timedChanges.clear();
     presentCounts.clear();
     for (int row = 0; row < batch.size(); row++) {
       boolean isThere =
-          timetable.schedule(batch, row, agenda.clockOf(rows, row, now), appointments);
+          timetable.schedule(batch, row, timers.clockOf(rows, row, now), timedChanges);
       Counts.append(presentCounts, isThere ? batch.weight(row) : 0);
     }
-    agenda.add(appointments, rows, now, turn.state());
-    audience.publish(presentCounts.hasNulls ? leaving.decode(rows, presentCounts) : batch);
+    timers.add(timedChanges, rows, now, turn.state());
+    activeRoutes.publish(presentCounts.hasNulls ? leaving.decode(rows, presentCounts) : batch);
   }
 }

@@ -20,7 +20,7 @@ final class GroupSender extends Sender {
   /** Returns the combiner, given how many rows it is about to hold. */
   private final IntFunction<Combiner> combiners;
 
-  private final IntFunction<BlockSender> shippers;
+  private final IntFunction<BlockSender> blockSenders;
   private final Pipeline keysOnly;
   private final boolean skips;
   private @Nullable PipelineRunner keyRunner;
@@ -29,7 +29,7 @@ final class GroupSender extends Sender {
       Route route,
       AggregateSpec spec,
       IntFunction<Combiner> combiners,
-      IntFunction<BlockSender> shippers,
+      IntFunction<BlockSender> blockSenders,
       ErrorLog errors) {
     Pipeline pipeline = route.edge().pipeline();
     AggregateInput branch = AggregateInput.of(spec, pipeline.outputs());
@@ -37,7 +37,7 @@ final class GroupSender extends Sender {
     feed = branch;
     skips = errors.skips(route.view());
     this.combiners = combiners;
-    this.shippers = shippers;
+    this.blockSenders = blockSenders;
     keysOnly = pipeline.select(spec.keys());
   }
 
@@ -70,7 +70,7 @@ final class GroupSender extends Sender {
     if (!combiners.apply(0).declines(rows.size())) {
       return false;
     }
-    boolean shipped = shippers.apply(shippers.apply(0).size() + rows.size()).add(rows);
+    boolean shipped = blockSenders.apply(blockSenders.apply(0).size() + rows.size()).add(rows);
     if (!shipped) {
       combiners.apply(0).stopDeclining();
     }

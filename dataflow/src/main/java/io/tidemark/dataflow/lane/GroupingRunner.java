@@ -30,7 +30,7 @@ final class GroupingRunner implements NodeRunner, BlockReceiver.Receiver {
   }
 
   @Override
-  public void run(Turn turn, List<Records> inputs, ActiveRoutes audience) {
+  public void run(Turn turn, List<Records> inputs, ActiveRoutes activeRoutes) {
     Records records = inputs.getFirst();
     table.merge(records.keys, records.values);
     if (node.runsWithoutInput(turn.shard())) {
@@ -41,7 +41,7 @@ final class GroupingRunner implements NodeRunner, BlockReceiver.Receiver {
     }
     BytesVector keys = table.keys();
     BytesVector after = table.foldInto(turn.state(), node.table(), node.firstSidePart(), before);
-    new ValueChanges(keys, before, after).apply(turn.state(), node.table(), reader, audience);
+    new ValueChanges(keys, before, after).apply(turn.state(), node.table(), reader, activeRoutes);
     table.clear();
   }
 }

@@ -51,12 +51,12 @@ final class ListingRunner implements NodeRunner {
     if (task.isStored()) {
       PipelineRunner columns = new PipelineRunner(task.graph().output());
       StoredLayout layout = StoredLayout.of(task.graph());
-      return (rows, audience) -> audience.publish(columns.run(rows), layout);
+      return (rows, activeRoutes) -> activeRoutes.publish(columns.run(rows), layout);
     }
     Rel.TopN topN = ((OperatorNode.Listing) task.node()).topN();
     List<SqlType> types = topN.types();
-    return (rows, audience) ->
-        audience.publish(
+    return (rows, activeRoutes) ->
+        activeRoutes.publish(
             rows,
             types,
             all -> {
@@ -66,18 +66,18 @@ final class ListingRunner implements NodeRunner {
             });
   }
 
-  private void publish(Batch rows, StageSchedule.Task as, ActiveRoutes audience) {
-    publishers.computeIfAbsent(as.number(), _ -> publisherOf(as)).accept(rows, audience);
-    for (ActiveRoutes.Follower follower : audience.followers()) {
-      publish(rows, follower.task(), follower.audience());
+  private void publish(Batch rows, StageSchedule.Task as, ActiveRoutes activeRoutes) {
+    publishers.computeIfAbsent(as.number(), _ -> publisherOf(as)).accept(rows, activeRoutes);
+    for (ActiveRoutes.Follower follower : activeRoutes.followers()) {
+      publish(rows, follower.task(), follower.activeRoutes());
     }
   }
 
   @Override
-  public void run(Turn turn, List<Records> inputs, ActiveRoutes audience) {
+  public void run(Turn turn, List<Records> inputs, ActiveRoutes activeRoutes) {
     lists.process(
         inputs.getFirst(),
         turn.state(),
-        audience.isListening() ? rows -> publish(rows, task, audience) : null);
+        activeRoutes.isListening() ? rows -> publish(rows, task, activeRoutes) : null);
   }
 }

@@ -41,7 +41,7 @@ public final class LocalDataflow implements Dataflow {
   private final TaskIndex index;
   private final BitSet due = new BitSet();
   private final Wiring wiring;
-  private final ActiveRoutes audience;
+  private final ActiveRoutes activeRoutes;
   private final Map<Integer, ActiveRoutes.Follower> followers = new HashMap<>();
   private final RejectionSweep rejectionSweep;
 
@@ -59,7 +59,7 @@ public final class LocalDataflow implements Dataflow {
     this.schedule = schedule;
     this.shardCount = shardCount;
     wiring = new Wiring(schedule, shardCount, limits);
-    audience = new ActiveRoutes(wiring);
+    activeRoutes = new ActiveRoutes(wiring);
     rejectionSweep = new RejectionSweep(catalog, shardCount, wiring.errors);
   }
 
@@ -88,8 +88,8 @@ public final class LocalDataflow implements Dataflow {
             .ifPresent(named -> wiring.errors.countRejection(named.id()));
       }
     }
-    audience.tuneIn(schedule.routesFrom(new Edge.Events(source)), views);
-    audience.publish(events);
+    activeRoutes.tuneIn(schedule.routesFrom(new Edge.Events(source)), views);
+    activeRoutes.publish(events);
   }
 
   @Override
@@ -106,8 +106,8 @@ public final class LocalDataflow implements Dataflow {
   @Override
   public void tableChanged(RelationId table, Batch changes, ShardWriter state, EpochContext epoch) {
     StoredLayout layout = StoredLayout.of(catalog, table);
-    loaderOf(layout, state, epoch).tuneIn(audience);
-    audience.publish(changes, layout);
+    loaderOf(layout, state, epoch).tuneIn(activeRoutes);
+    activeRoutes.publish(changes, layout);
   }
 
   @Override
@@ -218,8 +218,8 @@ public final class LocalDataflow implements Dataflow {
     }
     new BackfillScan(
             wiring, ((OperatorNode.Unary) task.node()).table(), routes, epoch, shard, state)
-        .tuneIn(audience);
-    return audience;
+        .tuneIn(activeRoutes);
+    return activeRoutes;
   }
 
   private static boolean hasBacklog(StageSchedule.Task task, ShardWriter state) {
@@ -260,16 +260,16 @@ public final class LocalDataflow implements Dataflow {
       inputs.add(wiring.inbox.take(task.firstChannel() + input));
     }
     if (task.isStored()) {
-      loaderOf(task, shard, state, epoch).tuneIn(audience);
+      loaderOf(task, shard, state, epoch).tuneIn(activeRoutes);
     } else {
-      audience.tuneIn(schedule.routesFrom(task), _ -> true);
+      activeRoutes.tuneIn(schedule.routesFrom(task), _ -> true);
     }
 
     for (StageSchedule.Task other : schedule.followersOf(task)) {
       if (!schedule.routesFrom(other).isEmpty()) {
         ActiveRoutes.Follower follower = followerOf(other);
-        loaderOf(other, shard, state, epoch).tuneIn(follower.audience());
-        audience.add(follower);
+        loaderOf(other, shard, state, epoch).tuneIn(follower.activeRoutes());
+        activeRoutes.add(follower);
       }
     }
     Passes.forEach(
@@ -279,7 +279,7 @@ public final class LocalDataflow implements Dataflow {
         (pass, isLast) ->
             wiring
                 .runner(task, Passes.recordCount(pass))
-                .run(new NodeRunner.Turn(shard, state, epoch, isLast), pass, audience));
+                .run(new NodeRunner.Turn(shard, state, epoch, isLast), pass, activeRoutes));
     wiring.settle();
   }
 
@@ -290,10 +290,10 @@ public final class LocalDataflow implements Dataflow {
         loaderOf(layout, state, epoch).advance(() -> StoredRows.of(layout));
       }
     }
-    audience.tuneIn(
+    activeRoutes.tuneIn(
         schedule.routesFrom(new Edge.Once()),
         view -> epoch.backfill().phase(view, SINGLETON_SHARD) == Phase.LOADING);
-    audience.publish(ONE_EMPTY_ROW);
+    activeRoutes.publish(ONE_EMPTY_ROW);
   }
 
   private BackfillScan loaderOf(

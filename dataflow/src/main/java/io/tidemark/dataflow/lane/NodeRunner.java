@@ -12,7 +12,7 @@ interface NodeRunner {
    *
    * @param inputs the records of each input
    */
-  void run(Turn turn, List<Records> inputs, ActiveRoutes audience);
+  void run(Turn turn, List<Records> inputs, ActiveRoutes activeRoutes);
 
   /**
    * Some or all keys of one shard in one epoch.

@@ -195,9 +195,9 @@ record NodeRunners(
                 ? top
                 : new Shortlists(node.topN(), top, table, ViewGraph.shortlistTable(table), kept));
     Lag lag = lagOf(table);
-    return (turn, inputs, audience) -> {
-      lists.begin(turn.state(), audience::publish);
-      ranking.run(turn, inputs, audience);
+    return (turn, inputs, activeRoutes) -> {
+      lists.begin(turn.state(), activeRoutes::publish);
+      ranking.run(turn, inputs, activeRoutes);
       lag.note(lists.finish(turn.state()), turn.timeMicros(), turn.state());
     };
   }
@@ -213,9 +213,10 @@ record NodeRunners(
             node.tables(),
             new Allowance(fanOut, table.relation()));
     Lag lag = lagOf(table);
-    return (turn, inputs, audience) ->
+    return (turn, inputs, activeRoutes) ->
         lag.note(
-            filter.process(inputs.getFirst(), inputs.getLast(), turn.state(), audience::publish),
+            filter.process(
+                inputs.getFirst(), inputs.getLast(), turn.state(), activeRoutes::publish),
             turn.timeMicros(),
             turn.state());
   }
@@ -228,9 +229,9 @@ record NodeRunners(
             node.table(),
             new Allowance(fanOut, node.table().relation()));
     Lag lag = lagOf(node.table());
-    return (turn, inputs, audience) ->
+    return (turn, inputs, activeRoutes) ->
         lag.note(
-            expansion.process(inputs.getFirst(), turn.state(), audience::publish),
+            expansion.process(inputs.getFirst(), turn.state(), activeRoutes::publish),
             turn.timeMicros(),
             turn.state());
   }
@@ -246,9 +247,9 @@ record NodeRunners(
                 errors.add(
                     view, error, () -> ErrorLog.describe(types, rows, row), rows.weight(row)));
     Lag lag = lagOf(node.table());
-    return (turn, inputs, audience) ->
+    return (turn, inputs, activeRoutes) ->
         lag.note(
-            unnest.process(inputs.getFirst(), turn.state(), audience::publish),
+            unnest.process(inputs.getFirst(), turn.state(), activeRoutes::publish),
             turn.timeMicros(),
             turn.state());
   }
@@ -280,11 +281,11 @@ record NodeRunners(
     PacedJoin paced =
         new PacedJoin(
             join, node.backlog(), lagOf(node.backlog()), fanOut, shardCount, errors::addCondition);
-    return (turn, inputs, audience) -> {
+    return (turn, inputs, activeRoutes) -> {
       if (lookup != null) {
         lookup.beginTurn(turn);
       }
-      paced.process(inputs, turn.isLast(), turn.timeMicros(), turn.state(), audience::publish);
+      paced.process(inputs, turn.isLast(), turn.timeMicros(), turn.state(), activeRoutes::publish);
     };
   }
 

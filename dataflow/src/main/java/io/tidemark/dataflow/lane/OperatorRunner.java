@@ -20,12 +20,12 @@ final class OperatorRunner implements NodeRunner {
   }
 
   @Override
-  public void run(Turn turn, List<Records> inputs, ActiveRoutes audience) {
+  public void run(Turn turn, List<Records> inputs, ActiveRoutes activeRoutes) {
 
     List<Batch> batches =
         IntStream.range(0, inputs.size())
             .mapToObj(i -> codecs.get(i).decode(inputs.get(i).keys, inputs.get(i).values))
             .toList();
-    operator.process(batches, turn.state(), audience::publish);
+    operator.process(batches, turn.state(), activeRoutes::publish);
   }
 }

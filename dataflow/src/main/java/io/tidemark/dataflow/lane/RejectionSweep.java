@@ -133,11 +133,11 @@ final class RejectionSweep {
         keys.add(number, 0, Varints.write(number, 0, ++trimmed));
         nulls.addNull();
       }
-      ActiveRoutes audience = readers.get();
-      if (audience.isListening()) {
+      ActiveRoutes activeRoutes = readers.get();
+      if (activeRoutes.isListening()) {
         BytesVector chunks = new BytesVector();
         state.get(rejections.table(), keys, chunks);
-        audience.retract(format, keys, chunks);
+        activeRoutes.retract(format, keys, chunks);
       }
       state.put(rejections.table(), keys, nulls);
     }

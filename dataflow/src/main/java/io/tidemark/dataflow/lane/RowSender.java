@@ -29,7 +29,7 @@ final class RowSender extends Sender {
   private final @Nullable BitSet placing;
 
   private final NodeInput input;
-  private final @Nullable TopNPrefilter contenders;
+  private final @Nullable TopNPrefilter prefilter;
   private final @Nullable CandidateScreen screen;
   private final Supplier<ShardReader> shard;
 
@@ -49,7 +49,7 @@ final class RowSender extends Sender {
                 : List.of());
     this.destination = destination;
     input = route.input();
-    contenders =
+    prefilter =
         route.task().node() instanceof OperatorNode.Top top
                 && top.forgetsLosers()
                 && TopNPrefilter.suits(top.topN())
@@ -76,7 +76,7 @@ final class RowSender extends Sender {
         acceptFailed(failed(rows, failure), rows.weight(failure.row()));
       }
     }
-    Batch sent = contenders == null ? output : contenders.among(output);
+    Batch sent = prefilter == null ? output : prefilter.among(output);
     if (screen != null) {
       sent = screen.among(sent, shard.get());
     }
@@ -87,8 +87,8 @@ final class RowSender extends Sender {
 
   @Override
   void flushed() {
-    if (contenders != null) {
-      contenders.clear();
+    if (prefilter != null) {
+      prefilter.clear();
     }
   }
 

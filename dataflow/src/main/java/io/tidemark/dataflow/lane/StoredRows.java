@@ -42,14 +42,14 @@ record StoredRows(TableId table, RowReader reader) {
       long maxBytes,
       RowCost cost,
       LongPredicate goesOn,
-      ActiveRoutes audience) {
+      ActiveRoutes activeRoutes) {
     return forEachPage(
         state,
         after,
         maxBytes,
         cost,
         goesOn,
-        (keys, values) -> audience.publish(reader, keys, values));
+        (keys, values) -> activeRoutes.publish(reader, keys, values));
   }
 
   /** Hands over the rows that hold no error. */

@@ -26,13 +26,13 @@ final class StoringRunner implements NodeRunner {
   }
 
   @Override
-  public void run(Turn turn, List<Records> inputs, ActiveRoutes audience) {
+  public void run(Turn turn, List<Records> inputs, ActiveRoutes activeRoutes) {
     Records records = inputs.getFirst();
     if (records.size() > 0) {
       rows.sum(records.keys, records.values);
       rows.addSumsTo(turn.state(), table, lenient);
-      if (audience.isListening()) {
-        audience.publish(reader, rows.summedRows(), rows.summedCounts());
+      if (activeRoutes.isListening()) {
+        activeRoutes.publish(reader, rows.summedRows(), rows.summedCounts());
       }
     }
   }

@@ -64,7 +64,7 @@ final class UpsertRunner implements NodeRunner {
   }
 
   @Override
-  public void run(Turn turn, List<Records> inputs, ActiveRoutes audience) {
+  public void run(Turn turn, List<Records> inputs, ActiveRoutes activeRoutes) {
     Batch batch = events.decode(inputs.getFirst().keys, inputs.getFirst().values);
     numbers = Scratch.atLeast(numbers, batch.size());
     distinctKeys.clear();
@@ -89,7 +89,7 @@ final class UpsertRunner implements NodeRunner {
       }
     }
     storeTombstones(turn.state(), keys, deleted);
-    new ValueChanges(keys, before, after).apply(turn.state(), node.table(), reader, audience);
+    new ValueChanges(keys, before, after).apply(turn.state(), node.table(), reader, activeRoutes);
   }
 
   /** Returns each key's last record, new or stored. */

@@ -9,16 +9,16 @@ import io.tidemark.types.BytesVector;
 /** The old and new values of some keys of a table with one row for each key. NULL is no row. */
 record ValueChanges(BytesVector keys, BytesVector before, BytesVector after) {
   /** Stores and publishes the values that differ. The vectors may keep only those. */
-  void apply(ShardWriter state, TableId table, RowReader reader, ActiveRoutes audience) {
+  void apply(ShardWriter state, TableId table, RowReader reader, ActiveRoutes activeRoutes) {
     // The store skips equal values too, and at less cost.
-    if (audience.isListening()) {
+    if (activeRoutes.isListening()) {
       dropUnchanged();
     }
     if (keys.size > 0) {
       state.put(table, keys, after);
-      if (audience.isListening()) {
-        audience.retract(reader, keys, before);
-        audience.publish(reader, keys, after);
+      if (activeRoutes.isListening()) {
+        activeRoutes.retract(reader, keys, before);
+        activeRoutes.publish(reader, keys, after);
       }
     }
   }

@@ -56,10 +56,10 @@ final class Wiring {
   private final ScratchPool<Combiner> directCombiners;
 
   /** By route: the two ends of the way for an aggregate's rows that are not combined. */
-  private final ScratchPool<BlockSender> shippers;
+  private final ScratchPool<BlockSender> blockSenders;
 
-  private final ScratchPool<BlockReceiver> unloaders;
-  private final List<ScratchPool<?>> racks;
+  private final ScratchPool<BlockReceiver> blockReceivers;
+  private final List<ScratchPool<?>> pools;
   private int flushes;
   private long grownBytes;
   private boolean inStage;
@@ -85,12 +85,13 @@ final class Wiring {
     directCombiners =
         new ScratchPool<>(budget, ofTasks, task -> newCombiner(task, true), Combiner::drain);
     List<Route> routes = schedule.routes();
-    shippers =
+    blockSenders =
         new ScratchPool<>(
-            budget, ofRoutes, route -> newShipper(routes.get(route)), BlockSender::drain);
-    unloaders =
-        new ScratchPool<>(budget, ofRoutes, route -> newUnloader(routes.get(route)), _ -> {});
-    racks = List.of(runners, senders, sendingCombiners, directCombiners, shippers, unloaders);
+            budget, ofRoutes, route -> newBlockSender(routes.get(route)), BlockSender::drain);
+    blockReceivers =
+        new ScratchPool<>(budget, ofRoutes, route -> newBlockReceiver(routes.get(route)), _ -> {});
+    pools =
+        List.of(runners, senders, sendingCombiners, directCombiners, blockSenders, blockReceivers);
   }
 
   /** Notes that the lane works on a shard, and on a stage until its next flush. */
@@ -130,7 +131,8 @@ final class Wiring {
       routes.set(BlockDecoder.numberOf(blocks, block));
     }
     routes.stream()
-        .forEach(route -> unloaders.take(route, BlockReceiver.BATCH_ROWS).unload(blocks, receiver));
+        .forEach(
+            route -> blockReceivers.take(route, BlockReceiver.BATCH_ROWS).unload(blocks, receiver));
   }
 
   /** Returns the combiner whose groups {@link #drainDirectCombiner} brings to the inbox. */
@@ -145,19 +147,19 @@ final class Wiring {
       dropAllParts();
     } else {
       grownBytes += grown;
-      racks.forEach(ScratchPool::settle);
+      pools.forEach(ScratchPool::settle);
     }
   }
 
   private void dropAllParts() {
-    racks.forEach(ScratchPool::clear);
+    pools.forEach(ScratchPool::clear);
     limits.growth().giveBack(grownBytes);
     grownBytes = 0;
   }
 
   long pendingBytes() {
     return sendingCombiners.tools().mapToLong(Combiner::pendingBytes).sum()
-        + shippers.tools().mapToLong(BlockSender::pendingBytes).sum()
+        + blockSenders.tools().mapToLong(BlockSender::pendingBytes).sum()
         + outboxesByStage.values().stream().mapToLong(Outbox::pendingBytes).sum();
   }
 
@@ -172,7 +174,7 @@ final class Wiring {
       inStage = false;
     }
     sendingCombiners.forEach(Combiner::flush);
-    shippers.forEach(BlockSender::drain);
+    blockSenders.forEach(BlockSender::drain);
     senders.forEach(Sender::flushed);
     List<Dataflow.Parcel> parcels = new ArrayList<>();
     outboxesByStage.values().forEach(outbox -> outbox.drainTo(parcels));
@@ -211,7 +213,7 @@ final class Wiring {
           route,
           grouping.partialSpec(),
           rows -> combiners.take(route.task().number(), rows),
-          rows -> shippers.take(number, rows),
+          rows -> blockSenders.take(number, rows),
           errors.at(route.task()));
     }
     return new RowSender(
@@ -232,13 +234,13 @@ final class Wiring {
         direct || panes != null ? Long.MAX_VALUE : (long) MIN_ROWS_PER_BLOCK * shardCount);
   }
 
-  private BlockSender newShipper(Route route) {
+  private BlockSender newBlockSender(Route route) {
     OperatorNode.Grouping node = (OperatorNode.Grouping) route.task().node();
     return new BlockSender(
         route, node, outbox(route.task()), partitioner(node, node.input()), shardCount);
   }
 
-  private static BlockReceiver newUnloader(Route route) {
+  private static BlockReceiver newBlockReceiver(Route route) {
     return new BlockReceiver(route, (OperatorNode.Grouping) route.task().node());
   }
 

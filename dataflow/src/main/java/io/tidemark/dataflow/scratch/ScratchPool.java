@@ -41,7 +41,7 @@ public final class ScratchPool<T> {
     }
   }
 
-  /** Makes a rack with a place for each entry of {@code owners}, the view whose tool goes there. */
+  /** Makes a pool with a place for each entry of {@code owners}, the view whose tool goes there. */
   public ScratchPool(
       ScratchBudget budget,
       List<RelationId> owners,

@@ -16,7 +16,7 @@ import java.util.function.BiPredicate;
  *
  * <p>One more key holds whether entries are overdue, and an entry that has been taken. Scans start
  * there, since deleted keys stay in their way for a while. If entries are overdue it is the last
- * that was taken, and the agenda's own clock stands there, so that a retraction finds its row just
+ * that was taken, and the table's own clock stands there, so that a retraction finds its row just
  * as the output has it.
  */
 public final class RowTimerTable extends TimerTable {

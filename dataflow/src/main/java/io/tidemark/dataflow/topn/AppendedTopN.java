@@ -22,16 +22,19 @@ import org.jspecify.annotations.Nullable;
 public final class AppendedTopN implements Operator {
   private static final int NONE = PartitionChains.NONE;
 
-  /** Contenders are sorted and cut when there are this many more than twice those last kept. */
+  /**
+   * The rows that may lead are sorted and cut when there are this many more than twice those last
+   * kept.
+   */
   private static final int SLACK = 8;
 
   private final TableId table;
   private final long lastPlace;
   private final SortedFormat format;
-  private final TopNReader standings;
+  private final TopNReader leadingRows;
   private final PartitionChains partitions;
   private final @Nullable LongLists longLists;
-  private final List<Integer> contenders = new ArrayList<>();
+  private final List<Integer> prefilter = new ArrayList<>();
   private final BytesVector writtenRows = new BytesVector();
   private final BytesVector writtenCounts = new BytesVector();
 
@@ -52,7 +55,7 @@ public final class AppendedTopN implements Operator {
     this.table = table;
     this.lastPlace = TopNOperator.lastPlace(topN);
     this.format = new SortedFormat(topN);
-    this.standings = new TopNReader(topN, table, format);
+    this.leadingRows = new TopNReader(topN, table, format);
     this.partitions = new PartitionChains(topN);
   }
 
@@ -69,49 +72,49 @@ public final class AppendedTopN implements Operator {
     for (int row = 0; row < inputSize; row++) {
       counts[row] = input.weight(row);
     }
-    standings.clear();
+    leadingRows.clear();
     writtenRows.clear();
     writtenCounts.clear();
     for (int partition = 0; partition < partitions.size(); partition++) {
       chooseContenders(partitions.last(partition));
-      if (standings.takeBackIfShort(
+      if (leadingRows.takeBackIfShort(
           partitions, partition, rows, longLists, state, this::addLeader)) {
         settle();
       }
     }
     state.put(table, writtenRows, writtenCounts);
-    standings.emit(output);
+    leadingRows.emit(output);
   }
 
   /** Drops, mostly after one comparison, the new rows that other new rows already beat. */
   private void chooseContenders(int lastRow) {
-    contenders.clear();
+    prefilter.clear();
     int bestLoser = NONE;
     int kept = 0;
     for (int row = lastRow; row != NONE; row = partitions.before(row)) {
       if (counts[row] > 0 && (bestLoser == NONE || compare(row, bestLoser) < 0)) {
-        contenders.add(row);
-        if (contenders.size() > 2 * kept + SLACK) {
+        prefilter.add(row);
+        if (prefilter.size() > 2 * kept + SLACK) {
           bestLoser = cutContenders(bestLoser);
-          kept = contenders.size();
+          kept = prefilter.size();
         }
       }
     }
     for (int row = lastRow; row != NONE; row = partitions.before(row)) {
       if (counts[row] < 0) {
-        contenders.add(row);
+        prefilter.add(row);
       }
     }
   }
 
   /** Returns the best row that is known to have no place. */
   private int cutContenders(int bestLoser) {
-    contenders.sort(this::compare);
-    PartitionRanker ranker = standings.newRanker();
-    for (int i = 0; i < contenders.size(); i++) {
-      int row = contenders.get(i);
+    prefilter.sort(this::compare);
+    PartitionRanker ranker = leadingRows.newRanker();
+    for (int i = 0; i < prefilter.size(); i++) {
+      int row = prefilter.get(i);
       if (ranker.place(rows, row, counts[row]) > lastPlace) {
-        contenders.subList(i, contenders.size()).clear();
+        prefilter.subList(i, prefilter.size()).clear();
         return row;
       }
     }
@@ -121,25 +124,25 @@ public final class AppendedTopN implements Operator {
   private void addLeader(BytesVector stored, int row, long count) {
     counts = Scratch.atLeast(counts, rows.size + 1);
     counts[rows.size] = count;
-    contenders.add(rows.size);
+    prefilter.add(rows.size);
     rows.add(stored.data, stored.starts[row], stored.lengths[row]);
   }
 
   /** Ranks old leaders and new rows together, and notes which to store and which to delete. */
   private void settle() {
-    contenders.sort(this::compare);
-    PartitionRanker ranker = standings.newRanker();
+    prefilter.sort(this::compare);
+    PartitionRanker ranker = leadingRows.newRanker();
     int next = 0;
-    while (next < contenders.size()) {
-      int row = contenders.get(next);
+    while (next < prefilter.size()) {
+      int row = prefilter.get(next);
       long count = 0;
       long storedCount = 0;
       do {
-        int copy = contenders.get(next++);
+        int copy = prefilter.get(next++);
         count += counts[copy];
         storedCount += copy < inputSize ? 0 : counts[copy];
-      } while (next < contenders.size() && compare(row, contenders.get(next)) == 0);
-      long keptCount = count > 0 && standings.tally(ranker, rows, row, count, 1) ? count : 0;
+      } while (next < prefilter.size() && compare(row, prefilter.get(next)) == 0);
+      long keptCount = count > 0 && leadingRows.tally(ranker, rows, row, count, 1) ? count : 0;
       if (keptCount != storedCount) {
         writtenRows.add(rows.data, rows.starts[row], rows.lengths[row]);
         Counts.append(writtenCounts, keptCount);

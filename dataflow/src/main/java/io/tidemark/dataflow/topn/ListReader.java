@@ -7,18 +7,18 @@ import io.tidemark.types.BytesVector;
 
 /** Turns the stored lists of a {@link ListedTopN} into its output. It belongs to one thread. */
 public final class ListReader {
-  private final TopNReader standings;
+  private final TopNReader leadingRows;
 
   public ListReader(Rel.TopN topN, TableId table) {
-    standings = new TopNReader(topN, table, new SortedFormat(topN));
+    leadingRows = new TopNReader(topN, table, new SortedFormat(topN));
   }
 
   /** Returns the rows that have a place, valid until the next call. */
   public Batch read(BytesVector partitions, BytesVector lists) {
-    standings.clear();
+    leadingRows.clear();
     for (int list = 0; list < lists.size; list++) {
-      standings.tally(partitions, list, LeaderList.read(lists, list), 1);
+      leadingRows.tally(partitions, list, LeaderList.read(lists, list), 1);
     }
-    return standings.toBatch();
+    return leadingRows.toBatch();
   }
 }

@@ -28,7 +28,7 @@ public final class ListedTopN {
   private final @Nullable Losers reserve;
   private final long lastPlace;
   private final int minSpare;
-  private final TopNReader standings;
+  private final TopNReader leadingRows;
   private final PartitionedChanges changes;
   private final LeaderList list = new LeaderList();
   private final BytesVector lists = new BytesVector();
@@ -43,7 +43,7 @@ public final class ListedTopN {
     this.reserve = reserve;
     lastPlace = TopNOperator.lastPlace(topN);
     minSpare = reserve == null ? 0 : (int) lastPlace / 2 + 2;
-    standings = new TopNReader(topN, table, new SortedFormat(topN));
+    leadingRows = new TopNReader(topN, table, new SortedFormat(topN));
     changes = new PartitionedChanges(topN.input().types(), topN.partition());
   }
 
@@ -65,7 +65,7 @@ public final class ListedTopN {
     if (reserve != null) {
       reserve.apply(changes, state);
     }
-    standings.clear();
+    leadingRows.clear();
     lists.clear();
     changedKeys.clear();
     changedLists.clear();
@@ -87,7 +87,7 @@ public final class ListedTopN {
     }
     state.put(table, changedKeys, changedLists);
     if (output != null) {
-      standings.emit(output);
+      leadingRows.emit(output);
     }
   }
 
@@ -112,8 +112,8 @@ public final class ListedTopN {
       list.cutAfter(lastPlace + list.spare);
     }
     if (tallies) {
-      standings.tally(changes.partitions(), partition, old, -1);
-      standings.tally(changes.partitions(), partition, list.entries, 1);
+      leadingRows.tally(changes.partitions(), partition, old, -1);
+      leadingRows.tally(changes.partitions(), partition, list.entries, 1);
     }
     changedKeys.addFrom(changes.partitions(), partition);
     list.appendTo(changedLists);

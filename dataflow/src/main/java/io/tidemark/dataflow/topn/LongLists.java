@@ -35,7 +35,7 @@ public final class LongLists {
   private final boolean forgetsLosers;
   private final int segmentRows;
   private final Allowance allowance;
-  private final TopNReader standings;
+  private final TopNReader leadingRows;
   private final BytesVector page = new BytesVector();
   private final BytesVector counts = new BytesVector();
   private final WeightSums changes = new WeightSums();
@@ -61,7 +61,7 @@ public final class LongLists {
     this.allowance = allowance;
     this.segmentRows = segmentRows;
     lastPlace = TopNOperator.lastPlace(topN);
-    standings = new TopNReader(topN, rows, new SortedFormat(topN));
+    leadingRows = new TopNReader(topN, rows, new SortedFormat(topN));
   }
 
   /** Returns how many distinct leaders a partition may have without being long. */
@@ -73,7 +73,7 @@ public final class LongLists {
   public void begin(ShardWriter state, Consumer<Batch> consumer) {
     output = consumer;
     allowance.beginTurn();
-    standings.clear();
+    leadingRows.clear();
     anyLong = segments.hasAnyLong(state);
   }
 
@@ -148,7 +148,7 @@ public final class LongLists {
         Arrays.stream(sorted, from, sorted.length)
             .filter(change ->
                 !forgetsLosers
-                    || standings.newRanker(covered).place(strings, change, 1) <= lastPlace)
+                    || leadingRows.newRanker(covered).place(strings, change, 1) <= lastPlace)
             .toArray();
     edits(tail, state).store(rows, state);
     segments.setUnfinished(partition, true, state);
@@ -201,7 +201,7 @@ public final class LongLists {
       return;
     }
     for (int row = 0; !hidden && row < edits.keys.size; row++) {
-      standings.add(edits.keys, row, first, edits.differences[row]);
+      leadingRows.add(edits.keys, row, first, edits.differences[row]);
     }
     edits.store(rows, state);
     segment.resize(edits.moreRows, moreCopies);
@@ -237,9 +237,9 @@ public final class LongLists {
     for (byte[] from = after; state.scan(rows, range, from, limit, page, counts) == limit; ) {
       from = page.bytes(page.size - 1);
     }
-    PartitionRanker ranker = standings.newRanker(start);
+    PartitionRanker ranker = leadingRows.newRanker(start);
     for (int row = 0; sign != 0 && row < page.size; row++) {
-      standings.tally(ranker, page, row, Counts.read(counts, row), sign);
+      leadingRows.tally(ranker, page, row, Counts.read(counts, row), sign);
     }
   }
 
@@ -247,7 +247,7 @@ public final class LongLists {
   private void summarize(
       byte[] partition, byte @Nullable [] after, RankSummary old, int sign, ShardWriter state) {
     read(partition, after, old, old.shown, sign, state);
-    PartitionRanker ranker = standings.newRanker(old.shown);
+    PartitionRanker ranker = leadingRows.newRanker(old.shown);
     RankSummary piece = new RankSummary(topN.ranking(), old.shown, old.lastKey);
     for (int row = 0; row < page.size; row++) {
       if (piece.distinctRows == segmentRows && page.size - row >= segmentRows) {
@@ -327,7 +327,7 @@ public final class LongLists {
       PartitionRanker.Position end,
       int sign,
       ShardWriter state) {
-    PartitionRanker ranker = standings.newRanker(end);
+    PartitionRanker ranker = leadingRows.newRanker(end);
     if (!covered.isEmpty()) {
       covered.getLast().shown = lastStart;
     }
@@ -344,7 +344,7 @@ public final class LongLists {
       boolean isNew = open.distinctRows == 0;
       int taken = 0;
       while (taken < page.size
-          && standings.tally(ranker, page, taken, Counts.read(counts, taken), sign)) {
+          && leadingRows.tally(ranker, page, taken, Counts.read(counts, taken), sign)) {
         open.append(ranker, Counts.read(counts, taken++));
       }
       if (taken > 0) {
@@ -396,13 +396,13 @@ public final class LongLists {
   }
 
   private void flushIfFull() {
-    if (standings.size() >= WeightSums.BATCH_ROWS) {
+    if (leadingRows.size() >= WeightSums.BATCH_ROWS) {
       flush();
     }
   }
 
   private void flush() {
-    standings.emit(output);
-    standings.clear();
+    leadingRows.emit(output);
+    leadingRows.clear();
   }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class TopNOperator implements Operator {
   private final Rel.TopN topN;
   private final TableId table;
-  private final TopNReader standings;
+  private final TopNReader leadingRows;
   private final SortedFormat format;
   private final PartitionChains partitions;
   private final WeightSums changes = new WeightSums();
@@ -41,7 +41,7 @@ public final class TopNOperator implements Operator {
     this.topN = topN;
     this.table = table;
     this.format = new SortedFormat(topN);
-    this.standings = new TopNReader(topN, table, format);
+    this.leadingRows = new TopNReader(topN, table, format);
     this.partitions = new PartitionChains(topN);
   }
 
@@ -70,12 +70,12 @@ public final class TopNOperator implements Operator {
       return;
     }
     changes.clear();
-    standings.clear();
+    leadingRows.clear();
     partitions.load(input);
     BytesVector encoded = format.encode(input);
     BitSet shortOnes = new BitSet();
     for (int partition = 0; partition < partitions.size(); partition++) {
-      if (standings.takeBackIfShort(
+      if (leadingRows.takeBackIfShort(
           partitions, partition, encoded, longLists, state, (_, _, _) -> {})) {
         shortOnes.set(partition);
         for (int row = partitions.last(partition);
@@ -87,7 +87,7 @@ public final class TopNOperator implements Operator {
     }
     changes.applyTo(table, state);
     shortOnes.stream()
-        .forEach(partition -> standings.show(partitions.key(partition), longLists, state));
-    standings.emit(output);
+        .forEach(partition -> leadingRows.show(partitions.key(partition), longLists, state));
+    leadingRows.emit(output);
   }
 }

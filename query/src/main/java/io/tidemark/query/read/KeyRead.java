@@ -32,8 +32,8 @@ public record KeyRead(
   static final int MAX_ROWS = 512;
 
   /**
-   * Runs a read of a copy in this process, and returns whether that could answer. If not, another
-   * will give all of the rows, so those that were appended are taken away again.
+   * Runs a read of a replica in this process, and returns whether that could answer. If not,
+   * another will give all of the rows, so those that were appended are taken away again.
    */
   static boolean tryInPlace(BytesVector keys, BytesVector values, Runnable read) {
     int before = keys.size;

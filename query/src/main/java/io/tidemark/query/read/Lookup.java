@@ -19,7 +19,7 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the rows with certain keys or prefixes, in place if this process has a copy. */
+/** Reads the rows with certain keys or prefixes, in place if this process has a replica. */
 public final class Lookup implements RowSource {
   private static final int MAX_IN_FLIGHT = 128;
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A read of a table's stored rows in a range of keys from all its shards, which gives up if they
- * are not few. Copies in this process are read in place, and each other worker gets one request.
+ * are not few. Replicas in this process are read in place, and each other worker gets one request.
  * Equal sweeps read the same rows.
  *
  * @param skipped the leading key columns that may have any value; the range applies after them

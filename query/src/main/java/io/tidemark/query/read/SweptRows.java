@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * What a {@link Sweep} has found, in the order of the shards, so that it does not matter which
- * copies answered. Many queries read it, from any thread.
+ * replicas answered. Many queries read it, from any thread.
  */
 final class SweptRows {
   /** The outcome of a sweep that gave up. */

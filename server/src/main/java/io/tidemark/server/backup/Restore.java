@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 
 /**
  * Loads a backup into the empty folders of a new cluster. Each shard goes to one worker, and the
- * cluster makes the other copies before it commits anything.
+ * cluster makes the other replicas before it commits anything.
  */
 public final class Restore {
   private static final int MAX_THREADS = 8;

@@ -25,7 +25,7 @@ import java.util.Base64;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 
-/** A folder of credentials. Every node of a cluster has a copy. */
+/** A folder of credentials. Every node of a cluster has a replica. */
 public record Credentials(Path folder) {
   private static final String NODE_CERTIFICATE = "node.crt";
   private static final String NODE_KEY = "node.key";

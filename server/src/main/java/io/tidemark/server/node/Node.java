@@ -31,20 +31,20 @@ public final class Node implements AutoCloseable {
 
   private final SystemPlatform platform;
   private final StandardConnectors connectors;
-  private final NodeLifecycle attendance;
+  private final NodeLifecycle lifecycle;
   private final Optional<Gateway> gateway;
   private final Optional<HttpPort> http;
 
   private Node(
       SystemPlatform platform,
       StandardConnectors connectors,
-      NodeLifecycle attendance,
+      NodeLifecycle lifecycle,
       Optional<Gateway> gateway,
       Optional<HttpPort> http) {
     this.http = http;
     this.platform = platform;
     this.connectors = connectors;
-    this.attendance = attendance;
+    this.lifecycle = lifecycle;
     this.gateway = gateway;
   }
 
@@ -81,9 +81,9 @@ public final class Node implements AutoCloseable {
     try {
       platform.keepDiskReserve(
           Math.min(config.memoryBytes() / MEMORY_PER_RESERVED_BYTE, MAX_DISK_RESERVE_BYTES));
-      NodeLifecycle attendance = new NodeLifecycle(platform, config);
+      NodeLifecycle lifecycle = new NodeLifecycle(platform, config);
       StandardConnectors connectors = new StandardConnectors(platform);
-      Optional<Cluster> client = Roles.start(config, platform, connectors, attendance, warmedUp);
+      Optional<Cluster> client = Roles.start(config, platform, connectors, lifecycle, warmedUp);
       Optional<Gateway> gateway =
           client.map(cluster ->
               Gateway.start(
@@ -102,7 +102,7 @@ public final class Node implements AutoCloseable {
       return new Node(
           platform,
           connectors,
-          attendance,
+          lifecycle,
           gateway,
           httpAddress.map(address -> new HttpPort(address, platform, sql, config.credentials())));
     } catch (RuntimeException e) {
@@ -113,13 +113,13 @@ public final class Node implements AutoCloseable {
 
   /** Returns when an operator has removed the node from its cluster. */
   public void awaitRemoval() {
-    attendance.removed().join();
+    lifecycle.removed().join();
   }
 
   /** Hands the node's duties over and lets its sessions end, and then stops it. */
   public void retire() {
     platform.announceStop();
-    attendance.leave().join();
+    lifecycle.leave().join();
     try {
       if (gateway.isPresent()) {
         gateway.get().retire(SESSION_GRACE);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param coordinators every coordinator's advertised address
  * @param lostCoordinators those that the operator says are gone for good, with all that only they
  *     held
- * @param machine copies of a shard go on different machines where there are enough
+ * @param machine replicas of a shard go on different machines where there are enough
  * @param zone and in different zones
  * @param lanes how many threads run the dataflow
  * @param shards how many shards a new cluster gets

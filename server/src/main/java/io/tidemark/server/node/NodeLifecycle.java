@@ -151,7 +151,7 @@ public final class NodeLifecycle {
     }
   }
 
-  /** Calls often at first, since queries wait for the roster. */
+  /** Calls often at first, since queries wait for the list of coordinators. */
   private void keepCalling(Duration pause) {
     call();
     Duration next =

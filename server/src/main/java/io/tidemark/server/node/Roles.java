@@ -27,9 +27,9 @@ public final class Roles {
       NodeConfig config,
       Platform platform,
       Connectors connectors,
-      NodeLifecycle attendance,
+      NodeLifecycle lifecycle,
       boolean warmedUp) {
-    attendance.start(() ->
+    lifecycle.start(() ->
         Coordinator.start(
             platform,
             config.coordinators(),
@@ -44,7 +44,7 @@ public final class Roles {
       long storeBytes = Math.max(memory / 8, memory - jvmBytes);
       WorkerSettings settings =
           new WorkerSettings(
-              attendance::roster,
+              lifecycle::roster,
               config.advertise(),
               config.machine(),
               config.zone(),
@@ -55,7 +55,7 @@ public final class Roles {
       localShards = new LocalShards(worker::snapshotInMemory, worker::directory);
     }
     return config.roles().contains(Role.GATEWAY)
-        ? Optional.of(ClusterClient.start(platform, attendance::roster, localShards))
+        ? Optional.of(ClusterClient.start(platform, lifecycle::roster, localShards))
         : Optional.empty();
   }
 }

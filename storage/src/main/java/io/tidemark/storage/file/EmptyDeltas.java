@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * One frame of the log for the copies that an epoch has left unchanged. It takes about two bytes
+ * One frame of the log for the replicas that an epoch has left unchanged. It takes about two bytes
  * for each, and is read back as their separate records, which all have its position.
  */
 final class EmptyDeltas {
@@ -21,7 +21,7 @@ final class EmptyDeltas {
 
   private final LogRecord.Append first;
   private final Output members = new Output();
-  private long lastCopy;
+  private long lastReplica;
   private long lastPrevious;
 
   EmptyDeltas(LogRecord.Append first) {
@@ -33,7 +33,7 @@ final class EmptyDeltas {
     return Arrays.equals(record.changes(), NO_CHANGES);
   }
 
-  /** Returns whether an empty delta differs from these only by its copy. */
+  /** Returns whether an empty delta differs from these only by its replica. */
   boolean matches(LogRecord.Append record) {
     return record.stamp().equals(first.stamp())
         && record.predecessor().equals(first.predecessor())
@@ -42,8 +42,8 @@ final class EmptyDeltas {
   }
 
   void add(LogRecord.Append record) {
-    members.number(record.copy() - lastCopy).number(record.previous() - lastPrevious);
-    lastCopy = record.copy();
+    members.number(record.replica() - lastReplica).number(record.previous() - lastPrevious);
+    lastReplica = record.replica();
     lastPrevious = record.previous();
   }
 
@@ -58,19 +58,19 @@ final class EmptyDeltas {
   /** Returns the records in any frame of the log. */
   static List<LogRecord> recordsIn(byte[] frame) {
     Input in = Frame.LOG_RECORD.open(frame);
-    long copy = in.number();
+    long replica = in.number();
     long kind = in.number();
     if (kind != KIND) {
-      return List.of(LogRecord.read(copy, kind, in));
+      return List.of(LogRecord.read(replica, kind, in));
     }
     Stamp predecessor = in.stamp();
     Stamp stamp = in.stamp();
     Horizon horizon = LogRecord.readHorizon(in);
     List<LogRecord> records = new ArrayList<>();
     for (long previous = 0; in.hasMore(); ) {
-      copy += in.number();
+      replica += in.number();
       previous += in.number();
-      records.add(new LogRecord.Append(copy, previous, predecessor, stamp, horizon, NO_CHANGES));
+      records.add(new LogRecord.Append(replica, previous, predecessor, stamp, horizon, NO_CHANGES));
     }
     return records;
   }

@@ -26,9 +26,9 @@ public final class LogReader implements AutoCloseable {
   }
 
   /**
-   * Returns a copy's delta from a position, or null if it is deleted, damaged or not that delta.
+   * Returns a replica's delta from a position, or null if it is deleted, damaged or not that delta.
    */
-  public LogRecord.@Nullable Append find(long position, long copy, Stamp stamp) {
+  public LogRecord.@Nullable Append find(long position, long replica, Stamp stamp) {
     Map.Entry<Long, FrameFile> file = files.floorEntry(position);
     if (file == null) {
       return null;
@@ -37,7 +37,7 @@ public final class LogReader implements AutoCloseable {
       for (LogRecord record :
           EmptyDeltas.recordsIn(file.getValue().readAt(position - file.getKey()))) {
         if (record instanceof LogRecord.Append append
-            && append.copy() == copy
+            && append.replica() == replica
             && append.stamp().equals(stamp)) {
           return append;
         }

@@ -7,33 +7,34 @@ import io.tidemark.storage.shard.Horizon;
 import io.tidemark.types.Stamp;
 import java.util.Arrays;
 
-/** Something that happened to one copy. The copies on a node share one log. */
+/** Something that happened to one replica. The replicas on a node share one log. */
 public sealed interface LogRecord {
-  /** Returns the id of the copy, which is new each time that a shard is created or replaced. */
-  long copy();
+  /** Returns the id of the replica, which is new each time that a shard is created or replaced. */
+  long replica();
 
   /**
    * A delta that became the head.
    *
    * @param previous the position of the predecessor's record
-   * @param horizon how far the copy had been collected, so that a replay keeps no more than it did
+   * @param horizon how far the replica had been collected, so that a replay keeps no more than it
+   *     did
    */
   record Append(
-      long copy, long previous, Stamp predecessor, Stamp stamp, Horizon horizon, byte[] changes)
+      long replica, long previous, Stamp predecessor, Stamp stamp, Horizon horizon, byte[] changes)
       implements LogRecord {
     /** Returns this record as it is when it follows one at another position. */
     public Append after(long position) {
-      return new Append(copy, position, predecessor, stamp, horizon, changes);
+      return new Append(replica, position, predecessor, stamp, horizon, changes);
     }
   }
 
   /** The deltas after the epoch were discarded. */
-  record RollBack(long copy, long epoch) implements LogRecord {}
+  record RollBack(long replica, long epoch) implements LogRecord {}
 
   /** Writes the record as a frame. */
   default void writeTo(Output out) {
     int start = Frame.LOG_RECORD.begin(out);
-    out.number(copy());
+    out.number(replica());
     switch (this) {
       case RollBack rollBack -> out.number(0).number(rollBack.epoch());
       case Append append -> {
@@ -51,10 +52,10 @@ public sealed interface LogRecord {
   }
 
   /** Reads the rest of a frame. */
-  static LogRecord read(long copy, long kind, Input in) {
+  static LogRecord read(long replica, long kind, Input in) {
     return kind == 0
-        ? new RollBack(copy, in.number())
-        : new Append(copy, in.number(), in.stamp(), in.stamp(), readHorizon(in), in.bytes());
+        ? new RollBack(replica, in.number())
+        : new Append(replica, in.number(), in.stamp(), in.stamp(), readHorizon(in), in.bytes());
   }
 
   static void writeHorizon(Horizon horizon, Output out) {

@@ -28,7 +28,7 @@ public final class LostFiles {
     folder.syncFolder();
   }
 
-  /** Deletes them once epochs commit again, which takes a copy of every shard. */
+  /** Deletes them once epochs commit again, which takes a replica of every shard. */
   public void noteCommitted(long epoch) {
     if (firstCommitted == 0) {
       firstCommitted = epoch;

@@ -18,9 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The file that names each copy's base. It alone decides which files are deleted, and deletes them
- * only after a version that no longer needs them is durable. The file holds its frame twice, since
- * without it all copies are lost. Safe from any thread.
+ * The file that names each replica's base. It alone decides which files are deleted, and deletes
+ * them only after a version that no longer needs them is durable. The file holds its frame twice,
+ * since without it all replicas are lost. Safe from any thread.
  */
 public final class Manifest {
   private static final Logger LOG = LoggerFactory.getLogger(Manifest.class);
@@ -33,8 +33,8 @@ public final class Manifest {
   private final Map<Integer, Base> bases = new TreeMap<>();
   private final List<Long> obsoleteSegments = new ArrayList<>();
   private long lastId;
-  private long copyChanges;
-  private long savedCopyChanges;
+  private long replicaChanges;
+  private long savedReplicaChanges;
 
   private Manifest(Disk folder, List<Base> stored) {
     this.folder = folder;
@@ -43,7 +43,7 @@ public final class Manifest {
     for (Base base : stored) {
       bases.put(base.shard(), base);
       base.segments().forEach(orphans::remove);
-      lastId = Math.max(lastId, base.segments().stream().reduce(base.copy(), Math::max));
+      lastId = Math.max(lastId, base.segments().stream().reduce(base.replica(), Math::max));
     }
     // They go before anything is written, because they may be what has filled the disk.
     orphans.forEach(id -> folder.delete(FileKind.SEGMENT.fileName(id)));
@@ -51,7 +51,7 @@ public final class Manifest {
         new WriteAheadLog(folder, stored.stream().mapToLong(Base::logPosition).max().orElse(0));
   }
 
-  /** Reads the manifest and opens the log. A destroyed manifest names no copies. */
+  /** Reads the manifest and opens the log. A destroyed manifest names no replicas. */
   public static Manifest open(Disk folder) {
     // A killed process may have left a rename that a power cut would still undo.
     folder.syncFolder();
@@ -74,7 +74,7 @@ public final class Manifest {
     return log;
   }
 
-  /** Returns an id for a copy or a segment. */
+  /** Returns an id for a replica or a segment. */
   public synchronized long newId() {
     return ++lastId;
   }
@@ -87,24 +87,24 @@ public final class Manifest {
     return List.copyOf(bases.values());
   }
 
-  /** Names a new copy, in place of any other of its shard. */
+  /** Names a new replica, in place of any other of its shard. */
   public synchronized void add(Base base) {
     retire(bases.put(base.shard(), base), List.of());
-    copyChanges++;
+    replicaChanges++;
   }
 
   public synchronized void remove(int shard) {
     retire(bases.remove(shard), List.of());
-    copyChanges++;
+    replicaChanges++;
   }
 
   /**
-   * Gives copies later bases, unless they have been removed or replaced meanwhile. Only the last
-   * base of each copy can be saved, so only its segments must be durable.
+   * Gives replicas later bases, unless they have been removed or replaced meanwhile. Only the last
+   * base of each replica can be saved, so only its segments must be durable.
    */
   public synchronized void advance(List<Base> oldestFirst) {
     for (Base base : oldestFirst) {
-      if (find(base.shard(), base.copy()) == null) {
+      if (find(base.shard(), base.replica()) == null) {
         retire(base, List.of());
       } else {
         retire(bases.put(base.shard(), base), base.segments());
@@ -112,16 +112,18 @@ public final class Manifest {
     }
   }
 
-  /** Passes a copy's base, or null if it is gone, to an action during which no file is deleted. */
-  public void withBase(int shard, long copy, Consumer<@Nullable Base> action) {
+  /**
+   * Passes a replica's base, or null if it is gone, to an action during which no file is deleted.
+   */
+  public void withBase(int shard, long replica, Consumer<@Nullable Base> action) {
     synchronized (saveLock) {
-      action.accept(find(shard, copy));
+      action.accept(find(shard, replica));
     }
   }
 
-  /** Saves if a copy was added or removed. A later base can wait: the earlier one is as good. */
-  public void saveIfCopiesChanged() {
-    if (copiesChanged()) {
+  /** Saves if a replica was added or removed. A later base can wait: the earlier one is as good. */
+  public void saveIfReplicasChanged() {
+    if (replicasChanged()) {
       save();
     }
   }
@@ -142,11 +144,11 @@ public final class Manifest {
         Frame.end(out, 0);
         obsolete = List.copyOf(obsoleteSegments);
         obsoleteSegments.clear();
-        changes = copyChanges;
+        changes = replicaChanges;
       }
       replaceFile(out.take());
       synchronized (this) {
-        savedCopyChanges = changes;
+        savedReplicaChanges = changes;
       }
       obsolete.forEach(id -> folder.delete(FileKind.SEGMENT.fileName(id)));
       log.deleteBefore(oldestPosition);
@@ -173,13 +175,13 @@ public final class Manifest {
     folder.syncFolder();
   }
 
-  private synchronized boolean copiesChanged() {
-    return copyChanges != savedCopyChanges;
+  private synchronized boolean replicasChanged() {
+    return replicaChanges != savedReplicaChanges;
   }
 
-  private synchronized @Nullable Base find(int shard, long copy) {
+  private synchronized @Nullable Base find(int shard, long replica) {
     Base base = bases.get(shard);
-    return base != null && base.copy() == copy ? base : null;
+    return base != null && base.replica() == replica ? base : null;
   }
 
   private void retire(@Nullable Base base, List<Long> kept) {

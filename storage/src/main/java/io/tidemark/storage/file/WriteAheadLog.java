@@ -175,8 +175,8 @@ public final class WriteAheadLog {
 
   /**
    * The last file may have records that were never synced, and new ones will build on them. If its
-   * last fsync failed, the cache has pages that no later one writes, so only a copy is safe. With
-   * no room for that, the log can be read but confirms nothing.
+   * last fsync failed, the cache has pages that no later one writes, so only a replica is safe.
+   * With no room for that, the log can be read but confirms nothing.
    */
   private void makeDurable(String name, Disk.File last) {
     try {

@@ -31,15 +31,15 @@ public final class Budget {
   private final AtomicLong storedKeys = new AtomicLong();
   private final AtomicLong indexBytes = new AtomicLong();
   private long loadingBytes;
-  private volatile int copies = 1;
+  private volatile int replicas = 1;
 
   public Budget(long bytes) {
     this.bytes = bytes;
     this.memory = new Memory(bytes);
   }
 
-  public void shareBetween(int copies) {
-    this.copies = Math.max(1, copies);
+  public void shareBetween(int replicas) {
+    this.replicas = Math.max(1, replicas);
   }
 
   /** Counts keys in segments that are opened, or closed if negative. */
@@ -67,9 +67,9 @@ public final class Budget {
     return Math.max(0, (used - URGENT_SHARE) / (FULL_SHARE - URGENT_SHARE));
   }
 
-  /** Returns how much a copy's smallest tables may take and still stay whole in memory. */
+  /** Returns how much a replica's smallest tables may take and still stay whole in memory. */
   public long smallTableBytes() {
-    return (long) (SMALL_TABLES_SHARE * bytes / copies);
+    return (long) (SMALL_TABLES_SHARE * bytes / replicas);
   }
 
   /** Returns the size of a new filter. Filters shrink as the keys on disk outgrow the budget. */
@@ -82,7 +82,7 @@ public final class Budget {
         MAX_FILTER_BITS, isOldestSegment ? bits : Math.min(2 * bits, bits + EXTRA_BITS_IF_NEWER));
   }
 
-  /** Returns the size below which a copy's changes are not worth a file of their own. */
+  /** Returns the size below which a replica's changes are not worth a file of their own. */
   public long smallestArchiveBytes() {
     return Math.min(SMALLEST_ARCHIVE_BYTES, bytes / 1024);
   }

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * so the memory taken does not depend on their number. Safe from any thread.
  */
 public final class BulkLoader {
-  /** Takes one copy's rows. */
+  /** Takes one replica's rows. */
   public interface Sink {
     /**
      * Adds rows. All of a table's come together and in {@link ScanOrder}, and no value is NULL.
@@ -34,7 +34,7 @@ public final class BulkLoader {
     manifest = Manifest.open(folder);
   }
 
-  /** Writes a copy that holds this one committed epoch. */
+  /** Writes a replica that holds this one committed epoch. */
   public void load(int shard, Stamp stamp, Consumer<Sink> rows) {
     long segment = manifest.newId();
     try (Disk.File file = folder.create(FileKind.SEGMENT.fileName(segment))) {
@@ -46,7 +46,7 @@ public final class BulkLoader {
     manifest.add(new Base(shard, manifest.newId(), List.of(segment), stamp, manifest.log().end()));
   }
 
-  /** Makes all the copies part of the store, durably. Until then it has none of them. */
+  /** Makes all the replicas part of the store, durably. Until then it has none of them. */
   public void finish() {
     manifest.save();
   }

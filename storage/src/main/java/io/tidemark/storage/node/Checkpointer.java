@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Gives copies new segments. A segment serves reads as soon as it is written, and becomes durable
+ * Gives replicas new segments. A segment serves reads as soon as it is written, and becomes durable
  * later with others, so that freeing memory never waits for an fsync. Safe from any thread.
  */
 final class Checkpointer {
@@ -35,38 +35,38 @@ final class Checkpointer {
   }
 
   /**
-   * Writes a checkpoint of a copy that the caller has claimed, unless the store has failed.
+   * Writes a checkpoint of a replica that the caller has claimed, unless the store has failed.
    *
    * @param whileFrozen runs before the log position is chosen from which a restart goes on
    */
-  void write(StoredReplica copy, Checkpoint.Reason reason, Runnable whileFrozen) {
+  void write(StoredReplica replica, Checkpoint.Reason reason, Runnable whileFrozen) {
     files.attempt(() -> {
       List<Long> created = new ArrayList<>();
-      try (Checkpoint checkpoint = copy.state.freeze(reason)) {
+      try (Checkpoint checkpoint = replica.state.freeze(reason)) {
         if (checkpoint.isWhole()) {
-          copy.needsRewrite = false;
-          copy.rewrittenAtCollections = copy.state.size().collections();
+          replica.needsRewrite = false;
+          replica.rewrittenAtCollections = replica.state.size().collections();
         }
         whileFrozen.run();
-        StoredReplica.Logged tail = copy.tail();
-        SegmentStack stack = install(copy, checkpoint, created);
-        copy.neededFrom = tail.position();
-        saveLater(copy, stack);
+        StoredReplica.Logged tail = replica.tail();
+        SegmentStack stack = install(replica, checkpoint, created);
+        replica.neededFrom = tail.position();
+        saveLater(replica, stack);
       } catch (EpochGone _) {
         created.forEach(id -> files.folder.delete(FileKind.SEGMENT.fileName(id)));
       } catch (StorageFailure e) {
         files.fail(e);
       } finally {
-        copy.state.thaw();
+        replica.state.thaw();
       }
     });
   }
 
-  /** Gives up the archives that a claimed copy no longer needs. The next save deletes them. */
-  void dropReleasedArchives(StoredReplica copy) {
-    SegmentStack stack = copy.state.archives.dropReleased();
+  /** Gives up the archives that a claimed replica no longer needs. The next save deletes them. */
+  void dropReleasedArchives(StoredReplica replica) {
+    SegmentStack stack = replica.state.archives.dropReleased();
     if (stack != null) {
-      saveLater(copy, stack);
+      saveLater(replica, stack);
     }
   }
 
@@ -96,7 +96,7 @@ final class Checkpointer {
   /** A segment that has already been merged into another is deleted without ever being synced. */
   private void save(List<Unsaved> batch) {
     Map<Long, SegmentStack> latest = new TreeMap<>();
-    batch.forEach(entry -> latest.put(entry.base().copy(), entry.stack()));
+    batch.forEach(entry -> latest.put(entry.base().replica(), entry.stack()));
     latest.values().forEach(SegmentStack::sync);
     files.manifest.advance(batch.stream().map(Unsaved::base).toList());
     files.manifest.save();
@@ -110,15 +110,16 @@ final class Checkpointer {
     }
   }
 
-  private void saveLater(StoredReplica copy, SegmentStack stack) {
+  private void saveLater(StoredReplica replica, SegmentStack stack) {
     Base base =
-        new Base(copy.shard, copy.id, stack.ids(), stack.newest().horizon(), copy.neededFrom);
+        new Base(
+            replica.shard, replica.id, stack.ids(), stack.newest().horizon(), replica.neededFrom);
     synchronized (unsaved) {
       unsaved.add(new Unsaved(base, stack));
     }
   }
 
-  private SegmentStack install(StoredReplica copy, Checkpoint checkpoint, List<Long> created) {
+  private SegmentStack install(StoredReplica replica, Checkpoint checkpoint, List<Long> created) {
     Segment segment = create(checkpoint::writeTo, created);
     Segment archive = null;
     try {
@@ -127,7 +128,7 @@ final class Checkpointer {
       } else if (checkpoint.hasArchive()) {
         archive = create(checkpoint::writeArchiveTo, created);
       }
-      return copy.state.spiller.install(checkpoint, segment, archive);
+      return replica.state.spiller.install(checkpoint, segment, archive);
     } finally {
       segment.release();
       if (archive != null) {

@@ -10,8 +10,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
- * Bounds the log by giving each copy in turn a checkpoint. It spreads one round over the bytes that
- * the log is allowed. It belongs to its loop.
+ * Bounds the log by giving each replica in turn a checkpoint. It spreads one round over the bytes
+ * that the log is allowed. It belongs to its loop.
  */
 final class Compactor {
   private static final int CHECKPOINTS_PER_SAVE = 16;
@@ -32,25 +32,25 @@ final class Compactor {
   private final NodeFiles files;
   private final Checkpointer checkpointer;
   private final Loop loop;
-  private final Supplier<List<StoredReplica>> copies;
+  private final Supplier<List<StoredReplica>> replicas;
   private final LogAllowance logAllowance;
   private final AtomicBoolean isScheduled = new AtomicBoolean();
   private final AtomicBoolean savesAll = new AtomicBoolean();
   private long reloggedBytes;
   private long pacedUpTo;
 
-  private record Turn(StoredReplica copy, long neededFrom) {}
+  private record Turn(StoredReplica replica, long neededFrom) {}
 
   Compactor(
       NodeFiles files,
       Checkpointer checkpointer,
       Loop loop,
-      Supplier<List<StoredReplica>> copies,
+      Supplier<List<StoredReplica>> replicas,
       LogAllowance logAllowance) {
     this.files = files;
     this.checkpointer = checkpointer;
     this.loop = loop;
-    this.copies = copies;
+    this.replicas = replicas;
     this.logAllowance = logAllowance;
     this.pacedUpTo = files.log.end();
     limitLogFiles(logAllowance.least());
@@ -69,42 +69,43 @@ final class Compactor {
         isScheduled.set(false);
         files.attempt(this::compact);
         if (savesAll.getAndSet(false)
-            || checkpointer.unsavedCount() > copies.get().size() / COPIES_PER_UNSAVED_CHECKPOINT) {
+            || checkpointer.unsavedCount()
+                > replicas.get().size() / COPIES_PER_UNSAVED_CHECKPOINT) {
           checkpointer.save();
         }
       });
     }
   }
 
-  /** Marks the copies whose segments hold much that has been deleted, dropped or unpinned. */
+  /** Marks the replicas whose segments hold much that has been deleted, dropped or unpinned. */
   void findBloat() {
-    List<StoredReplica> all = copies.get();
-    for (StoredReplica copy : all) {
-      Size size = copy.state.size();
+    List<StoredReplica> all = replicas.get();
+    for (StoredReplica replica : all) {
+      Size size = replica.state.size();
       long needed = size.liveBytes() + size.pinnedBytes();
-      // In a spilled copy, newer segments hide rows of older ones all the time.
-      long slack = size.liveBytes() / (copy.state.isSpilled() ? 2 : 4) + size.pinnedBytes() / 4;
-      if (size.collections() != copy.rewrittenAtCollections
-          && copy.state.stack().dataBytes()
+      // In a spilled replica, newer segments hide rows of older ones all the time.
+      long slack = size.liveBytes() / (replica.state.isSpilled() ? 2 : 4) + size.pinnedBytes() / 4;
+      if (size.collections() != replica.rewrittenAtCollections
+          && replica.state.stack().dataBytes()
               > needed + slack + logAllowance.least() / FILES_PER_ALLOWANCE / all.size()) {
-        copy.needsRewrite = true;
+        replica.needsRewrite = true;
       }
     }
   }
 
   private void compact() {
-    List<StoredReplica> all = copies.get();
+    List<StoredReplica> all = replicas.get();
     long logged = loggedBytes();
     long allowance = logAllowance.bytes(all, logged, files.measureFreeBytes());
     limitLogFiles(allowance);
     long step = Math.max(1, allowance / Math.max(1, all.size()));
     pacedUpTo = Math.max(pacedUpTo, logged - allowance);
     int written = 0;
-    for (StoredReplica copy : oldestFirst(all)) {
+    for (StoredReplica replica : oldestFirst(all)) {
       boolean isItsTurn = logged - pacedUpTo >= step;
-      if (isDue(copy, isItsTurn, allowance) && fits(copy)) {
+      if (isDue(replica, isItsTurn, allowance) && fits(replica)) {
         pacedUpTo += isItsTurn ? step : 0;
-        checkpoint(copy, allowance);
+        checkpoint(replica, allowance);
         if (++written == CHECKPOINTS_PER_SAVE) {
           wake();
           break;
@@ -116,58 +117,59 @@ final class Compactor {
   /** Evictions move the positions meanwhile, and a sort needs them to stand still. */
   private static List<StoredReplica> oldestFirst(List<StoredReplica> all) {
     return all.stream()
-        .map(copy -> new Turn(copy, copy.neededFrom))
+        .map(replica -> new Turn(replica, replica.neededFrom))
         .sorted(Comparator.comparingLong(Turn::neededFrom))
-        .map(Turn::copy)
+        .map(Turn::replica)
         .toList();
   }
 
   /** A checkpoint frees the log only up to the horizon, so it is no use while that stands still. */
-  private boolean isDue(StoredReplica copy, boolean isItsTurn, long allowance) {
-    if (copy.needsRewrite || copy.state.needsArchive()) {
+  private boolean isDue(StoredReplica replica, boolean isItsTurn, long allowance) {
+    if (replica.needsRewrite || replica.state.needsArchive()) {
       return true;
     }
-    long heldBytes = files.log.end() - copy.neededFrom;
+    long heldBytes = files.log.end() - replica.neededFrom;
     if (isItsTurn) {
-      // Evictions may give a spilled copy all the checkpoints that it needs.
-      boolean canWait = copy.state.isSpilled() && heldBytes < allowance - allowance / 4;
-      return !canWait && (copy.tail().position() > copy.neededFrom || isStuck(copy, allowance));
+      // Evictions may give a spilled replica all the checkpoints that it needs.
+      boolean canWait = replica.state.isSpilled() && heldBytes < allowance - allowance / 4;
+      return !canWait
+          && (replica.tail().position() > replica.neededFrom || isStuck(replica, allowance));
     }
     return heldBytes > allowance + allowance / FILES_PER_ALLOWANCE
-        && copy.tail().position() - copy.neededFrom > allowance / 2;
+        && replica.tail().position() - replica.neededFrom > allowance / 2;
   }
 
   /** A write that fails would take the store out of service, and with it the commit of a DROP. */
-  private boolean fits(StoredReplica copy) {
-    Size size = copy.state.size();
+  private boolean fits(StoredReplica replica) {
+    Size size = replica.state.size();
     long dataBytes = size.liveBytes() + size.pinnedBytes();
-    return files.hasRoomFor(dataBytes + dataBytes / 4, copy.state.stack().fileBytes());
+    return files.hasRoomFor(dataBytes + dataBytes / 4, replica.state.stack().fileBytes());
   }
 
-  private boolean isStuck(StoredReplica copy, long allowance) {
-    return copy.isStuckBefore(files.log.end() - allowance / 4);
+  private boolean isStuck(StoredReplica replica, long allowance) {
+    return replica.isStuckBefore(files.log.end() - allowance / 4);
   }
 
-  private void checkpoint(StoredReplica copy, long allowance) {
+  private void checkpoint(StoredReplica replica, long allowance) {
     Checkpoint.Reason reason =
-        copy.needsRewrite ? Checkpoint.Reason.REWRITE : Checkpoint.Reason.TRIM_LOG;
+        replica.needsRewrite ? Checkpoint.Reason.REWRITE : Checkpoint.Reason.TRIM_LOG;
     Runnable relogIfStuck =
         () -> {
-          if (isStuck(copy, allowance)) {
-            relogTail(copy);
+          if (isStuck(replica, allowance)) {
+            relogTail(replica);
           }
         };
-    copy.ifUnclaimed(() -> checkpointer.write(copy, reason, relogIfStuck));
+    replica.ifUnclaimed(() -> checkpointer.write(replica, reason, relogIfStuck));
   }
 
-  private void relogTail(StoredReplica copy) {
+  private void relogTail(StoredReplica replica) {
     files.log.write();
     files.manifest.withBase(
-        copy.shard,
-        copy.id,
+        replica.shard,
+        replica.id,
         _ -> {
           try (LogReader log = files.log.openReader()) {
-            reloggedBytes += copy.relogTail(log);
+            reloggedBytes += replica.relogTail(log);
           }
         });
     files.log.sync();

@@ -12,7 +12,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps memory within the budget. Pinned versions go to disk first, and then the copies that are
+ * Keeps memory within the budget. Pinned versions go to disk first, and then the replicas that are
  * largest lose the rows that were changed longest ago. Safe from any thread.
  */
 final class Evictor {
@@ -21,13 +21,13 @@ final class Evictor {
 
   private static final int ROW_BYTES_PER_PINNED_BYTE = 32;
 
-  /** A copy is cut to this share of the average, and then grows as far past the average. */
+  /** A replica is cut to this share of the average, and then grows as far past the average. */
   private static final double KEPT_SHARE = 0.5;
 
   private final Budget budget;
   private final NodeFiles files;
   private final Checkpointer checkpointer;
-  private final Supplier<List<StoredReplica>> copies;
+  private final Supplier<List<StoredReplica>> replicas;
   private final Loop loop;
   private final AtomicBoolean isScheduled = new AtomicBoolean();
 
@@ -35,12 +35,12 @@ final class Evictor {
       Budget budget,
       NodeFiles files,
       Checkpointer checkpointer,
-      Supplier<List<StoredReplica>> copies,
+      Supplier<List<StoredReplica>> replicas,
       Loop loop) {
     this.budget = budget;
     this.files = files;
     this.checkpointer = checkpointer;
-    this.copies = copies;
+    this.replicas = replicas;
     this.loop = loop;
   }
 
@@ -56,10 +56,10 @@ final class Evictor {
 
   /** Brings evicted tables back, as far as there is plenty of room for them. */
   void reload() {
-    for (StoredReplica copy : copies.get()) {
-      if (copy.state.size().hasPartialTables() && budget.hasRoomToReload(0)) {
+    for (StoredReplica replica : replicas.get()) {
+      if (replica.state.size().hasPartialTables() && budget.hasRoomToReload(0)) {
         try {
-          copy.ifUnclaimed(() -> files.attempt(copy.state.spiller::reload));
+          replica.ifUnclaimed(() -> files.attempt(replica.state.spiller::reload));
         } catch (StorageFailure e) {
           files.fail(e);
         }
@@ -80,12 +80,13 @@ final class Evictor {
 
   /** Tells whether there was anything to do. */
   private boolean evictOne() {
-    List<StoredReplica> all = copies.get();
-    long rowMemory = all.stream().mapToLong(copy -> copy.state.size().rowMemory()).sum();
-    long pinnedMemory = all.stream().mapToLong(copy -> copy.state.size().pinnedMemory()).sum();
+    List<StoredReplica> all = replicas.get();
+    long rowMemory = all.stream().mapToLong(replica -> replica.state.size().rowMemory()).sum();
+    long pinnedMemory =
+        all.stream().mapToLong(replica -> replica.state.size().pinnedMemory()).sum();
     boolean pinsFirst = pinnedMemory > rowMemory / ROW_BYTES_PER_PINNED_BYTE;
     StoredReplica victim =
-        best(all, pinsFirst ? copy -> copy.state.size().pinnedMemory() : Evictor::gain);
+        best(all, pinsFirst ? replica -> replica.state.size().pinnedMemory() : Evictor::gain);
     if (victim == null || files.failure() != null) {
       return false;
     }
@@ -99,33 +100,33 @@ final class Evictor {
     return true;
   }
 
-  private static void evictRows(StoredReplica copy, long keptBytes) {
-    Size before = copy.state.size();
-    copy.state.spiller.evict(keptBytes);
-    Size after = copy.state.size();
+  private static void evictRows(StoredReplica replica, long keptBytes) {
+    Size before = replica.state.size();
+    replica.state.spiller.evict(keptBytes);
+    Size after = replica.state.size();
     boolean wasUseful =
         before.rowMemory() - after.rowMemory() > before.rowMemory() / ROW_BYTES_PER_USEFUL_BYTE;
-    copy.afterUselessEviction = wasUseful ? null : after;
+    replica.afterUselessEviction = wasUseful ? null : after;
   }
 
   private static @Nullable StoredReplica best(
       List<StoredReplica> all, ToLongFunction<StoredReplica> score) {
     StoredReplica best = null;
     long bestScore = 0;
-    for (StoredReplica copy : all) {
-      long candidate = copy.isClaimed() ? 0 : score.applyAsLong(copy);
+    for (StoredReplica replica : all) {
+      long candidate = replica.isClaimed() ? 0 : score.applyAsLong(replica);
       if (candidate > bestScore) {
-        best = copy;
+        best = replica;
         bestScore = candidate;
       }
     }
     return best;
   }
 
-  /** A few keys that change often make the estimate too low, so each copy is worth one try. */
-  private static long gain(StoredReplica copy) {
-    Size size = copy.state.size();
-    Size useless = copy.afterUselessEviction;
+  /** A few keys that change often make the estimate too low, so each replica is worth one try. */
+  private static long gain(StoredReplica replica) {
+    Size size = replica.state.size();
+    Size useless = replica.afterUselessEviction;
     long least = size.rowMemory() / ROW_BYTES_PER_USEFUL_BYTE;
     boolean isWorthTrying =
         useless == null

@@ -21,13 +21,13 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a copy from its files: the deltas that the receiver lacks, or else its segments as well.
+ * Sends a replica from its files: the deltas that the receiver lacks, or else its segments as well.
  */
 final class Exporter implements Shard.Export {
   private static final int CHUNK_BYTES = 1 << 20;
 
   private final NodeFiles files;
-  private final StoredReplica copy;
+  private final StoredReplica replica;
   private final Stamp theirHead;
   private final Output out = new Output();
   private final Deque<StoredReplica.Logged> deltas = new ArrayDeque<>();
@@ -42,9 +42,9 @@ final class Exporter implements Shard.Export {
   private @Nullable TransferPart part;
   private boolean started;
 
-  Exporter(NodeFiles files, StoredReplica copy, Stamp theirHead, StoredReplica.Logged end) {
+  Exporter(NodeFiles files, StoredReplica replica, Stamp theirHead, StoredReplica.Logged end) {
     this.files = files;
-    this.copy = copy;
+    this.replica = replica;
     this.theirHead = theirHead;
     this.end = end;
   }
@@ -58,9 +58,9 @@ final class Exporter implements Shard.Export {
       }
       return part == null ? null : chunk(part);
     } catch (StorageFailure | UncheckedIOException e) {
-      copy.needsRewrite = true;
+      replica.needsRewrite = true;
       throw new StorageFailure(
-          "shard %d cannot be exported: %s".formatted(copy.shard, e.getMessage()), e);
+          "shard %d cannot be exported: %s".formatted(replica.shard, e.getMessage()), e);
     }
   }
 
@@ -79,7 +79,7 @@ final class Exporter implements Shard.Export {
   /** Follows the log back from the end, to the receiver's head or else to the segment. */
   private TransferPart plan() {
     files.write(files.log::write);
-    files.manifest.withBase(copy.shard, copy.id, this::openFiles);
+    files.manifest.withBase(replica.shard, replica.id, this::openFiles);
     Base start = requireNonNull(base);
     if (start.stamp().epoch() > end.stamp().epoch()) {
       end = new StoredReplica.Logged(start.stamp(), EpochState.NOT_LOGGED);
@@ -106,7 +106,7 @@ final class Exporter implements Shard.Export {
 
   private void openFiles(@Nullable Base current) {
     if (current == null) {
-      throw new EpochGone("this copy of shard %d has been removed".formatted(copy.shard));
+      throw new EpochGone("this copy of shard %d has been removed".formatted(replica.shard));
     }
     base = current;
     log = files.log.openReader();
@@ -167,7 +167,7 @@ final class Exporter implements Shard.Export {
   }
 
   private LogRecord.@Nullable Append find(StoredReplica.Logged delta) {
-    return requireNonNull(log).find(delta.position(), copy.id, delta.stamp());
+    return requireNonNull(log).find(delta.position(), replica.id, delta.stamp());
   }
 
   private static StorageFailure lost(StoredReplica.Logged delta) {

@@ -15,14 +15,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes in an export. Segments are written beside the old copy, which stays until all are there.
+ * Takes in an export. Segments are written beside the old replica, which stays until all are there.
  */
 final class Importer implements Shard.Import {
   private final NodeStore store;
   private final NodeFiles files;
   private final NodeShard target;
 
-  /** The segments that no copy has taken over yet, oldest first. */
+  /** The segments that no replica has taken over yet, oldest first. */
   private final List<Long> segments = new ArrayList<>();
 
   private Disk.@Nullable File file;
@@ -39,7 +39,7 @@ final class Importer implements Shard.Import {
   public void accept(byte[] chunk) {
     Input in = Frame.TRANSFER.open(chunk);
     switch (TransferPart.BY_CODE.get(in.smallNumber())) {
-      case EMPTY -> replaceCopy();
+      case EMPTY -> replaceReplica();
       case SEGMENT -> files.write(() -> acceptSegment(in));
       case DELTAS -> acceptDeltas(in);
       case END -> end = in.stamp();
@@ -77,15 +77,15 @@ final class Importer implements Shard.Import {
       file.close();
       file = null;
       if (in.number() == 0) {
-        replaceCopy();
+        replaceReplica();
       }
     }
   }
 
-  private void replaceCopy() {
+  private void replaceReplica() {
     store.replace(
         target,
-        Spiller.open(target.copy.shard, store.budget, files.openStack(segments.reversed())));
+        Spiller.open(target.replica.shard, store.budget, files.openStack(segments.reversed())));
     segments.clear();
     store.evictor.keepUp();
   }
@@ -96,7 +96,7 @@ final class Importer implements Shard.Import {
           || !record.predecessor().equals(target.head())) {
         throw incomplete();
       }
-      target.copy.copy(record);
+      target.replica.copy(record);
       store.evictor.keepUp();
     }
     // Writing here holds a fast sender to the pace of this disk.
@@ -105,7 +105,8 @@ final class Importer implements Shard.Import {
 
   private StorageFailure incomplete() {
     return new StorageFailure(
-        "an import of shard %d lacks what follows %s".formatted(target.copy.shard, target.head()),
+        "an import of shard %d lacks what follows %s"
+            .formatted(target.replica.shard, target.head()),
         null);
   }
 }

@@ -7,15 +7,17 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 
-/** How large the log may grow before copies get checkpoints. It belongs to the compactor's loop. */
+/**
+ * How large the log may grow before replicas get checkpoints. It belongs to the compactor's loop.
+ */
 final class LogAllowance {
   /** Each step up saves much rewriting: the log gets all the room that the segments leave. */
   private static final int FILE_BYTES_PER_LIVE_BYTE = 2;
 
-  /** The segments of a spilled copy grow and shrink, and this is what they always leave. */
+  /** The segments of a spilled replica grow and shrink, and this is what they always leave. */
   private static final double LEAST_SHARE_OF_LIVE = 0.4;
 
-  /** While the disk has room, a copy is written no more often than this, however small it is. */
+  /** While the disk has room, a replica is written no more often than this, however small it is. */
   private static final long BURST_NANOS = Duration.ofSeconds(20).toNanos();
 
   /** A load that has just begun is taken to go on, or its first seconds would see many rounds. */
@@ -39,7 +41,7 @@ final class LogAllowance {
     return limits.minLogBytes();
   }
 
-  long bytes(List<StoredReplica> copies, long loggedBytes, long freeDiskBytes) {
+  long bytes(List<StoredReplica> replicas, long loggedBytes, long freeDiskBytes) {
     long recent = recentBytes(loggedBytes);
     // The log outlasts its allowance by the seconds that the horizon and the compactor trail.
     long lag = 2 * least() + recent / LAGS_PER_BURST;
@@ -49,19 +51,19 @@ final class LogAllowance {
             expected, Math.min(limits.burstLogBytes(), freeDiskBytes / FREE_BYTES_PER_BURST_BYTE));
     // A restart replays the log, and with more of it than memory would spill all over again.
     return Math.max(
-        Math.max(least(), burst), Math.min(roomBeside(copies, lag), limits.memoryBytes()));
+        Math.max(least(), burst), Math.min(roomBeside(replicas, lag), limits.memoryBytes()));
   }
 
-  private static long roomBeside(List<StoredReplica> copies, long lag) {
+  private static long roomBeside(List<StoredReplica> replicas, long lag) {
     long live = 0;
     long room = 0;
-    for (StoredReplica copy : copies) {
-      Size size = copy.state.size();
+    for (StoredReplica replica : replicas) {
+      Size size = replica.state.size();
       live += size.liveBytes();
-      if (!copy.state.isSpilled()) {
+      if (!replica.state.isSpilled()) {
         long data = size.liveBytes() + size.pinnedBytes();
         long limit = FILE_BYTES_PER_LIVE_BYTE * size.liveBytes() + size.pinnedBytes();
-        room += limit - Math.max(data, copy.state.stack().fileBytes());
+        room += limit - Math.max(data, replica.state.stack().fileBytes());
       }
     }
     // An eighth is left for the files that are waiting to be deleted.

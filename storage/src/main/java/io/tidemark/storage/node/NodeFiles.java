@@ -22,8 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's files, and their group commit. After one failed write, or one damaged block that a copy
- * relies on, nothing is written or confirmed again. Opening the store anew sorts out what is sound.
+ * A node's files, and their group commit. After one failed write, or one damaged block that a
+ * replica relies on, nothing is written or confirmed again. Opening the store anew sorts out what
+ * is sound.
  */
 final class NodeFiles {
   private static final Logger LOG = LoggerFactory.getLogger(NodeFiles.class);
@@ -168,7 +169,7 @@ final class NodeFiles {
     StorageFailure failed =
         attempt(() -> {
           log.sync();
-          manifest.saveIfCopiesChanged();
+          manifest.saveIfReplicasChanged();
         });
     for (CompletableFuture<Void> done : batch) {
       if (failed == null) {

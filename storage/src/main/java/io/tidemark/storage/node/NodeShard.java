@@ -9,54 +9,54 @@ import io.tidemark.storage.shard.ShardState;
 import io.tidemark.types.Stamp;
 import org.jspecify.annotations.Nullable;
 
-/** A shard as its users see it. An import of the whole shard puts another copy behind it. */
+/** A shard as its users see it. An import of the whole shard puts another replica behind it. */
 final class NodeShard implements Shard {
   private final NodeStore store;
-  volatile StoredReplica copy;
+  volatile StoredReplica replica;
 
-  NodeShard(NodeStore store, StoredReplica copy) {
+  NodeShard(NodeStore store, StoredReplica replica) {
     this.store = store;
-    this.copy = copy;
+    this.replica = replica;
   }
 
   @Override
   public Stamp head() {
-    return copy.state.head().stamp();
+    return replica.state.head().stamp();
   }
 
   @Override
   public ShardWriter writer() {
-    return copy.state.writer();
+    return replica.state.writer();
   }
 
   @Override
   public Delta seal(Stamp stamp) {
-    Delta delta = copy.seal(stamp, store.retention());
+    Delta delta = replica.seal(stamp, store.retention());
     store.evictor.keepUp();
     return delta;
   }
 
   @Override
   public void apply(Delta delta) {
-    copy.apply(delta, store.retention());
+    replica.apply(delta, store.retention());
     store.evictor.keepUp();
   }
 
   @Override
   public void rollBackTo(long epoch) {
-    copy.rollBackTo(epoch, store.retention());
+    replica.rollBackTo(epoch, store.retention());
   }
 
   @Override
   public @Nullable ShardReader snapshot(Stamp committed) {
-    ShardState state = copy.state;
+    ShardState state = replica.state;
     EpochState epoch = state.find(committed);
     return epoch == null ? null : state.reader(epoch);
   }
 
   @Override
   public Export export(Stamp theirHead, Stamp committed) {
-    StoredReplica source = copy;
+    StoredReplica source = replica;
     boolean theyAreAhead =
         theirHead.epoch() > committed.epoch() && source.state.find(theirHead) != null;
     return new Exporter(

@@ -51,8 +51,8 @@ final class NodeStore implements Store {
   private final AtomicBoolean sweepIsScheduled = new AtomicBoolean();
   private volatile Retention retention = new Retention(Stamp.ORIGIN, 0, new long[0], _ -> false);
 
-  /** The copies behind the shards, in their order. */
-  private volatile List<StoredReplica> copies = List.of();
+  /** The replicas behind the shards, in their order. */
+  private volatile List<StoredReplica> replicas = List.of();
 
   /** The shards again, for the look-up that every point read makes. */
   private volatile @Nullable NodeShard[] byNumber = {};
@@ -71,13 +71,14 @@ final class NodeStore implements Store {
     firstLogPosition = files.log.end();
     checkpointer = new Checkpointer(files);
     // Writers wait for eviction, so it does not yield to them.
-    evictor = new Evictor(budget, files, checkpointer, () -> copies, opener.loop("store-evictor"));
+    evictor =
+        new Evictor(budget, files, checkpointer, () -> replicas, opener.loop("store-evictor"));
     compactor =
         new Compactor(
             files,
             checkpointer,
             bulkLoop,
-            () -> copies,
+            () -> replicas,
             new LogAllowance(limits, platform.clock()));
   }
 
@@ -106,7 +107,7 @@ final class NodeStore implements Store {
   public synchronized void remove(int shard) {
     files.manifest.remove(shard);
     release(shards.remove(shard));
-    listCopies();
+    listReplicas();
   }
 
   @Override
@@ -136,11 +137,11 @@ final class NodeStore implements Store {
     long live = 0;
     long pinned = 0;
     long segments = 0;
-    for (StoredReplica copy : copies) {
-      Size size = copy.state.size();
+    for (StoredReplica replica : replicas) {
+      Size size = replica.state.size();
       live += size.liveBytes();
       pinned += size.pinnedBytes();
-      SegmentStack stack = copy.state.stack();
+      SegmentStack stack = replica.state.stack();
       segments += stack.fileBytes();
       for (Segment archive : stack.separateArchives()) {
         pinned += archive.directory.sum(Directory.Part::dataBytes);
@@ -173,7 +174,7 @@ final class NodeStore implements Store {
   @Override
   public List<Holding> holdings() {
     Holdings holdings = new Holdings();
-    copies.forEach(copy -> copy.state.addTo(holdings));
+    replicas.forEach(replica -> replica.state.addTo(holdings));
     holdings.add(
         null, Holding.Purpose.FREE, budget.memory.reservedBytes() - holdings.memoryBytes(), 0);
     holdings.add(null, Holding.Purpose.LOG, files.log.queuedBytes(), files.log.bytes());
@@ -188,7 +189,7 @@ final class NodeStore implements Store {
       closed = true;
       shards.values().forEach(NodeStore::release);
       shards.clear();
-      listCopies();
+      listReplicas();
     }
   }
 
@@ -196,27 +197,27 @@ final class NodeStore implements Store {
     return retention;
   }
 
-  /** Puts a copy that the manifest names in service, in place of any other of its shard. */
-  synchronized Shard admit(StoredReplica copy) {
-    NodeShard admitted = new NodeShard(this, copy);
-    release(shards.put(copy.shard, admitted));
-    listCopies();
+  /** Puts a replica that the manifest names in service, in place of any other of its shard. */
+  synchronized Shard admit(StoredReplica replica) {
+    NodeShard admitted = new NodeShard(this, replica);
+    release(shards.put(replica.shard, admitted));
+    listReplicas();
     return admitted;
   }
 
-  /** Puts an imported state behind a shard, in place of its copy. */
+  /** Puts an imported state behind a shard, in place of its replica. */
   synchronized void replace(NodeShard target, ShardState state) {
-    StoredReplica old = target.copy;
+    StoredReplica old = target.replica;
     if (shards.get(old.shard) != target) {
       state.close();
       throw new StorageFailure("shard %d was removed during its import".formatted(old.shard), null);
     }
-    target.copy = register(old.shard, state);
+    target.replica = register(old.shard, state);
     old.state.close();
-    listCopies();
+    listReplicas();
   }
 
-  /** Loads the copies, or closes the store and throws. */
+  /** Loads the replicas, or closes the store and throws. */
   void restart(StoreOpener opener) {
     int stored = files.manifest.bases().stream().mapToInt(base -> base.segments().size()).sum();
     long wanted = Math.max(files.log.bytes() / BYTES_PER_LOADER, stored / SEGMENTS_PER_LOADER);
@@ -246,20 +247,21 @@ final class NodeStore implements Store {
 
   private static void release(@Nullable NodeShard shard) {
     if (shard != null) {
-      shard.copy.state.close();
+      shard.replica.state.close();
     }
   }
 
-  private void listCopies() {
-    copies =
+  private void listReplicas() {
+    replicas =
         shards.values().stream()
-            .map(shard -> shard.copy)
-            .sorted(Comparator.comparingInt(copy -> copy.shard))
+            .map(shard -> shard.replica)
+            .sorted(Comparator.comparingInt(replica -> replica.shard))
             .toList();
-    @Nullable NodeShard[] known = new NodeShard[copies.isEmpty() ? 0 : copies.getLast().shard + 1];
+    @Nullable NodeShard[] known =
+        new NodeShard[replicas.isEmpty() ? 0 : replicas.getLast().shard + 1];
     shards.forEach((number, shard) -> known[number] = shard);
     byNumber = known;
-    budget.shareBetween(Math.max(copies.size(), files.manifest.size()));
+    budget.shareBetween(Math.max(replicas.size(), files.manifest.size()));
   }
 
   private void scheduleSweep() {
@@ -268,15 +270,15 @@ final class NodeStore implements Store {
     }
   }
 
-  /** Copies collect as they take deltas. This does it for those that take none. */
+  /** Replicas collect as they take deltas. This does it for those that take none. */
   private void sweep() {
     sweepIsScheduled.set(false);
-    for (StoredReplica copy : copies) {
-      if (!copy.collectIfIdle(retention)) {
+    for (StoredReplica replica : replicas) {
+      if (!replica.collectIfIdle(retention)) {
         scheduleSweep();
       }
-      if (!copy.state.stack().archives().isEmpty()) {
-        copy.ifUnclaimed(() -> checkpointer.dropReleasedArchives(copy));
+      if (!replica.state.stack().archives().isEmpty()) {
+        replica.ifUnclaimed(() -> checkpointer.dropReleasedArchives(replica));
       }
     }
     files.attempt(() -> lostFiles.noteCommitted(retention.committed().epoch()));

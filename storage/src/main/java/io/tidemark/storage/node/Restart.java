@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Loads a node's copies from their segments and the log, several shards at a time. */
+/** Loads a node's replicas from their segments and the log, several shards at a time. */
 final class Restart {
   private static final Logger LOG = LoggerFactory.getLogger(Restart.class);
   private static final int REPLAY_BATCH_BYTES = 16 << 20;
@@ -25,18 +25,18 @@ final class Restart {
 
   private record Entry(LogRecord record, long position) {}
 
-  private record Replay(StoredReplica copy, long start, List<Entry> entries) {}
+  private record Replay(StoredReplica replica, long start, List<Entry> entries) {}
 
   private final NodeStore store;
   private final NodeFiles files;
-  private final ParallelJobs crew;
+  private final ParallelJobs jobs;
   private final Map<Long, Replay> replays = Collections.synchronizedMap(new TreeMap<>());
   private long batchBytes;
 
-  Restart(NodeStore store, ParallelJobs crew) {
+  Restart(NodeStore store, ParallelJobs jobs) {
     this.store = store;
     this.files = store.files;
-    this.crew = crew;
+    this.jobs = jobs;
   }
 
   void load() {
@@ -45,7 +45,7 @@ final class Restart {
       log.forEach(this::add);
     }
     replayBatch();
-    replays.values().forEach(replay -> replay.copy().endReplay());
+    replays.values().forEach(replay -> replay.replica().endReplay());
     files.attempt(files.manifest::save);
   }
 
@@ -65,7 +65,7 @@ final class Restart {
             });
       }
       store.budget.shareBetween(stacks.size());
-      crew.forEach(
+      jobs.forEach(
           List.copyOf(stacks.entrySet()),
           entry -> dropIfDamaged(entry.getKey(), () -> load(entry.getKey(), entry.getValue())));
     } finally {
@@ -74,15 +74,15 @@ final class Restart {
   }
 
   private void load(Base base, SegmentStack stack) {
-    StoredReplica copy =
+    StoredReplica replica =
         new StoredReplica(
             base,
             Spiller.open(base.shard(), store.budget, stack.retain()),
             files,
             store.directory());
-    copy.beginReplay();
-    replays.put(copy.id, new Replay(copy, base.logPosition(), new ArrayList<>()));
-    store.admit(copy);
+    replica.beginReplay();
+    replays.put(replica.id, new Replay(replica, base.logPosition(), new ArrayList<>()));
+    store.admit(replica);
   }
 
   private void dropIfDamaged(Base base, Runnable load) {
@@ -95,7 +95,7 @@ final class Restart {
   }
 
   private void add(LogRecord record, long position) {
-    Replay replay = replays.get(record.copy());
+    Replay replay = replays.get(record.replica());
     if (replay != null && position >= replay.start()) {
       replay.entries().add(new Entry(record, position));
       batchBytes +=
@@ -108,14 +108,14 @@ final class Restart {
   }
 
   private void replayBatch() {
-    crew.forEach(List.copyOf(replays.values()), this::replay);
+    jobs.forEach(List.copyOf(replays.values()), this::replay);
     batchBytes = 0;
     store.checkpointer.save();
   }
 
   private void replay(Replay replay) {
     for (Entry entry : replay.entries()) {
-      replay.copy().replay(entry.record(), entry.position());
+      replay.replica().replay(entry.record(), entry.position());
       store.evictor.keepUp();
       StorageFailure failure = files.failure();
       if (failure != null && store.budget.pressure(0) >= 1) {

@@ -42,7 +42,9 @@ final class StoredReplica {
 
   private final AtomicBoolean isClaimed = new AtomicBoolean();
 
-  /** While a restart replays the log, the copy has seen only the records before this position. */
+  /**
+   * While a restart replays the log, the replica has seen only the records before this position.
+   */
   private long replayedUpTo = Long.MAX_VALUE;
 
   private final NodeFiles files;
@@ -53,7 +55,7 @@ final class StoredReplica {
   StoredReplica(Base base, ShardState state, NodeFiles files, TableDirectory directory) {
     state.listIn(directory);
     this.shard = base.shard();
-    this.id = base.copy();
+    this.id = base.replica();
     this.neededFrom = base.logPosition();
     this.state = state;
 
@@ -133,7 +135,7 @@ final class StoredReplica {
     }
   }
 
-  /** Collects, if no delta has done so since the last call. Tells whether the copy is idle. */
+  /** Collects, if no delta has done so since the last call. Tells whether the replica is idle. */
   synchronized boolean collectIfIdle(Retention retention) {
     boolean idle = changes == changesAtLastVisit;
     changesAtLastVisit = changes;
@@ -170,7 +172,7 @@ final class StoredReplica {
 
   /**
    * Logs the deltas after the horizon once more, and returns how many bytes they take. Otherwise a
-   * copy that gets no more deltas would keep the log of all the others from being deleted.
+   * replica that gets no more deltas would keep the log of all the others from being deleted.
    */
   synchronized long relogTail(LogReader log) {
     List<EpochState> recent = state.recentEpochs();
@@ -220,7 +222,9 @@ final class StoredReplica {
                 delta));
   }
 
-  /** A copy that always trails the latest commit goes by an earlier one, once it reaches that. */
+  /**
+   * A replica that always trails the latest commit goes by an earlier one, once it reaches that.
+   */
   private void collect(Retention latest, UnaryOperator<Horizon> limit) {
     Retention usable = holds(latest) ? latest : awaited;
     if (usable != null && holds(usable)) {

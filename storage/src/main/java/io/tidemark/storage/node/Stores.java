@@ -9,7 +9,7 @@ public final class Stores {
   private Stores() {}
 
   /**
-   * Loads the copies in the node's folder {@code shards}, and returns when they are readable.
+   * Loads the replicas in the node's folder {@code shards}, and returns when they are readable.
    *
    * @param memoryBudgetBytes rows beyond it are evicted, and read from disk when they are needed
    * @throws StorageFailure if the disk cannot be read or written

@@ -4,19 +4,19 @@ import com.google.common.collect.ImmutableList;
 
 /** The chunks of an export, each a frame that starts with its code. */
 enum TransferPart {
-  /** The copy starts again from nothing. */
+  /** The replica starts again from nothing. */
   EMPTY,
 
   /**
    * A position in a segment and the frames from there on, and at its end how many segments follow.
-   * The copy starts again from these segments, once all are there.
+   * The replica starts again from these segments, once all are there.
    */
   SEGMENT,
 
   /** Records of the log. */
   DELTAS,
 
-  /** The stamp at which the copy must now be. */
+  /** The stamp at which the replica must now be. */
   END;
 
   /** The order is part of the format. */

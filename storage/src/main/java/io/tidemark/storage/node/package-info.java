@@ -1,4 +1,4 @@
-/** The copies on one node: durability, compaction, restart and transfer. */
+/** The replicas on one node: durability, compaction, restart and transfer. */
 @NullMarked
 package io.tidemark.storage.node;
 

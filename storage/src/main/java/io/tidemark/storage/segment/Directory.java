@@ -18,8 +18,8 @@ import java.util.function.ToLongFunction;
  *
  * @param after the horizon of the next older segment, or {@link #NOTHING_OLDER}. This one holds
  *     what has changed since.
- * @param stamps the copy's pins, and last its horizon
- * @param parts one for each table that the copy had, with records or not
+ * @param stamps the replica's pins, and last its horizon
+ * @param parts one for each table that the replica had, with records or not
  */
 public record Directory(int shard, long after, List<Stamp> stamps, Map<TableId, Part> parts) {
   public static final long NOTHING_OLDER = -1;

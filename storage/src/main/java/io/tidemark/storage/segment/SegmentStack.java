@@ -11,11 +11,12 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
- * One copy's segments, newest first. Together they hold the copy at the newest one's horizon and at
- * its pins. A stack never changes, and whoever holds it holds its segments.
+ * One replica's segments, newest first. Together they hold the replica at the newest one's horizon
+ * and at its pins. A stack never changes, and whoever holds it holds its segments.
  *
- * <p>Beside them it may have <i>archives</i>: segments that each hold the whole copy at some older
- * pins, of which the others need then know nothing. A file may be both a segment and an archive.
+ * <p>Beside them it may have <i>archives</i>: segments that each hold the whole replica at some
+ * older pins, of which the others need then know nothing. A file may be both a segment and an
+ * archive.
  */
 public final class SegmentStack {
   public static final SegmentStack EMPTY = new SegmentStack(List.of());

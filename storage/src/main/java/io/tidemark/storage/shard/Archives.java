@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * for them, and checkpoints do not write their versions again and again.
  */
 public final class Archives {
-  /** An archive is a whole copy, so it pays only once a good part of the rows has changed. */
+  /** An archive is a whole replica, so it pays only once a good part of the rows has changed. */
   private static final int LIVE_BYTES_PER_PINNED_BYTE = 3;
 
   private final ShardState state;

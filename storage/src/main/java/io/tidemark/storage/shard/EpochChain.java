@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The epochs that a copy can read: its pins, its horizon, and all from there to the head. */
+/** The epochs that a replica can read: its pins, its horizon, and all from there to the head. */
 final class EpochChain {
   private static final int SPARE_PLACES = 4;
 

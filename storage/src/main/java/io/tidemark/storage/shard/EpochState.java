@@ -6,8 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One state in a copy's chain. It sees the versions of rows that are below its mark, which is where
- * the undo log ended when it was sealed.
+ * One state in a replica's chain. It sees the versions of rows that are below its mark, which is
+ * where the undo log ended when it was sealed.
  */
 public final class EpochState {
   public static final long NOT_LOGGED = -1;
@@ -15,7 +15,7 @@ public final class EpochState {
   final Stamp stamp;
   final long mark;
 
-  /** How many keys this epoch and those before it have put since the copy was opened. */
+  /** How many keys this epoch and those before it have put since the replica was opened. */
   final long changes;
 
   /** What it takes to undo this epoch. Emptied once the horizon reaches it. */
@@ -29,7 +29,7 @@ public final class EpochState {
 
   /**
    * The one segment that holds all of this pin, once memory has stopped keeping versions for it. It
-   * is set while readers are excluded, and the copy's stack holds it until the epoch is gone.
+   * is set while readers are excluded, and the replica's stack holds it until the epoch is gone.
    */
   @Nullable SegmentStack archive;
 

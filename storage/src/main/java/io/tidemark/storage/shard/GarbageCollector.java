@@ -46,7 +46,7 @@ final class GarbageCollector {
     return released || !passed.isEmpty();
   }
 
-  /** Replaces each map that is mostly waste with a copy. Readers pause only for the swap. */
+  /** Replaces each map that is mostly waste with a replica. Readers pause only for the swap. */
   boolean repack() {
     List<EpochState> pins = chain.unarchivedPins();
     boolean shrunk = false;
@@ -112,7 +112,7 @@ final class GarbageCollector {
         history.rows,
         positions,
         (slot, key, position) ->
-            history.addCopy(slot, key, tables.undo.entry(position), position, newestPin));
+            history.addReplica(slot, key, tables.undo.entry(position), position, newestPin));
   }
 
   void dropUnseenHistories() {

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Adds up the holdings of a node's copies. */
+/** Adds up the holdings of a node's replicas. */
 public final class Holdings {
   private record Account(@Nullable RelationId relation, Purpose purpose) {}
 

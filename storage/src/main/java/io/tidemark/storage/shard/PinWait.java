@@ -4,17 +4,17 @@ import io.tidemark.storage.memory.Budget;
 import java.util.List;
 
 /**
- * Holds a copy's horizon at a new pin, so that the undo log keeps what the pin sees at no cost in
- * work. Most pins belong to scans and transactions, and end meanwhile. If many rows change first,
- * the copy's next checkpoint is taken at the pin and stays as its archive. If few do, or memory is
- * short, the horizon goes on and the history keeps the changed rows. It belongs to whoever holds
- * the monitor of the tables.
+ * Holds a replica's horizon at a new pin, so that the undo log keeps what the pin sees at no cost
+ * in work. Most pins belong to scans and transactions, and end meanwhile. If many rows change
+ * first, the replica's next checkpoint is taken at the pin and stays as its archive. If few do, or
+ * memory is short, the horizon goes on and the history keeps the changed rows. It belongs to
+ * whoever holds the monitor of the tables.
  */
 final class PinWait {
   /** After this many epochs without an archive, so few rows change that a history is cheap. */
   private static final int MAX_EPOCHS = 512;
 
-  /** An archive is a whole copy, so further pins share their versions in the history. */
+  /** An archive is a whole replica, so further pins share their versions in the history. */
   private static final int MAX_ARCHIVES = 4;
 
   /** How far the undo log may outgrow its limit while the checkpoint waits for its turn. */
@@ -59,7 +59,7 @@ final class PinWait {
     }
     EpochState pin = waiting.getFirst();
     long undoBytes = tables.undo.heldBytes();
-    // From 3/8 to 7/8, so that the copies of a node do not all write their archives at once.
+    // From 3/8 to 7/8, so that the replicas of a node do not all write their archives at once.
     long limitBytes = rowMemory * (24 + tables.shard % 32) / 64;
     boolean isWorthAFile = limitBytes >= budget.smallestArchiveBytes();
     if (undoBytes > (isWorthAFile ? OVERRUN : 1) * limitBytes

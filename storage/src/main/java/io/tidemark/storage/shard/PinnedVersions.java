@@ -79,7 +79,7 @@ final class PinnedVersions {
   }
 
   /** Adds a copy of a row or tombstone as its key's newest version. */
-  void addCopy(int slot, Key key, long source, long until, EpochState newestPin) {
+  void addReplica(int slot, Key key, long source, long until, EpochState newestPin) {
     int bytes = Row.bytes(source);
 
     long older = slot < 0 ? Row.NONE : rows.row(slot);
@@ -122,7 +122,7 @@ final class PinnedVersions {
   void copyTo(PinnedVersions kept, List<EpochState> pins) {
     Key key = rows.newKey();
     ObjLongConsumer<EpochState> keep =
-        (pin, row) -> kept.addCopy(kept.rows.seek(key.setFrom(row)), key, row, until(row), pin);
+        (pin, row) -> kept.addReplica(kept.rows.seek(key.setFrom(row)), key, row, until(row), pin);
     rows.forEach(newest -> forEachPinned(newest, pins, keep));
   }
 

@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One copy of a shard. Safe from any thread. */
+/** One replica of a shard. Safe from any thread. */
 public final class ShardState {
   public final Spiller spiller;
   public final Archives archives;
@@ -55,7 +55,7 @@ public final class ShardState {
   public void listIn(TableDirectory stores) {
     synchronized (tables) {
       directory = stores;
-      directory.copyAdded(head().number());
+      directory.replicaAdded(head().number());
       tables.all().forEach(table -> directory.changed(table.id, tables.shard, head().number()));
     }
   }

@@ -1,7 +1,7 @@
 package io.tidemark.storage.shard;
 
 /**
- * How large a copy was after its last change.
+ * How large a replica was after its last change.
  *
  * @param liveBytes of the newest keys and values
  * @param pinnedBytes of keys and values that are kept only for pins

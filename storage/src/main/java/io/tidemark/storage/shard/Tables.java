@@ -47,7 +47,9 @@ final class Tables {
    */
   volatile long diskMark;
 
-  /** How many keys have been put since the copy was opened, and how many by the newest segment. */
+  /**
+   * How many keys have been put since the replica was opened, and how many by the newest segment.
+   */
   long changes;
 
   long changesOnDisk;

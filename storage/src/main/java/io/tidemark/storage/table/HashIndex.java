@@ -5,8 +5,8 @@ import io.tidemark.storage.memory.Native;
 
 /**
  * Linear probing with the entries kept sorted by hash, so that a miss stops early and a walk over
- * the slots is in an order that all copies share. An entry is a hash above a row's reference. There
- * is no wrapping: spare slots follow the last home, and the very last slot stays empty.
+ * the slots is in an order that all replicas share. An entry is a hash above a row's reference.
+ * There is no wrapping: spare slots follow the last home, and the very last slot stays empty.
  */
 final class HashIndex {
   static final long EMPTY = -1;

@@ -36,7 +36,7 @@ public final class Key {
     return fold(FINISH ^ ((long) table.relation().value() << Integer.SIZE) ^ table.part(), STEP);
   }
 
-  /** Returns 31 bits. They order scans on every copy, so they must never change. */
+  /** Returns 31 bits. They order scans on every replica, so they must never change. */
   static int hash(long seed, byte[] data, int at, int length) {
     long state = seed + length * FINISH;
     if (length > 0) {

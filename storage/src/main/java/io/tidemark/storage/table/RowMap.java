@@ -118,7 +118,7 @@ public final class RowMap {
     }
   }
 
-  /** Tells whether so many rows have gone that a copy would take less than half the memory. */
+  /** Tells whether so many rows have gone that a replica would take less than half the memory. */
   public boolean isSparse() {
     return heap.heldBytes() > 2 * heap.usedBytes() + MIN_WASTED_BYTES;
   }
@@ -136,7 +136,7 @@ public final class RowMap {
   }
 
   /**
-   * Copies some rows of the same table's other map into this one, which is empty. The shard's
+   * Replicas some rows of the same table's other map into this one, which is empty. The shard's
    * writer waits meanwhile, so each page's slots are fetched together.
    */
   public void fillFrom(RowMap other, LongPredicate isKept) {

@@ -4,7 +4,7 @@ import io.tidemark.storage.TableId;
 import java.util.Arrays;
 import java.util.Comparator;
 
-/** The order in which scans of a table return its keys, on every copy. */
+/** The order in which scans of a table return its keys, on every replica. */
 public final class ScanOrder {
   private ScanOrder() {}
 

@@ -67,7 +67,7 @@ class BulkLoaderTest {
   }
 
   @Test
-  void rowsOutOfOrderAreRefusedAndAnUnfinishedLoadLeavesNoCopy() {
+  void rowsOutOfOrderAreRefusedAndAnUnfinishedLoadLeavesNoReplica() {
     try (SystemPlatform platform = TestNode.realPlatform(dir, "a")) {
       BulkLoader loader = new BulkLoader(platform.disk());
       loader.load(0, LOADED, sink -> add(sink, STOCK, sorted(STOCK)));

@@ -15,13 +15,13 @@ public record WorkerContext(
     Clock clock,
     Store store,
     List<Lane> lanes,
-    GenerationScope tenure,
+    GenerationScope scope,
     Runnable statusChanged) {
   public NodeId self() {
     return network.self();
   }
 
-  /** Returns a copy that this node is known to have. */
+  /** Returns a replica that this node is known to have. */
   public Shard shard(int shard) {
     return requireNonNull(store.shard(shard));
   }

@@ -62,12 +62,12 @@ public final class EpochPipeline {
   /** The newest epoch whose barrier this worker has acted on. */
   private long opened;
 
-  /** This worker's copies of shards. */
+  /** This worker's replicas of shards. */
   public interface Replicas {
     /** Ships deltas that this worker has sealed. */
     void sealed(List<Delta> deltas);
 
-    /** Returns whether a copy's head is this epoch, and nothing else is about to change it. */
+    /** Returns whether a replica's head is this epoch, and nothing else is about to change it. */
     boolean standsAt(int shard, long epoch);
 
     /** Applies the waiting deltas of earlier epochs, on the lane that calls it. */
@@ -295,17 +295,17 @@ public final class EpochPipeline {
 
     // The stage ends with its last shard, and waits for no lane that has been busy elsewhere.
     epoch.partsLeft = Math.max(1, run.shardCount());
-    GenerationScope tenure = context.tenure();
+    GenerationScope scope = context.scope();
     for (int i = 0; i < pumps.size(); i++) {
       int lane = i;
-      tenure.run(
+      scope.run(
           context.lanes().get(lane).loop(),
-          tenure.contained(() -> {
+          scope.contained(() -> {
             StageRun.LaneResult made = run.work(lane, replicas);
             if (made == null) {
               return;
             }
-            tenure.onControlLoop(() -> {
+            scope.onControlLoop(() -> {
               epoch.changedRows |= !made.deltas().stream().allMatch(Delta::isEmpty);
               replicas.sealed(made.deltas());
               finishLane(epoch, Math.max(1, made.shards()), made.output());

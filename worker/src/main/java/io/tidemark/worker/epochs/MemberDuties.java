@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * @param shards those that it leads, in order
  */
 record MemberDuties(
-    int member, int members, int[] shards, List<Routes.Hop> hops, Timings tempo, ShardHeat heat) {
+    int member, int members, int[] shards, List<Routes.Hop> hops, Timings timings, ShardHeat heat) {
   static MemberDuties of(Assignment assignment, int member) {
     NodeId self = assignment.members().get(member).node();
     int[] shards =
@@ -28,7 +28,7 @@ record MemberDuties(
         assignment.members().size(),
         shards,
         Routes.of(assignment, self),
-        assignment.grid().tempo(),
+        assignment.grid().timings(),
         new ShardHeat(shards));
   }
 

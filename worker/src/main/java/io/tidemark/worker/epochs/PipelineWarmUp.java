@@ -34,18 +34,18 @@ public final class PipelineWarmUp {
 
   private final Loop loop;
   private final Clock clock;
-  private final WorkerSources intake;
+  private final WorkerSources workerSources;
   private final Runnable whenDone;
   private final long startedNanos;
   private int events;
   private int idleSteps;
   private volatile boolean stopped;
 
-  /** Prepares to rehearse on a loop that has nothing urgent to do, with readers of its own. */
+  /** Prepares to warm up on a loop that has nothing urgent to do, with readers of its own. */
   public PipelineWarmUp(Loop loop, Clock clock, Connectors connectors, Runnable whenDone) {
     this.loop = loop;
     this.clock = clock;
-    this.intake = new WorkerSources(connectors, clock);
+    this.workerSources = new WorkerSources(connectors, clock);
     this.whenDone = whenDone;
     this.startedNanos = clock.nanos();
   }
@@ -62,7 +62,7 @@ public final class PipelineWarmUp {
         attempt(() -> {
           CompiledCatalog program =
               new CompiledCatalog(requireNonNull(plan.catalog()), 1, 1, () -> 0, null);
-          intake.open(plan, program.catalog(), program.plan()::wanted, _ -> true);
+          workerSources.open(plan, program.catalog(), program.plan()::wanted, _ -> true);
           step(
               program,
               new Dataflow.EpochContext(clock.wallMillis() * 1000, program.backfill(plan)));
@@ -70,7 +70,7 @@ public final class PipelineWarmUp {
   }
 
   private void step(CompiledCatalog program, Dataflow.EpochContext epoch) {
-    int read = intake.poll(program.forSources(0), EVENTS_PER_STEP, BYTES_PER_STEP);
+    int read = workerSources.poll(program.forSources(0), EVENTS_PER_STEP, BYTES_PER_STEP);
     events += read;
     idleSteps = read == 0 ? idleSteps + 1 : 0;
     List<Dataflow.Parcel> parcels = new ArrayList<>(program.forSources(0).flush().parcels());
@@ -105,7 +105,7 @@ public final class PipelineWarmUp {
   }
 
   private void finish() {
-    intake.clear();
+    workerSources.clear();
     whenDone.run();
   }
 }

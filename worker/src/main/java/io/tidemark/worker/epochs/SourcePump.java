@@ -37,7 +37,7 @@ final class SourcePump {
   private static final long LEAST_POLL_BYTES = 64 << 10;
 
   /**
-   * An epoch's rows take about three times their bytes in each of three copies, and cannot be
+   * An epoch's rows take about three times their bytes in each of three replicas, and cannot be
    * evicted for some seven epochs. On their way they also fill the heap several times.
    */
   private static final int STORE_BYTES_PER_EPOCH_BYTE = 128;
@@ -84,20 +84,20 @@ final class SourcePump {
     runOnLane(() -> {
       WorkerEpoch closing = open;
       readWhatHasArrived();
-      lane.intake()
+      lane.workerSources()
           .turnTo(
               next.stamp(),
-              intake -> {
-                intake.open(
+              workerSources -> {
+                workerSources.open(
                     next.plan,
                     next.program.catalog(),
                     next.program.plan()::wanted,
                     reader -> reader == next.duties.member());
-                intake.aimAt(lastCallNanos);
+                workerSources.aimAt(lastCallNanos);
               });
       if (closing == null) {
         generation = next.stamp().generation();
-        lane.intake().onArrival(index, this::wake);
+        lane.workerSources().onArrival(index, this::wake);
       } else {
         finish(closing);
       }
@@ -112,7 +112,7 @@ final class SourcePump {
   /** Ends the open epoch, which is this worker's last as a member. */
   void stop(Stamp next) {
     runOnLane(() -> {
-      lane.intake().turnTo(next, WorkerSources::clear);
+      lane.workerSources().turnTo(next, WorkerSources::clear);
       finish(requireNonNull(open));
       open = null;
     });
@@ -134,14 +134,14 @@ final class SourcePump {
 
   private void finish(WorkerEpoch closing) {
     Dataflow.Output output = closing.program.forSources(index).flush();
-    List<EpochResult.Reading> readings = lane.intake().takeReadings(closing.stamp());
+    List<EpochResult.Reading> readings = lane.workerSources().takeReadings(closing.stamp());
     int read = events;
-    context.tenure().onControlLoop(() -> listener.reachedBarrier(closing, output, readings, read));
+    context.scope().onControlLoop(() -> listener.reachedBarrier(closing, output, readings, read));
   }
 
   /** Safe from any thread. */
   SortedMap<RelationId, Long> oldestUnreadMillis() {
-    return lane.intake().oldestUnreadMillis(generation);
+    return lane.workerSources().oldestUnreadMillis(generation);
   }
 
   /** The leader's budget follows the pressure too, but only some epochs later. */
@@ -158,7 +158,7 @@ final class SourcePump {
   }
 
   private void runOnLane(Runnable task) {
-    context.tenure().run(lane.loop(), context.tenure().contained(task));
+    context.scope().run(lane.loop(), context.scope().contained(task));
   }
 
   /** Safe from any thread. */
@@ -175,8 +175,8 @@ final class SourcePump {
 
   private void poll() {
     WorkerEpoch epoch = open;
-    WorkerSources intake = epoch == null ? null : lane.intake().enter(epoch.stamp());
-    if (epoch == null || intake == null) {
+    WorkerSources workerSources = epoch == null ? null : lane.workerSources().enter(epoch.stamp());
+    if (epoch == null || workerSources == null) {
       return;
     }
     Dataflow dataflow = epoch.program.forSources(index);
@@ -186,43 +186,46 @@ final class SourcePump {
     int busyEvents;
     try {
       long usedBytes = flushedBytes + dataflow.pendingBytes();
-      busyEvents = Math.min(BUSY_EVENTS, intake.smallestBatch(dataflow, roomAfter(usedBytes)));
-      read = read(intake, epoch, dataflow, usedBytes);
+      busyEvents =
+          Math.min(BUSY_EVENTS, workerSources.smallestBatch(dataflow, roomAfter(usedBytes)));
+      read = read(workerSources, epoch, dataflow, usedBytes);
     } finally {
-      polled = lane.intake().leave(read);
+      polled = lane.workerSources().leave(read);
     }
     watch.end(dataflow.takeBusiest());
     if (dataflow.pendingBytes() > FLUSH_BYTES) {
       flushedBytes += dataflow.pendingBytes();
       Dataflow.Output output = dataflow.flush();
-      context.tenure().onControlLoop(() -> listener.produced(epoch, output));
+      context.scope().onControlLoop(() -> listener.produced(epoch, output));
     }
     if (read >= (polled ? busyEvents : 1)) {
       wake();
     } else if (polled && !timerSet && (index == 0 || !epoch.resting)) {
       timerSet = true;
       context
-          .tenure()
+          .scope()
           .runLater(
               lane.loop(),
-              epoch.resting ? RESTING_POLL : epoch.duties.tempo().idle(),
+              epoch.resting ? RESTING_POLL : epoch.duties.timings().idle(),
               this::onTimer);
     }
   }
 
-  private int read(WorkerSources intake, WorkerEpoch epoch, Dataflow dataflow, long bytes) {
+  private int read(WorkerSources workerSources, WorkerEpoch epoch, Dataflow dataflow, long bytes) {
     int live =
         bytes <= maxEpochBytes && events < epoch.plan.eventBudget()
-            ? intake.poll(dataflow, epoch.plan.eventBudget() - events, roomAfter(bytes))
+            ? workerSources.poll(dataflow, epoch.plan.eventBudget() - events, roomAfter(bytes))
             : 0;
     events += live;
     if (live > 0 && epoch.resting) {
       epoch.resting = false;
-      context.tenure().onControlLoop(context.statusChanged());
+      context.scope().onControlLoop(context.statusChanged());
     }
     // Half of the room is kept for live events, which come all through the epoch.
     return live
-        + (bytes <= maxEpochBytes / 2 ? intake.pollReplays(dataflow, roomAfter(bytes) / 2) : 0);
+        + (bytes <= maxEpochBytes / 2
+            ? workerSources.pollReplays(dataflow, roomAfter(bytes) / 2)
+            : 0);
   }
 
   /** The last polls of an epoch may pass its room by a little, or they would get ever smaller. */

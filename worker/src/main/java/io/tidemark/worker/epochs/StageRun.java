@@ -75,7 +75,7 @@ final class StageRun {
     Overruns.Watch watch = context.lanes().get(lane).overruns().watch();
     List<Delta> deltas = new ArrayList<>();
     for (int i = first;
-        i < shards.length && !context.tenure().hasEnded();
+        i < shards.length && !context.scope().hasEnded();
         i = next.getAndIncrement()) {
       // An earlier epoch's commit must not wait for the whole of this stage.
       replicas.applyBefore(epoch.stamp().epoch());

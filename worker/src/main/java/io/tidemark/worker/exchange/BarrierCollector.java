@@ -9,38 +9,45 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A teller's work on one stage: turns what each sender sent into what each receiver is due. */
+/**
+ * A barrier collector's work on one stage: turns what each sender sent into what each receiver is
+ * due.
+ */
 final class BarrierCollector {
   private final Network network;
-  private final HopPeers circle;
+  private final HopPeers hopPeers;
   private final Map<NodeId, int[]> sent = new HashMap<>();
 
-  BarrierCollector(Network network, HopPeers circle) {
+  BarrierCollector(Network network, HopPeers hopPeers) {
     this.network = network;
-    this.circle = circle;
+    this.hopPeers = hopPeers;
   }
 
   void add(NodeId sender, DataMessage.Sent barrier) {
     sent.put(sender, barrier.messages());
-    if (sent.size() < circle.senders().size()) {
+    if (sent.size() < hopPeers.senders().size()) {
       return;
     }
     int[][] bySender =
-        circle.senders().stream().map(node -> requireNonNull(sent.get(node))).toArray(int[][]::new);
-    for (int receiver = 0; receiver < circle.receivers().size(); receiver++) {
+        hopPeers.senders().stream()
+            .map(node -> requireNonNull(sent.get(node)))
+            .toArray(int[][]::new);
+    for (int receiver = 0; receiver < hopPeers.receivers().size(); receiver++) {
       int[] due = new int[bySender.length];
       for (int i = 0; i < due.length; i++) {
         due[i] = bySender[i][receiver];
       }
       network.send(
-          circle.receivers().get(receiver), Channel.DATA, new DataMessage.Due(barrier.leg(), due));
+          hopPeers.receivers().get(receiver),
+          Channel.DATA,
+          new DataMessage.Due(barrier.leg(), due));
     }
   }
 
-  /** Returns the senders whose barriers have yet to come, if this node is the teller. */
+  /** Returns the senders whose barriers have yet to come, if this node is the barrier collector. */
   List<NodeId> missing() {
-    return network.self().equals(circle.teller())
-        ? circle.senders().stream().filter(sender -> !sent.containsKey(sender)).toList()
+    return network.self().equals(hopPeers.collector())
+        ? hopPeers.senders().stream().filter(sender -> !sent.containsKey(sender)).toList()
         : List.of();
   }
 }

@@ -30,12 +30,15 @@ public sealed interface DataMessage {
    */
   record Rows(Leg leg, Parcels parcels, int total) implements Exchanged {}
 
-  /** A sender's barrier, to its teller: how many messages it sent to each receiver. */
+  /** A sender's barrier, to its barrier collector: how many messages it sent to each receiver. */
   record Sent(Leg leg, int[] messages) implements Exchanged {}
 
-  /** All senders' barriers, from their teller: how many messages each sent to the receiver. */
+  /**
+   * All senders' barriers, from their barrier collector: how many messages each sent to the
+   * receiver.
+   */
   record Due(Leg leg, int[] messages) implements Exchanged {}
 
-  /** Sealed changes, from shards' leader to another copy. */
+  /** Sealed changes, from shards' leader to another replica. */
   record Deltas(Stamp stamp, List<Delta> deltas) implements DataMessage {}
 }

@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 
 /**
  * One member's ways to the shards' leaders, under one assignment. In a small cluster that is one
- * hop. In a grid, rows go along the sender's column to the leader's group, and then within that
- * group.
+ * hop. In a cluster with groups, rows go along the sender's column to the leader's group, and then
+ * within that group.
  */
 public final class Routes {
   /** Fewer relays send fewer messages within their group, but each carries more rows. */
@@ -29,7 +29,7 @@ public final class Routes {
    *
    * @param own where it sends
    * @param heard where it receives
-   * @param receiverByShard positions among the receivers of its own circle
+   * @param receiverByShard positions among the receivers of its own hop
    */
   public record Hop(HopPeers own, List<HopPeers> heard, int[] receiverByShard) {}
 
@@ -93,16 +93,21 @@ public final class Routes {
       }
     }
     return new Hop(
-        columns.stream().filter(circle -> circle.senders().contains(self)).findAny().orElseThrow(),
-        columns.stream().filter(circle -> circle.receivers().contains(self)).toList(),
+        columns.stream()
+            .filter(hopPeers -> hopPeers.senders().contains(self))
+            .findAny()
+            .orElseThrow(),
+        columns.stream().filter(hopPeers -> hopPeers.receivers().contains(self)).toList(),
         byShard(assignment, leader -> requireNonNull(groupOf.get(leader))));
   }
 
-  private static Hop lastHop(Assignment assignment, HopPeers circle) {
+  private static Hop lastHop(Assignment assignment, HopPeers hopPeers) {
     Map<NodeId, Integer> positions = new HashMap<>();
-    circle.receivers().forEach(node -> positions.put(node, positions.size()));
+    hopPeers.receivers().forEach(node -> positions.put(node, positions.size()));
     return new Hop(
-        circle, List.of(circle), byShard(assignment, leader -> positions.getOrDefault(leader, -1)));
+        hopPeers,
+        List.of(hopPeers),
+        byShard(assignment, leader -> positions.getOrDefault(leader, -1)));
   }
 
   private static int[] byShard(Assignment assignment, Function<NodeId, Integer> byLeader) {

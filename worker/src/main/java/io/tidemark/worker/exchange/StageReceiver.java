@@ -8,15 +8,15 @@ import java.util.stream.Stream;
 
 /** Counts the messages of one stage over one hop, against what their senders say that they sent. */
 final class StageReceiver {
-  private final List<HopPeers> circles;
+  private final List<HopPeers> hops;
   private final int senders;
   private final Map<NodeId, Integer> received = new HashMap<>();
   private final Map<NodeId, Integer> sent = new HashMap<>();
   private int outstanding;
 
-  StageReceiver(List<HopPeers> circles) {
-    this.circles = circles;
-    senders = circles.stream().mapToInt(circle -> circle.senders().size()).sum();
+  StageReceiver(List<HopPeers> hops) {
+    this.hops = hops;
+    senders = hops.stream().mapToInt(hopPeers -> hopPeers.senders().size()).sum();
   }
 
   void arrived(NodeId sender) {
@@ -29,12 +29,12 @@ final class StageReceiver {
     outstanding += messages;
   }
 
-  /** Takes a teller's numbers, one for each sender of its circle. */
-  void expect(NodeId teller, int[] messages) {
-    HopPeers circle =
-        circles.stream().filter(each -> teller.equals(each.teller())).findAny().orElseThrow();
+  /** Takes a barrier collector's numbers, one for each sender of its hop. */
+  void expect(NodeId collector, int[] messages) {
+    HopPeers hopPeers =
+        hops.stream().filter(each -> collector.equals(each.collector())).findAny().orElseThrow();
     for (int i = 0; i < messages.length; i++) {
-      expect(circle.senders().get(i), messages[i]);
+      expect(hopPeers.senders().get(i), messages[i]);
     }
   }
 
@@ -45,14 +45,14 @@ final class StageReceiver {
 
   /** Returns the nodes from which a message has yet to come. */
   List<NodeId> missing() {
-    return circles.stream().flatMap(this::missing).toList();
+    return hops.stream().flatMap(this::missing).toList();
   }
 
-  private Stream<NodeId> missing(HopPeers circle) {
-    NodeId teller = circle.teller();
-    return teller != null && !sent.containsKey(teller)
-        ? Stream.of(teller)
-        : circle.senders().stream()
+  private Stream<NodeId> missing(HopPeers hopPeers) {
+    NodeId collector = hopPeers.collector();
+    return collector != null && !sent.containsKey(collector)
+        ? Stream.of(collector)
+        : hopPeers.senders().stream()
             .filter(sender -> !received.getOrDefault(sender, 0).equals(sent.get(sender)));
   }
 }

@@ -34,10 +34,10 @@ final class StageSender {
 
   void finish() {
     finished = true;
-    NodeId teller = hop.own().teller();
-    send(teller == null);
-    if (teller != null) {
-      network.send(teller, Channel.DATA, new DataMessage.Sent(leg, sent));
+    NodeId collector = hop.own().collector();
+    send(collector == null);
+    if (collector != null) {
+      network.send(collector, Channel.DATA, new DataMessage.Sent(leg, sent));
     }
   }
 

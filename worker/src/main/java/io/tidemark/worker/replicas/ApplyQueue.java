@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The deltas that wait for a lane, oldest epoch first. Any lane takes the next, so one that is busy
- * or has lost its CPU delays no commit. A copy has at most one run of deltas here at a time.
+ * or has lost its CPU delays no commit. A replica has at most one run of deltas here at a time.
  */
 final class ApplyQueue {
   /** Waking another lane is worth it for about this much work. */
@@ -30,7 +30,7 @@ final class ApplyQueue {
     this.onApplied = onApplied;
   }
 
-  /** Takes runs of consecutive deltas, each of one copy, on the control loop. */
+  /** Takes runs of consecutive deltas, each of one replica, on the control loop. */
   void add(List<List<Delta>> added) {
     long bytes = 0;
     for (List<Delta> run : added) {
@@ -44,7 +44,7 @@ final class ApplyQueue {
     int lanes = context.lanes().size();
     for (long left = Math.min(lanes, Math.ceilDiv(bytes, BYTES_PER_LANE)); left > 0; left--) {
       nextLane = (nextLane + 1) % lanes;
-      context.tenure().run(context.lanes().get(nextLane).loop(), () -> applyBefore(Long.MAX_VALUE));
+      context.scope().run(context.lanes().get(nextLane).loop(), () -> applyBefore(Long.MAX_VALUE));
     }
   }
 
@@ -59,14 +59,14 @@ final class ApplyQueue {
         run.forEach(delta -> context.shard(delta.shard()).apply(delta));
         heads.add(run.getLast());
       }
-      context.tenure().onControlLoop(() -> onApplied.accept(heads));
+      context.scope().onControlLoop(() -> onApplied.accept(heads));
     }
   }
 
   private @Nullable List<Delta> takeBefore(long epoch) {
     synchronized (runs) {
       List<Delta> next = runs.peek();
-      return next == null || epochOf(next) >= epoch || context.tenure().hasEnded()
+      return next == null || epochOf(next) >= epoch || context.scope().hasEnded()
           ? null
           : runs.remove();
     }

@@ -10,7 +10,7 @@ final class ReplicaLimits {
   /** How many deltas a replica keeps while it lacks an earlier one. */
   static final int MAX_EARLY_DELTAS = 60;
 
-  /** Past this, copies that no commit waits for fall behind rather than fill the memory. */
+  /** Past this, replicas that no commit waits for fall behind rather than fill the memory. */
   static final long MAX_UNSYNCED_BYTES = 256 << 20;
 
   /** They wait on the heap, which on a small node is not much larger than the store's budget. */

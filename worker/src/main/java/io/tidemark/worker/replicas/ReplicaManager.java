@@ -26,8 +26,8 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's copies during one generation. It ships the deltas of the shards that it leads,
- * applies those of the others, syncs once for each epoch, and fetches what a copy has missed. It
+ * This node's replicas during one generation. It ships the deltas of the shards that it leads,
+ * applies those of the others, syncs once for each epoch, and fetches what a replica has missed. It
  * belongs to the control loop.
  */
 public final class ReplicaManager implements EpochPipeline.Replicas {
@@ -36,12 +36,12 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   private final Transfers transfers;
   private final TransferPace pace;
   private final ApplyQueue applying;
-  private final SortedMap<Integer, ReplicaProgress> copies = new TreeMap<>();
+  private final SortedMap<Integer, ReplicaProgress> replicas = new TreeMap<>();
   private Placement placement;
   private Stamp committed;
   private Runnable onApplied = () -> {};
 
-  /** A copy whose head lies before this has missed deltas. */
+  /** A replica whose head lies before this has missed deltas. */
   private long dueEpoch;
 
   private long nextDueEpoch;
@@ -51,7 +51,7 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   private int syncsRunning;
   private long unsyncedBytes;
 
-  /** Takes over the store's copies, which must be rolled back and synced. */
+  /** Takes over the store's replicas, which must be rolled back and synced. */
   public ReplicaManager(WorkerContext context, Placement placement, Transfers transfers) {
     this.context = context;
     this.placement = placement;
@@ -69,18 +69,18 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
     place(placement);
   }
 
-  /** Follows a change of homes or in-sync sets. */
+  /** Follows a change of assigned replicas or in-sync sets. */
   public void place(Placement next) {
     placement = next;
     for (int shard = 0; shard < next.shards().size(); shard++) {
-      if (!copies.containsKey(shard) && isHolder(shard)) {
+      if (!replicas.containsKey(shard) && isHolder(shard)) {
         track(shard, context.store().create(shard));
       }
     }
-    copies
+    replicas
         .values()
-        .forEach(
-            copy -> copy.inSync = next.shards().get(copy.shard).inSync().contains(context.self()));
+        .forEach(replica ->
+            replica.inSync = next.shards().get(replica.shard).inSync().contains(context.self()));
   }
 
   public void committed(Stamp stamp, boolean behind) {
@@ -97,17 +97,17 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
 
   @Override
   public boolean standsAt(int shard, long epoch) {
-    ReplicaProgress copy = copies.get(shard);
-    return copy != null && copy.isIdle() && copy.applied.epoch() == epoch;
+    ReplicaProgress replica = replicas.get(shard);
+    return replica != null && replica.isIdle() && replica.applied.epoch() == epoch;
   }
 
   @Override
   public void sealed(List<Delta> deltas) {
     SortedMap<NodeId, List<Delta>> byNode = new TreeMap<>();
     for (Delta delta : deltas) {
-      ReplicaProgress copy = copy(delta.shard());
-      copy.queued = delta.stamp();
-      copy.applied = delta.stamp();
+      ReplicaProgress replica = replica(delta.shard());
+      replica.queued = delta.stamp();
+      replica.applied = delta.stamp();
       placement
           .shards()
           .get(delta.shard())
@@ -135,10 +135,10 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
             context.store().memoryBudgetBytes() / ReplicaLimits.STORE_BYTES_PER_UNSYNCED_BYTE);
     List<ReplicaProgress> touched = new ArrayList<>();
     for (Delta delta : deltas) {
-      ReplicaProgress copy = copies.get(delta.shard());
-      if (copy != null && (unsyncedBytes < room || copy.inSync)) {
-        copy.early.put(delta.stamp().epoch(), delta);
-        touched.add(copy);
+      ReplicaProgress replica = replicas.get(delta.shard());
+      if (replica != null && (unsyncedBytes < room || replica.inSync)) {
+        replica.early.put(delta.stamp().epoch(), delta);
+        touched.add(replica);
       }
     }
     applyEarly(touched);
@@ -152,29 +152,30 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
       dueEpoch = nextDueEpoch;
       nextDueEpoch = committed.epoch();
       transfers.expire();
-      copies.values().removeIf(this::removeIfObsolete);
+      replicas.values().removeIf(this::removeIfObsolete);
     }
     if (syncsRunning == 0
         && now - syncedNanos > ReplicaLimits.LATE_NANOS
-        && copies.values().stream()
-            .anyMatch(copy -> !copy.transferring && !copy.applied.equals(copy.durable))) {
+        && replicas.values().stream()
+            .anyMatch(
+                replica -> !replica.transferring && !replica.applied.equals(replica.durable))) {
       sync();
     }
     fetchMissing();
   }
 
   public List<ToCoordinator.Holding> durable() {
-    return holdings(copies.values(), copy -> copy.shard, copy -> copy.durable);
+    return holdings(replicas.values(), replica -> replica.shard, replica -> replica.durable);
   }
 
   /** Groups shards by their heads, leaving out those without one. */
   public static <T> List<ToCoordinator.Holding> holdings(
-      Collection<T> copies, ToIntFunction<T> shardOf, Function<T, @Nullable Stamp> headOf) {
+      Collection<T> replicas, ToIntFunction<T> shardOf, Function<T, @Nullable Stamp> headOf) {
     Map<Stamp, BitSet> byHead = new LinkedHashMap<>();
-    for (T copy : copies) {
-      Stamp head = headOf.apply(copy);
+    for (T replica : replicas) {
+      Stamp head = headOf.apply(replica);
       if (head != null) {
-        byHead.computeIfAbsent(head, _ -> new BitSet()).set(shardOf.applyAsInt(copy));
+        byHead.computeIfAbsent(head, _ -> new BitSet()).set(shardOf.applyAsInt(replica));
       }
     }
     return byHead.entrySet().stream()
@@ -184,9 +185,9 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
 
   /** Returns the other nodes whose deltas for the next commit have not arrived. */
   public List<NodeId> awaitedLeaders() {
-    return copies.values().stream()
-        .filter(copy -> copy.queued.epoch() <= committed.epoch() && copy.inSync)
-        .map(copy -> placement.shards().get(copy.shard).leader())
+    return replicas.values().stream()
+        .filter(replica -> replica.queued.epoch() <= committed.epoch() && replica.inSync)
+        .map(replica -> placement.shards().get(replica.shard).leader())
         .filter(node -> !node.equals(context.self()))
         .distinct()
         .toList();
@@ -196,55 +197,59 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   public @Nullable String owedStep() {
     long next = committed.epoch() + 1;
     String step = null;
-    for (ReplicaProgress copy : copies.values()) {
-      if (copy.queued.epoch() >= next && copy.inSync) {
-        if (copy.applied.epoch() < next) {
+    for (ReplicaProgress replica : replicas.values()) {
+      if (replica.queued.epoch() >= next && replica.inSync) {
+        if (replica.applied.epoch() < next) {
           return "applying deltas";
         }
-        step = copy.durable == null || copy.durable.epoch() < next ? "syncing deltas" : step;
+        step = replica.durable == null || replica.durable.epoch() < next ? "syncing deltas" : step;
       }
     }
     return step;
   }
 
   private ReplicaProgress track(int shard, Shard stored) {
-    ReplicaProgress copy = new ReplicaProgress(shard, stored.head(), context.clock().nanos());
-    copies.put(shard, copy);
-    return copy;
+    ReplicaProgress replica = new ReplicaProgress(shard, stored.head(), context.clock().nanos());
+    replicas.put(shard, replica);
+    return replica;
   }
 
-  private ReplicaProgress copy(int shard) {
-    return requireNonNull(copies.get(shard));
+  private ReplicaProgress replica(int shard) {
+    return requireNonNull(replicas.get(shard));
   }
 
   private boolean isHolder(int shard) {
     ShardPlacement holders = placement.shards().get(shard);
-    return holders.homes().contains(context.self()) || holders.inSync().contains(context.self());
+    return holders.assigned().contains(context.self()) || holders.inSync().contains(context.self());
   }
 
-  /** Removes a copy that belongs elsewhere, but only once it is outdated and replaced in full. */
-  private boolean removeIfObsolete(ReplicaProgress copy) {
+  /**
+   * Removes a replica that belongs elsewhere, but only once it is outdated and replaced in full.
+   */
+  private boolean removeIfObsolete(ReplicaProgress replica) {
     boolean obsolete =
-        !isHolder(copy.shard)
-            && copy.isIdle()
-            && copy.applied.epoch() < dueEpoch
-            && placement.shards().get(copy.shard).inSync().size() >= ShardPlacement.COPIES;
+        !isHolder(replica.shard)
+            && replica.isIdle()
+            && replica.applied.epoch() < dueEpoch
+            && placement.shards().get(replica.shard).inSync().size() >= ShardPlacement.REPLICAS;
     if (obsolete) {
-      context.store().remove(copy.shard);
+      context.store().remove(replica.shard);
     }
     return obsolete;
   }
 
-  /** Gives the lanes the deltas that follow each copy's head, unless they still have some of it. */
+  /**
+   * Gives the lanes the deltas that follow each replica's head, unless they still have some of it.
+   */
   private void applyEarly(List<ReplicaProgress> touched) {
     List<List<Delta>> runs = new ArrayList<>();
-    for (ReplicaProgress copy : touched) {
-      if (copy.isIdle()) {
+    for (ReplicaProgress replica : touched) {
+      if (replica.isIdle()) {
         List<Delta> run = new ArrayList<>();
-        for (Delta next = copy.early.get(copy.queued.epoch() + 1);
-            next != null && next.predecessor().equals(copy.queued);
-            next = copy.early.get(copy.queued.epoch() + 1)) {
-          copy.queued = next.stamp();
+        for (Delta next = replica.early.get(replica.queued.epoch() + 1);
+            next != null && next.predecessor().equals(replica.queued);
+            next = replica.early.get(replica.queued.epoch() + 1)) {
+          replica.queued = next.stamp();
           unsyncedBytes += next.changes().length;
           run.add(next);
         }
@@ -252,10 +257,10 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
           runs.add(run);
         }
         // A transfer will bring all that is committed by the time it starts.
-        copy.early.headMap(Math.max(copy.queued.epoch(), dueEpoch), true).clear();
+        replica.early.headMap(Math.max(replica.queued.epoch(), dueEpoch), true).clear();
       }
-      while (copy.early.size() > ReplicaLimits.MAX_EARLY_DELTAS) {
-        copy.early.pollFirstEntry();
+      while (replica.early.size() > ReplicaLimits.MAX_EARLY_DELTAS) {
+        replica.early.pollFirstEntry();
       }
     }
     applying.add(runs);
@@ -264,10 +269,10 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   private void applied(List<Delta> heads) {
     List<ReplicaProgress> waiting = new ArrayList<>();
     for (Delta head : heads) {
-      ReplicaProgress copy = copy(head.shard());
-      copy.applied = head.stamp();
-      if (!copy.early.isEmpty()) {
-        waiting.add(copy);
+      ReplicaProgress replica = replica(head.shard());
+      replica.applied = head.stamp();
+      if (!replica.early.isEmpty()) {
+        waiting.add(replica);
       }
     }
     syncIfEpochIsWhole();
@@ -277,13 +282,13 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
 
   private void syncIfEpochIsWhole() {
     long whole =
-        copies.values().stream()
-            .filter(copy ->
-                copy.inSync
-                    || (!copy.transferring
-                        && copy.queued.epoch() >= committed.epoch()
-                        && isHolder(copy.shard)))
-            .mapToLong(copy -> copy.applied.epoch())
+        replicas.values().stream()
+            .filter(replica ->
+                replica.inSync
+                    || (!replica.transferring
+                        && replica.queued.epoch() >= committed.epoch()
+                        && isHolder(replica.shard)))
+            .mapToLong(replica -> replica.applied.epoch())
             .min()
             .orElse(syncedEpoch);
     if (whole > syncedEpoch) {
@@ -293,27 +298,27 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   }
 
   private void sync() {
-    record Synced(ReplicaProgress copy, Stamp head, int attempts) {}
+    record Synced(ReplicaProgress replica, Stamp head, int attempts) {}
     List<Synced> heads =
-        copies.values().stream()
-            .filter(copy -> !copy.transferring)
-            .map(copy -> new Synced(copy, copy.applied, copy.attempts))
+        replicas.values().stream()
+            .filter(replica -> !replica.transferring)
+            .map(replica -> new Synced(replica, replica.applied, replica.attempts))
             .toList();
     long bytes = unsyncedBytes;
     syncsRunning++;
     syncedNanos = context.clock().nanos();
     context
-        .tenure()
+        .scope()
         .afterSync(
             context.store(),
             () -> {
               syncsRunning--;
               unsyncedBytes = Math.max(0, unsyncedBytes - bytes);
               for (Synced synced : heads) {
-                ReplicaProgress copy = synced.copy;
-                if (copy.attempts == synced.attempts
-                    && (copy.durable == null || copy.durable.epoch() < synced.head.epoch())) {
-                  copy.durable = synced.head;
+                ReplicaProgress replica = synced.replica;
+                if (replica.attempts == synced.attempts
+                    && (replica.durable == null || replica.durable.epoch() < synced.head.epoch())) {
+                  replica.durable = synced.head;
                 }
               }
               context.statusChanged().run();
@@ -328,51 +333,52 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
 
   private void fetchMissing(TransferPace.Need need) {
     long now = context.clock().nanos();
-    for (ReplicaProgress copy : copies.values()) {
-      if (copy.applied.epoch() < dueEpoch
-          && copy.isIdle()
-          && now - copy.retryNanos >= 0
-          && isHolder(copy.shard)
-          && need(copy) == need
+    for (ReplicaProgress replica : replicas.values()) {
+      if (replica.applied.epoch() < dueEpoch
+          && replica.isIdle()
+          && now - replica.retryNanos >= 0
+          && isHolder(replica.shard)
+          && need(replica) == need
           && pace.allows(need)) {
         List<NodeId> senders =
-            placement.shards().get(copy.shard).inSync().stream()
+            placement.shards().get(replica.shard).inSync().stream()
                 .filter(node -> !node.equals(context.self()))
                 .toList();
         if (!senders.isEmpty()) {
-          fetch(copy, senders.get((copy.shard + copy.attempts) % senders.size()));
+          fetch(replica, senders.get((replica.shard + replica.attempts) % senders.size()));
         }
       }
     }
   }
 
-  private TransferPace.Need need(ReplicaProgress copy) {
-    ShardPlacement shard = placement.shards().get(copy.shard);
-    if (copy.inSync || shard.inSync().size() < placement.minCopies()) {
+  private TransferPace.Need need(ReplicaProgress replica) {
+    ShardPlacement shard = placement.shards().get(replica.shard);
+    if (replica.inSync || shard.inSync().size() < placement.minReplicas()) {
       return TransferPace.Need.URGENT;
     }
-    return shard.inSync().size() < shard.homes().size()
+    return shard.inSync().size() < shard.assigned().size()
         ? TransferPace.Need.REPAIR
         : TransferPace.Need.MOVE;
   }
 
-  private void fetch(ReplicaProgress copy, NodeId sender) {
-    copy.transferring = true;
-    copy.attempts++;
-    copy.durable = null;
+  private void fetch(ReplicaProgress replica, NodeId sender) {
+    replica.transferring = true;
+    replica.attempts++;
+    replica.durable = null;
     Runnable ended = pace.start();
     transfers.fetch(
-        copy.shard,
+        replica.shard,
         sender,
         committed,
         head -> {
           ended.run();
-          copy.transferring = false;
-          copy.retryNanos =
-              context.clock().nanos() + (head.equals(copy.applied) ? ReplicaLimits.LATE_NANOS : 0);
-          copy.queued = head;
-          copy.applied = head;
-          applyEarly(List.of(copy));
+          replica.transferring = false;
+          replica.retryNanos =
+              context.clock().nanos()
+                  + (head.equals(replica.applied) ? ReplicaLimits.LATE_NANOS : 0);
+          replica.queued = head;
+          replica.applied = head;
+          applyEarly(List.of(replica));
           fetchMissing();
           onApplied.run();
         });

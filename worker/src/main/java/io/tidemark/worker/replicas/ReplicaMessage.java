@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.Stamp;
 import org.jspecify.annotations.Nullable;
 
-/** The transfer of what a copy lacks. The receiver pulls one chunk at a time. */
+/** The transfer of what a replica lacks. The receiver pulls one chunk at a time. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface ReplicaMessage {
   /**

@@ -6,7 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** What the control loop knows of one local copy of a shard. */
+/** What the control loop knows of one local replica of a shard. */
 final class ReplicaProgress {
   final int shard;
 

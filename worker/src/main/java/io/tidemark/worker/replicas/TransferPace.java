@@ -3,19 +3,19 @@ package io.tidemark.worker.replicas;
 import io.tidemark.runtime.Clock;
 
 /**
- * Decides how many copies a worker fetches at once. Sending a copy takes CPU time from a worker
- * that leads, so while ingest is a little behind, only copies that commits wait for go at full
- * speed.
+ * Decides how many replicas a worker fetches at once. Sending a replica takes CPU time from a
+ * worker that leads, so while ingest is a little behind, only replicas that commits wait for go at
+ * full speed.
  */
 final class TransferPace {
 
-  /** Why a copy is fetched, most pressing first. */
+  /** Why a replica is fetched, most pressing first. */
   enum Need {
     /** Commits wait for it. */
     URGENT,
-    /** Its shard has fewer copies than it should. */
+    /** Its shard has fewer replicas than it should. */
     REPAIR,
-    /** It replaces a copy that is in sync. */
+    /** It replaces a replica that is in sync. */
     MOVE
   }
 

@@ -20,7 +20,9 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Sends and receives copies of shards. It has a loop of its own, because it waits for the disk. */
+/**
+ * Sends and receives replicas of shards. It has a loop of its own, because it waits for the disk.
+ */
 public final class Transfers {
 
   private final WorkerContext context;
@@ -41,7 +43,7 @@ public final class Transfers {
   private static final class Receiving {
     final Shard shard;
     final Consumer<Stamp> whenDone;
-    Shard.@Nullable Import intake;
+    Shard.@Nullable Import workerSources;
     long usedNanos;
 
     Receiving(Shard shard, Consumer<Stamp> whenDone) {
@@ -57,10 +59,12 @@ public final class Transfers {
     this.random = random;
   }
 
-  /** Brings a copy up to date from another, and reports its head afterwards even if that failed. */
+  /**
+   * Brings a replica up to date from another, and reports its head afterwards even if that failed.
+   */
   void fetch(int shard, NodeId from, Stamp committed, Consumer<Stamp> whenDone) {
     context
-        .tenure()
+        .scope()
         .run(
             loop,
             () -> {
@@ -75,7 +79,7 @@ public final class Transfers {
   /** Takes a message, from any thread. */
   public void receive(NodeId from, ReplicaMessage message) {
     context
-        .tenure()
+        .scope()
         .run(
             loop,
             () -> {
@@ -91,7 +95,7 @@ public final class Transfers {
   /** Gives up transfers whose other side is silent. */
   void expire() {
     context
-        .tenure()
+        .scope()
         .run(
             loop,
             () -> {
@@ -157,16 +161,16 @@ public final class Transfers {
     if (incoming == null) {
       return;
     }
-    if (incoming.intake == null) {
-      incoming.intake = incoming.shard.beginImport();
+    if (incoming.workerSources == null) {
+      incoming.workerSources = incoming.shard.beginImport();
     }
     if (chunk.bytes() == null) {
-      incoming.intake.finish();
+      incoming.workerSources.finish();
       endReceiving(chunk.transfer());
     } else {
       // Asked for first, so that the sender reads while this node writes.
       send(from, new More(chunk.transfer()));
-      incoming.intake.accept(chunk.bytes());
+      incoming.workerSources.accept(chunk.bytes());
       incoming.usedNanos = context.clock().nanos();
     }
   }
@@ -178,11 +182,11 @@ public final class Transfers {
   private void endReceiving(long transfer) {
     Receiving incoming = receiving.remove(transfer);
     if (incoming != null) {
-      if (incoming.intake != null) {
-        incoming.intake.close();
+      if (incoming.workerSources != null) {
+        incoming.workerSources.close();
       }
       Stamp head = incoming.shard.head();
-      context.tenure().onControlLoop(() -> incoming.whenDone.accept(head));
+      context.scope().onControlLoop(() -> incoming.whenDone.accept(head));
     }
   }
 

@@ -31,7 +31,7 @@ public final class SharedSources {
   private record Backlog(long generation, long nanos, SortedMap<RelationId, Long> oldestMillis) {}
 
   private final Clock clock;
-  private final WorkerSources intake;
+  private final WorkerSources workerSources;
   private final AtomicReferenceArray<Runnable> wakers;
   private final Deque<Turn> turns = new ArrayDeque<>();
   private final Map<Stamp, List<EpochResult.Reading>> readings = new HashMap<>();
@@ -43,7 +43,7 @@ public final class SharedSources {
   public SharedSources(Connectors connectors, Clock clock, int lanes) {
     this.clock = clock;
     wakers = new AtomicReferenceArray<>(lanes);
-    intake = new WorkerSources(connectors, clock, lanes, this::wakeLanes);
+    workerSources = new WorkerSources(connectors, clock, lanes, this::wakeLanes);
   }
 
   /** Sets what tells a lane that there may be something to read. Any thread may run it. */
@@ -77,14 +77,15 @@ public final class SharedSources {
   }
 
   /**
-   * Returns the intake for one poll, which {@link #leave} ends, or null if it is not in this epoch.
+   * Returns the sources for one poll, which {@link #leave} ends, or null if it is not in this
+   * epoch.
    */
   public synchronized @Nullable WorkerSources enter(Stamp stamp) {
     if (!turns.isEmpty() || !stamp.equals(open)) {
       return null;
     }
     polls++;
-    return intake;
+    return workerSources;
   }
 
   /** Ends a poll, and returns whether the lane has to poll again even if it is not woken. */
@@ -94,10 +95,10 @@ public final class SharedSources {
         && (events == 0
             || backlog.generation != open.generation()
             || clock.nanos() - backlog.nanos > BACKLOG_REFRESH_NANOS)) {
-      backlog = new Backlog(open.generation(), clock.nanos(), intake.oldestUnreadMillis());
+      backlog = new Backlog(open.generation(), clock.nanos(), workerSources.oldestUnreadMillis());
     }
     takeTurns();
-    return intake.needsPolling();
+    return workerSources.needsPolling();
   }
 
   /** Returns each source's backlog as a recent poll of the generation left it. It takes no lock. */
@@ -112,12 +113,12 @@ public final class SharedSources {
     }
     for (Turn turn = turns.poll(); turn != null; turn = turns.poll()) {
       if (open != null && turn.stamp != null && open.generation() == turn.stamp.generation()) {
-        readings.put(open, intake.readings());
+        readings.put(open, workerSources.readings());
       } else {
         readings.clear();
       }
       open = turn.stamp;
-      turn.action.accept(intake);
+      turn.action.accept(workerSources);
     }
     wakeLanes();
   }

@@ -87,7 +87,7 @@ final class SourcePosition implements AutoCloseable {
     }
   }
 
-  /** Returns a copy of the positions. */
+  /** Returns a replica of the positions. */
   synchronized SortedMap<Integer, Long> positions() {
     SourceReader open = reader;
     if (open != null) {
@@ -97,7 +97,7 @@ final class SourcePosition implements AutoCloseable {
     return new TreeMap<>(positions);
   }
 
-  /** Returns a copy of the marks that belong to the {@link #positions} last returned. */
+  /** Returns a replica of the marks that belong to the {@link #positions} last returned. */
   synchronized SortedMap<Integer, Integer> marks() {
     return new TreeMap<>(marks);
   }

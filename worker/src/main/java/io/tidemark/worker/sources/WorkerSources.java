@@ -37,7 +37,7 @@ public final class WorkerSources {
   private final SortedMap<RelationId, SourceReading> sources = new TreeMap<>();
   private long generation = -1;
 
-  /** Makes an intake for one thread, which polls it regularly. */
+  /** Makes the sources for one thread, which polls it regularly. */
   public WorkerSources(Connectors connectors, Clock clock) {
     this(connectors, clock, 1, () -> {});
   }

@@ -22,7 +22,8 @@ public final class StatusReports {
   private static final int HEARTBEATS_PER_STORAGE_REPORT = 40;
 
   /**
-   * A report on storage visits every table of every copy, so with many views it comes less often.
+   * A report on storage visits every table of every replica, so with many views it comes less
+   * often.
    */
   private static final int ROWS_PER_STORAGE_PAUSE = 50;
 
@@ -91,12 +92,14 @@ public final class StatusReports {
     sentNanos = clock.nanos();
     Standing now = standing.get();
     Placement placement = now.placement();
-    Timings tempo = placement.grid().tempo();
-    storagePause = tempo.heartbeat().multipliedBy(HEARTBEATS_PER_STORAGE_REPORT);
+    Timings timings = placement.grid().timings();
+    storagePause = timings.heartbeat().multipliedBy(HEARTBEATS_PER_STORAGE_REPORT);
     heartbeat =
         placement.version() == 0
             ? WAITING
-            : tempo.heartbeat().plus(now.work().resting() ? tempo.restingPause() : Duration.ZERO);
+            : timings
+                .heartbeat()
+                .plus(now.work().resting() ? timings.restingPause() : Duration.ZERO);
     beats.within(heartbeat);
     uplink.send(
         new ToCoordinator.WorkerStatus(
