@@ -5,7 +5,7 @@
 
   <groupId>io.tidemark</groupId>
   <artifactId>tidemark</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.2.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <description>A distributed streaming SQL engine whose outputs are tables served over the PostgreSQL protocol.</description>
 
@@ -17,29 +17,29 @@
   </licenses>
 
   <modules>
-    <module>types</module>
-    <module>plan</module>
-    <module>expression</module>
-    <module>sql</module>
-    <module>runtime</module>
-    <module>consensus</module>
-    <module>storage</module>
-    <module>dataflow</module>
-    <module>connectors</module>
-    <module>query</module>
-    <module>protocol</module>
-    <module>coordinator</module>
-    <module>worker</module>
-    <module>client</module>
-    <module>gateway</module>
-    <module>server</module>
-    <module>fakes</module>
-    <module>testkit</module>
-    <module>bench</module>
-    <module>simulation</module>
-    <module>checker</module>
-    <module>fuzz</module>
-    <module>system-tests</module>
+    <module>lib/types</module>
+    <module>lib/runtime</module>
+    <module>lib/consensus</module>
+    <module>lib/storage</module>
+    <module>engine/plan</module>
+    <module>engine/expression</module>
+    <module>engine/sql</module>
+    <module>engine/dataflow</module>
+    <module>engine/query</module>
+    <module>engine/connectors</module>
+    <module>cluster/protocol</module>
+    <module>cluster/coordinator</module>
+    <module>cluster/worker</module>
+    <module>cluster/router</module>
+    <module>cluster/gateway</module>
+    <module>cluster/server</module>
+    <module>testing/fakes</module>
+    <module>testing/testkit</module>
+    <module>testing/simulation</module>
+    <module>testing/checker</module>
+    <module>testing/fuzz</module>
+    <module>benchmarks/bench</module>
+    <module>testing/system-tests</module>
   </modules>
 
   <properties>
@@ -145,7 +145,7 @@
       </dependency>
       <dependency>
         <groupId>io.tidemark</groupId>
-        <artifactId>tidemark-client</artifactId>
+        <artifactId>tidemark-router</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -419,7 +419,7 @@
     <profile>
       <id>peer</id>
       <modules>
-        <module>peer</module>
+        <module>benchmarks/flink</module>
       </modules>
     </profile>
     <!-- The formatter, Error Prone and NullAway run in every build except with -Dquick. -->

@@ -37,7 +37,7 @@ restart rule finds it like any other committed record.
   the cluster. A process that the end names was alive before the era, so it is admitted at once, and a
   majority of such processes is enough.
 - **Falling silent when the end is applied** is too late: followers learn of a commit after the leader,
-  or never. `model/eras.pml` has that counterexample.
+  or never. `testing/spin/eras.pml` has that counterexample.
 - **Naming the new voters without the founding state.** If only a retired voter had it, the new ones
   would have reported empty logs to each other and begun from nothing.
 - **Letting the library run on after the end.** It could take a snapshot past the end and send it to a

@@ -105,7 +105,7 @@ The start includes `prepare`. On eight cores, defining the main job then takes o
 `LargeClusterTest` runs the real coordinators and workers, ten to a machine, through a partition, a crashed machine, a paused worker and the loss of
 each coordinator, and checks every table. The suite runs it with 150 workers. It takes 3 minutes with 1,000, and 7 with 2,000:
 
-    bin/tidemark test -pl simulation -am -Dtest=LargeClusterTest -Dworkers=1000
+    bin/tidemark test -pl testing/simulation -am -Dtest=LargeClusterTest -Dworkers=1000
 
 | workers | data messages for each worker and epoch | to one coordinator, a second | longest stall after a fault, simulated |
 | --- | --- | --- | --- |

@@ -13,7 +13,7 @@ answers queries, and neither pays for compaction that is still owed at the end.
 
 ## The main job
 
-`peer/scripts/marrowgate-rewritten.sql` lists what is rewritten in Flink's favour. It even leaves out
+`benchmarks/flink/scripts/marrowgate-rewritten.sql` lists what is rewritten in Flink's favour. It even leaves out
 `top_sellers`. Each row below is one run of 12 million events on 4 cores, with a `--tuning` that
 departs from the first row. The machine, a 32-core AMD EPYC, was very busy (load 100 to 170), so
 differences under a tenth mean nothing.
@@ -125,7 +125,7 @@ Faster operators alone therefore cannot close the gap.
 
 ## The back office
 
-`peer/scripts/backoffice.sql` lists what is rewritten in Flink's favour. Every run that was started:
+`benchmarks/flink/scripts/backoffice.sql` lists what is rewritten in Flink's favour. Every run that was started:
 
 | the main job's events; cores | Tidemark | Flink | its state | its checkpoints / seconds |
 | --- | --- | --- | --- | --- |

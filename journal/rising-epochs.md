@@ -19,7 +19,7 @@ machine stops its monotonic clock too, and then serves an old epoch.
 
 An epoch is served only after a majority has been told of it, so any later round hears of it. The
 witnesses keep that in memory. A restarted one stays silent until its log has caught up, and what it
-had been told was committed, so nothing is forgotten. `model/` checks this, and the black-box checker
+had been told was committed, so nothing is forgotten. `testing/spin/` checks this, and the black-box checker
 caught a planted stale read 127 times.
 
 ## What it costs

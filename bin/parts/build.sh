@@ -1,0 +1,53 @@
+# shellcheck shell=bash
+# Part of bin/tidemark: builds a checkout. A release does not have this file.
+
+# Lists everything that goes into the jars.
+build_inputs() (
+  cd "$home"
+  find pom.xml mvnw .mvn examples ./*/*/pom.xml ./*/*/src/main -type f ! -path './target/*' | LC_ALL=C sort
+)
+
+remove_unused_builds() {
+  local processes old
+  processes=$(ps axww -o args) || return 0
+  # A young build may belong to a launcher that has not started its JVM yet.
+  find "$1" -mindepth 1 -maxdepth 1 -type d -mmin +10 | while read -r old; do
+    [[ $processes == *"$old"* ]] || rm -rf "$old"
+  done
+}
+
+is_complete() {
+  local jar
+  [[ -f $1/complete ]] || return 1
+  while read -r jar; do
+    [[ -e $jar ]] || return 1
+  done < <(class_path "$1" "$2" | tr : '\n')
+}
+
+# Prints the folder of a build of the current sources, and makes it if there is none. Each version
+# of the sources is built in a copy of its own, so no jar ever changes under a running process.
+current_build() (
+  local module=$1 builds=$home/target/builds version build
+  local modules=(-pl "cluster/server,$module")
+  [[ $module != */flink ]] || modules=(-Ppeer -pl "$module")
+  cd "$home"
+  version=$(build_inputs | tr '\n' '\0' | xargs -0 cksum | cksum | cut -d' ' -f1)
+  build=$builds/${module##*/}-$version
+  mkdir -p "$builds"
+  if ! is_complete "$build" "$module"; then
+    exec 9>"$builds/lock"
+    if command -v flock >/dev/null; then flock 9; else perl -e 'flock(STDIN, 2)' <&9; fi
+    if ! is_complete "$build" "$module"; then
+      echo "tidemark: building; the first time this also downloads libraries" >&2
+      remove_unused_builds "$builds"
+      rm -rf "$build"
+      mkdir "$build"
+      build_inputs | tar -cf - -T - | tar -xf - -C "$build"
+      (cd "$build" && ./mvnw -B -q -T 1C -Dquick -Dmaven.test.skip "${modules[@]}" -am package) \
+        </dev/null >&2 || fail "the build failed"
+      touch "$build/complete"
+    fi
+  fi
+  touch "$build"
+  echo "$build"
+)

@@ -1,0 +1,118 @@
+# shellcheck shell=bash
+# Part of bin/tidemark: chooses a node's JVM options.
+
+readonly MIB=$((1024 * 1024))
+readonly SMALL_WORKER_MIB=512
+readonly ZGC_MIB=4096
+
+# Prints the value of --memory in MiB, or nothing. The node itself reports a size that is invalid.
+memory_mib() {
+  local size=''
+  while (($#)); do
+    case $1 in
+      --memory) size=${2:-} ;;
+      --memory=*) size=${1#*=} ;;
+    esac
+    shift
+  done
+  shopt -s nocasematch
+  [[ $size =~ ^([0-9]{1,15})(([kmgt])i?)?b?$ ]] || return 0
+  local number=$((10#${BASH_REMATCH[1]}))
+  case ${BASH_REMATCH[3]} in
+    k) echo $((number / 1024)) ;;
+    m) echo "$number" ;;
+    g) echo $((number * 1024)) ;;
+    t) echo $((number * MIB)) ;;
+    *) echo $((number / MIB)) ;;
+  esac
+}
+
+add_node_options() {
+  local memory heap extra
+  memory=$(memory_mib "$@")
+  # State lives off the heap, which gets a quarter of the budget. The default budget is half the RAM.
+  if [[ -n $memory ]]; then
+    heap=$((memory / 4 < 128 ? 128 : memory / 4))
+    options+=("-Xmx${heap}m" "-XX:MaxDirectMemorySize=${memory}m")
+  else
+    options+=(-XX:MaxRAMPercentage=12.5)
+  fi
+  if [[ -n $memory && " $* " == *\ --roles[=\ ]worker\ * ]] && ((memory <= SMALL_WORKER_MIB)); then
+    add_small_worker_options
+  else
+    add_full_options "$memory" "${heap:-}"
+  fi
+  # A spike would take the rest of a gateway's heap at once, and wait seconds for its page faults.
+  # So would the first load of a node that has had the time to warm up.
+  if [[ -n $memory && (" $* " == *\ --roles[=\ ]gateway\ * || " $* " == *\ --warm-up\ *) ]] &&
+    ((memory >= ZGC_MIB)); then
+    options+=("-Xms${heap}m" -XX:+AlwaysPreTouch)
+  fi
+  options+=(-XX:+UseCompactObjectHeaders)
+  # Without the shared statistics file, a busy disk cannot stall a collection.
+  options+=(-XX:+PerfDisableSharedMem -XX:+ExitOnOutOfMemoryError)
+  # Netty would record a stack trace for a sample of all buffers.
+  options+=(-Dio.netty.leakDetection.level=disabled)
+  read -ra extra <<<"${TIDEMARK_JAVA_OPTS:-}"
+  options+=(${extra[@]+"${extra[@]}"})
+}
+
+# One of many on a machine: few threads, and memory only as it is needed.
+add_small_worker_options() {
+  options+=(-XX:+UseSerialGC -Xms24m -Xmn12m -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1)
+  options+=(-XX:ActiveProcessorCount=1)
+  export MALLOC_ARENA_MAX=1
+}
+
+add_full_options() {
+  local memory=$1 heap=$2
+  # On so little CPU the optimising compiler starves a new node's epochs for half a minute.
+  if [[ -n $memory ]] && ((memory <= 1024 && $(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) <= 2)); then
+    options+=(-XX:TieredStopAtLevel=1)
+  fi
+  # With the usual inlining the compiler takes far more CPU time from a node's first minute.
+  options+=(-XX:MaxInlineLevel=6 -XX:InlineSmallCode=600 -XX:FreqInlineSize=150)
+  # Nor do more passes over loops pay, or guesses about them that the next view proves wrong.
+  options+=(-XX:LoopOptsCount=8 -XX:-UseProfiledLoopPredicate -XX:TypeProfileLevel=0)
+  # The C library would keep the tens of megabytes that the compiler needed for a moment.
+  options+=(-XX:TrimNativeHeapInterval=5000)
+  # G1 would stop queries for 5 to 50 ms about once a second. ZGC needs room to keep ahead.
+  if [[ -z $memory ]] || ((memory >= ZGC_MIB)); then
+    options+=(-XX:+UseZGC -XX:-ZUncommit)
+  else
+    options+=("-Xms${heap}m" -XX:+UseG1GC -XX:MaxGCPauseMillis=10)
+    # Each thread that uses the network would take its buffers from a chunk of 4 MiB, not 1.
+    options+=(-Dio.netty.allocator.maxOrder=7)
+  fi
+  if grep -qsE '\[(always|madvise)\]' /sys/kernel/mm/transparent_hugepage/enabled; then
+    # Few kernels offer them for ZGC's heap, which is not worth a warning.
+    options+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off)
+  fi
+}
+
+is_newer_than_jars() {
+  local jar jars
+  IFS=: read -ra jars <<<"$2"
+  for jar in "${jars[@]}"; do
+    [[ -f $1 && ! $jar -nt $1 ]] || return 1
+  done
+}
+
+# The JVM caches only classes from jars.
+use_class_cache() {
+  # ZGC cannot use a cache that was made for compressed pointers.
+  [[ ${options[*]} != *UseZGC* ]] || return 0
+  local server=("$TIDEMARK_BUILD"/cluster/server/target/tidemark-server-*.jar)
+  local jars=${server[0]}:${CLASSPATH#*:} cache=$TIDEMARK_BUILD/cluster/server/target/classes.aot
+  if is_newer_than_jars "$cache" "$jars"; then
+    [[ $1 != prepare ]] || exit 0
+    # At its own address the file needs no changes, so all processes share its pages.
+    options+=("-XX:AOTCache=$cache" -XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0)
+    CLASSPATH=$jars
+  elif [[ $1 == prepare ]]; then
+    # Linked ahead of time, every class would be loaded by every node, also those of other roles.
+    options+=("-XX:AOTCacheOutput=$cache" -Xlog:aot=off -XX:-AOTClassLinking)
+    export TIDEMARK_LOG_LEVEL=ERROR
+    CLASSPATH=$jars
+  fi
+}

@@ -1,5 +1,0 @@
-/** A gateway's connection to the cluster: epochs, leases and routing. */
-@NullMarked
-package io.tidemark.client;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,167 @@
+package io.tidemark.gateway.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.gateway.copy.CopyOptions;
+import io.tidemark.gateway.copy.CopyWriter;
+import io.tidemark.gateway.planning.Plan;
+import io.tidemark.gateway.session.Planning;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.gateway.session.Setting;
+import io.tidemark.gateway.session.Variables;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.planning.PreparedQuery;
+import io.tidemark.router.Cluster;
+import io.tidemark.router.Snapshot;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.Vector;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Starts planned statements. */
+public final class Executions {
+  private Executions() {}
+
+  /**
+   * Starts a statement.
+   *
+   * @param last whether the implicit transaction, if this is in one, is known to end with it
+   */
+  public static Execution start(
+      Session session, Planning planning, Vector[] parameters, boolean last) {
+    Plan plan = planning.plan();
+    Privileges.check(session.services().cluster(), session.user(), plan);
+    if (plan.query() == null || !plan.calls().isEmpty()) {
+      session.confirmations().expire();
+    }
+    return switch (plan.statement()) {
+      case Statement.Query _ when plan.calls().isEmpty() ->
+          new Reading(Reads.open(session, planning, parameters), false);
+      case Statement.Explain _ -> new Reading(Reads.open(session, planning, parameters), true);
+      case Statement.Query _ -> SessionCalls.start(session, planning, parameters);
+      case Statement.CopyOut copy -> {
+        CopyWriter writer =
+            new CopyWriter(
+                CopyOptions.of(copy.options()),
+                copy.query().columns(),
+                session.variables().current().zone());
+        yield new CopyingOut(
+            Reads.open(session, planning, Plan.withUser(parameters, session.user())), writer);
+      }
+      case Statement.Subscribe subscribe ->
+          Subscribing.start(session, planning, subscribe, parameters);
+      case Statement.Write write -> Writes.start(session, planning, write, parameters, last);
+      case Statement.CopyIn copy -> Writes.copyIn(session, planning, copy);
+      case Statement.Ddl ddl -> Definitions.start(session, planning, ddl, last);
+      case Statement.Begin begin -> {
+        session.begin(begin.readOnly());
+        yield Execution.done("BEGIN");
+      }
+      case Statement.Commit _ when session.status() == Session.Status.FAILED -> rollBack(session);
+      case Statement.Commit _ -> commit(session, () -> Execution.done("COMMIT"));
+      case Statement.Rollback _ -> rollBack(session);
+      case Statement.Savepoint point -> savepoint(session, point);
+      case Statement.SetVariable set -> set(session, set);
+      case Statement.Show show -> new Showing(show.name(), session.variables().current());
+      case Statement.Deallocate(var name) -> deallocate(session, name);
+      case Statement.DiscardAll _ -> discardAll(session);
+      case Statement.Nothing(var tag) -> Execution.done(tag);
+    };
+  }
+
+  /**
+   * Throws if a {@linkplain Plan#isShortQuery short query} may not run, and returns any limits to
+   * what it shows.
+   */
+  public static @Nullable Restriction checkShortQuery(
+      Cluster cluster, String user, Duration maxStaleness, Plan plan, Snapshot snapshot) {
+    Restriction restriction = Privileges.check(cluster, user, plan);
+    Reads.checkStaleness(requireNonNull(plan.query()).reads(), snapshot, maxStaleness);
+    return restriction;
+  }
+
+  /** Starts a short query that has been checked, as a transaction of its own. */
+  public static Execution startShortQuery(
+      PreparedQuery query,
+      Snapshot snapshot,
+      Vector[] parameters,
+      @Nullable Restriction restriction) {
+    return new Reading(Reads.open(query, snapshot, parameters, restriction), false);
+  }
+
+  /** Returns what tells a client that a query has ended. */
+  public static String queryTag(long rows) {
+    return rows == 1 ? "SELECT 1" : "SELECT " + rows;
+  }
+
+  /** Commits the session's transaction, and then goes on. */
+  public static Execution commit(Session session, Supplier<Execution> sequel) {
+    return Pending.after(
+        session.commit(),
+        _ -> {
+          session.committed();
+          return sequel.get();
+        });
+  }
+
+  private static Execution rollBack(Session session) {
+    if (session.changes().isPartlyCommitted()) {
+      throw SqlException.unsupported("rolling back CREATE, ALTER or DROP after a query");
+    }
+    session.rollBack();
+    return Execution.done("ROLLBACK");
+  }
+
+  /** Drivers wrap their own statements in savepoints. Nothing can roll back to one. */
+  private static Execution savepoint(Session session, Statement.Savepoint point) {
+    if (!session.inBlock()) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, "savepoints can only be used in transaction blocks");
+    }
+    if (point.release()) {
+      session.transaction().releaseSavepoint(point.name());
+      return Execution.done("RELEASE");
+    }
+    session.transaction().addSavepoint(point.name());
+    return Execution.done("SAVEPOINT");
+  }
+
+  static Execution set(Session session, Statement.SetVariable set) {
+    Variables variables = session.variables();
+    OptionalLong readEpoch = variables.current().readEpoch();
+    if (set.value() == null && set.name().equals("all")) {
+      variables.resetAll();
+    } else {
+      variables.set(Setting.named(set.name()), set.value(), set.local());
+    }
+    if (session.transaction().snapshot() != null
+        && !variables.current().readEpoch().equals(readEpoch)) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "read_epoch must be set before a transaction's first query");
+    }
+    return Execution.done(set.value() == null ? "RESET" : "SET");
+  }
+
+  private static Execution deallocate(Session session, @Nullable String name) {
+    if (name == null) {
+      session.statements().deallocateAll();
+      return Execution.done("DEALLOCATE ALL");
+    }
+    session.statements().deallocate(name);
+    return Execution.done("DEALLOCATE");
+  }
+
+  private static Execution discardAll(Session session) {
+    if (session.inBlock()) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+    }
+    session.statements().deallocateAll();
+    session.variables().resetAll();
+    return Execution.done("DISCARD ALL");
+  }
+}

@@ -1,0 +1,88 @@
+package io.tidemark.gateway.execution;
+
+import io.tidemark.gateway.planning.Plan;
+import io.tidemark.gateway.planning.SessionCall;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.SystemRelations;
+import io.tidemark.plan.User;
+import io.tidemark.router.Cluster;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import org.jspecify.annotations.Nullable;
+
+/** Says which statements a session's user may run. */
+final class Privileges {
+  private Privileges() {}
+
+  /** Throws unless the user may run the plan. Returns null if the user reads everything. */
+  static @Nullable Restriction check(Cluster cluster, String name, Plan plan) {
+    if (name.equals(User.BUILT_IN)) {
+      return null;
+    }
+    // The newest catalog and not the statement's, or a pin would bring a dropped user back.
+    Catalog newest = cluster.newest().catalog();
+    User user =
+        newest
+            .user(name)
+            .orElseThrow(() ->
+                new SqlException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "role \"%s\" was dropped".formatted(name)));
+    if (!user.administrator()
+        && plan.query() != null
+        && plan.query().reads().contains(SystemRelations.SESSIONS.id())) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: only administrators may see other sessions");
+    }
+    if (!user.administrator() && !isForEverybody(plan, name)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: role \"%s\" may only read".formatted(name));
+    }
+    if (!user.restricted()) {
+      return null;
+    }
+    Restriction restriction = new Restriction(name, newest, plan);
+    restriction.requireGrants();
+    return restriction;
+  }
+
+  /** Checks a subscription, which follows its names from epoch to epoch. */
+  static void checkRunning(Cluster cluster, String name, Plan plan) {
+    Restriction restriction = check(cluster, name, plan);
+    if (restriction != null) {
+      restriction.requireGrantsIn(restriction.newest());
+    }
+  }
+
+  private static boolean isForEverybody(Plan plan, String user) {
+    return switch (plan.statement()) {
+      case Statement.ChangeUser change ->
+          change.verb() == Statement.ChangeUser.Verb.ALTER
+              && change.name().equals(user)
+              && change.administrator() == null;
+      case Statement.Ddl _, Statement.Write _, Statement.CopyIn _ -> false;
+      case Statement.Query _ -> plan.calls().stream().allMatch(Privileges::isForEverybody);
+      case Statement.CopyOut _, Statement.Explain _, Statement.Subscribe _ -> true;
+      case Statement.Begin _, Statement.Commit _, Statement.Rollback _, Statement.Savepoint _ ->
+          true;
+      case Statement.SetVariable _, Statement.Show _ -> true;
+      case Statement.Deallocate _, Statement.DiscardAll _, Statement.Nothing _ -> true;
+    };
+  }
+
+  private static boolean isForEverybody(SessionCall call) {
+    return switch (call.kind()) {
+      // The pin may be somebody else's.
+      case RELEASE_EPOCH -> false;
+      case ADD_NODES, DRAIN_NODES, REMOVE_NODES, REPLACE_NODE, SET_COORDINATORS -> false;
+      // A backup has the hashes of passwords, and the secrets of sources.
+      case BACKUP_ORIGIN, BACKUP_PAGE -> false;
+      case PG_CANCEL_BACKEND, PG_TERMINATE_BACKEND -> false;
+      case PIN_EPOCH, WAIT_FOR_OFFSET, PG_BACKEND_PID -> true;
+      case CURRENT_SETTING, SET_CONFIG, CURRENT_USER, VERSION -> true;
+    };
+  }
+}

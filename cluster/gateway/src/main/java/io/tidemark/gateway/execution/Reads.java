@@ -1,0 +1,100 @@
+package io.tidemark.gateway.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.gateway.session.PendingDdl;
+import io.tidemark.gateway.session.Planning;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogSchema;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.postgres.CatalogRows;
+import io.tidemark.query.Cursor;
+import io.tidemark.query.QueryContext;
+import io.tidemark.query.planning.PreparedQuery;
+import io.tidemark.router.Snapshot;
+import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.Vector;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Opens queries under the session's rules. */
+final class Reads {
+  private Reads() {}
+
+  static Cursor open(Session session, Planning planning, Vector[] parameters) {
+    PreparedQuery query = requireNonNull(planning.plan().query());
+    Snapshot snapshot = planning.snapshot();
+    if (session.transaction().hasWritten()
+        && !query.reads().stream().allMatch(id -> CatalogSchema.find(id).isPresent())) {
+      throw SqlException.unsupported("a read after a write in the same transaction");
+    }
+    checkStaleness(query.reads(), snapshot, session.variables().current().maxStaleness());
+    if (query.scans()) {
+      planning.startScan();
+    }
+    if (session.inBlock()) {
+      session.transaction().keep(snapshot);
+    }
+    Restriction restriction =
+        Restriction.of(session.services().cluster(), session.user(), planning.plan());
+    PendingDdl ddl = session.transaction().ddl();
+    if (ddl != null && restriction == null && planning.plan().onlyDescribes()) {
+      Catalog own = ddl.catalog();
+      return query.open(
+          context(
+              snapshot,
+              parameters,
+              table -> CompletableFuture.completedFuture(CatalogRows.of(table, own))));
+    }
+    return open(query, snapshot, parameters, restriction);
+  }
+
+  static Cursor open(
+      PreparedQuery query,
+      Snapshot snapshot,
+      Vector[] parameters,
+      @Nullable Restriction restriction) {
+    return restriction == null
+        ? query.open(context(snapshot, parameters))
+        : restriction.open(query, snapshot, parameters);
+  }
+
+  static QueryContext context(Snapshot snapshot, Vector[] parameters) {
+    return context(snapshot, parameters, snapshot::rows);
+  }
+
+  static QueryContext context(
+      Snapshot snapshot,
+      Vector[] parameters,
+      Function<Relation.Virtual, CompletableFuture<Batch>> systemTables) {
+    return new QueryContext(
+        parameters,
+        snapshot,
+        snapshot.epoch(),
+        snapshot.timeMicros(),
+        snapshot.errors(),
+        systemTables);
+  }
+
+  static void checkStaleness(List<RelationId> reads, Snapshot snapshot, Duration limit) {
+    if (limit.isZero()) {
+      return;
+    }
+    for (RelationId relation : reads) {
+      Duration staleness = snapshot.staleness(relation);
+      if (staleness.compareTo(limit) > 0) {
+        throw new SqlException(
+            SqlState.CANNOT_CONNECT_NOW,
+            "\"%s\" trails its sources by more than max_staleness (%d ms)"
+                .formatted(snapshot.catalog().get(relation).name(), limit.toMillis()));
+      }
+    }
+  }
+}

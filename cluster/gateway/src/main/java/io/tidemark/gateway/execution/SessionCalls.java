@@ -1,0 +1,199 @@
+package io.tidemark.gateway.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.gateway.planning.SessionCall;
+import io.tidemark.gateway.session.Planning;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.gateway.session.Setting;
+import io.tidemark.plan.SessionOrder;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.BackupPages;
+import io.tidemark.query.Cursor;
+import io.tidemark.query.QueryContext;
+import io.tidemark.query.Step;
+import io.tidemark.query.planning.PreparedQuery;
+import io.tidemark.router.Cluster;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a SELECT that calls on its session, as to pin an epoch or to wait for an offset. */
+final class SessionCalls {
+  private final Session session;
+  private final Planning planning;
+  private final Cluster cluster;
+  private final List<Vector> parameters;
+
+  private SessionCalls(Session session, Planning planning, Vector[] parameters) {
+    this.session = session;
+    this.planning = planning;
+    this.parameters = new ArrayList<>(List.of(parameters));
+    cluster = session.services().cluster();
+  }
+
+  static Execution start(Session session, Planning planning, Vector[] parameters) {
+    List<SessionCall> calls = planning.plan().calls();
+    if (session.inBlock()
+        && calls.stream().noneMatch(call -> call.kind() == SessionCall.Kind.WAIT_FOR_OFFSET)) {
+      session.transaction().keep(planning.snapshot());
+    }
+    return new SessionCalls(session, planning, parameters).goOn(calls.iterator());
+  }
+
+  private Execution goOn(Iterator<SessionCall> calls) {
+    if (!calls.hasNext()) {
+      PreparedQuery query = requireNonNull(planning.plan().query());
+      return new Reading(
+          query.reads().isEmpty()
+              ? query.open(context())
+              : Reads.open(session, planning, parameters.toArray(Vector[]::new)),
+          false);
+    }
+    SessionCall call = calls.next();
+    if (call.column().isPresent()) {
+      return new Signalling(goOn(calls), cluster, verbOf(call), call.column().getAsInt());
+    }
+    Function<@Nullable Object, Execution> withResult =
+        result -> {
+          parameters.add(vectorOf(call.resultType(), result));
+          return goOn(calls);
+        };
+    Vector[] arguments = evaluate(call.arguments());
+    if (Arrays.stream(arguments).anyMatch(argument -> argument.isNull(0))) {
+      return withResult.apply(null);
+    }
+    return switch (call.kind()) {
+      case PIN_EPOCH -> Pending.after(pin(), _ -> withResult.apply(planning.snapshot().epoch()));
+      case RELEASE_EPOCH -> Pending.after(cluster.release(number(arguments[0])), withResult::apply);
+      case WAIT_FOR_OFFSET ->
+          Pending.afterCancellable(waitForOffset(arguments), _ -> withResult.apply(true));
+      case BACKUP_ORIGIN -> withResult.apply(planning.snapshot().origin());
+      case BACKUP_PAGE -> Pending.afterCancellable(backupPage(arguments), withResult::apply);
+      case CURRENT_SETTING -> withResult.apply(setting(Setting.named(text(arguments[0]))));
+      case ADD_NODES, DRAIN_NODES, REMOVE_NODES, REPLACE_NODE, SET_COORDINATORS ->
+          Pending.after(administer(call.kind(), arguments), withResult::apply);
+      case PG_BACKEND_PID -> withResult.apply(session.activity().pid());
+      case PG_CANCEL_BACKEND, PG_TERMINATE_BACKEND ->
+          Pending.after(
+              cluster.signal(new SessionOrder(verbOf(call), List.of((int) number(arguments[0])))),
+              found -> withResult.apply(!found.isEmpty()));
+      case CURRENT_USER -> withResult.apply(session.user());
+      case SET_CONFIG -> {
+        String name = text(arguments[0]);
+        Executions.set(
+            session,
+            new Statement.SetVariable(name, text(arguments[1]), number(arguments[2]) != 0));
+        yield withResult.apply(setting(Setting.named(name)));
+      }
+      case VERSION -> withResult.apply("PostgreSQL " + setting(Setting.SERVER_VERSION));
+    };
+  }
+
+  private static SessionOrder.Verb verbOf(SessionCall signal) {
+    return signal.kind() == SessionCall.Kind.PG_CANCEL_BACKEND
+        ? SessionOrder.Verb.CANCEL
+        : SessionOrder.Verb.TERMINATE;
+  }
+
+  private static Vector vectorOf(SqlType type, @Nullable Object result) {
+    if (result instanceof byte[] bytes) {
+      BytesVector vector = new BytesVector();
+      vector.add(bytes);
+      return vector;
+    }
+    return TextFormat.parse(type, result == null ? null : result.toString());
+  }
+
+  private CompletableFuture<byte[]> backupPage(Vector[] arguments) {
+    int shard = (int) number(arguments[0]);
+    if (shard < 0 || shard >= planning.snapshot().shardCount()) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "there is no shard " + shard);
+    }
+    planning.holdEpoch();
+    return planning
+        .snapshot()
+        .read(shard, BackupPages.request(((BytesVector) arguments[1]).bytes(0)), true);
+  }
+
+  private CompletableFuture<Void> pin() {
+    planning.holdEpoch();
+    return cluster.pin(planning.snapshot());
+  }
+
+  /** Each argument names nodes, separated by commas. The wait can be long, so it holds no epoch. */
+  private CompletableFuture<Boolean> administer(SessionCall.Kind verb, Vector[] arguments) {
+    if (session.inBlock()) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION, "nodes cannot be changed inside a transaction block");
+    }
+    List<NodeId> nodes =
+        Arrays.stream(arguments)
+            .flatMap(argument -> Arrays.stream(text(argument).split(",")))
+            .map(String::strip)
+            .filter(name -> !name.isEmpty())
+            .map(NodeId::new)
+            .toList();
+    planning.close();
+    return cluster.administer(verb.name(), nodes);
+  }
+
+  /** Neither keeps nor holds an epoch: the point of waiting is to read a later one. */
+  private CompletableFuture<Void> waitForOffset(Vector[] arguments) {
+    if (session.transaction().snapshot() != null) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "wait_for_offset() must come before a transaction's first query, which fixes its epoch");
+    }
+    planning.close();
+    return cluster.waitForOffset(
+        text(arguments[0]), (int) number(arguments[1]), number(arguments[2]));
+  }
+
+  /** Returns the one row of a query that reads no table, and so never has to wait. */
+  private Vector[] evaluate(PreparedQuery row) {
+    try (Cursor cursor = row.open(context())) {
+      Step step = cursor.next();
+      if (!(step instanceof Step.Rows(Batch batch))) {
+        throw new InvariantViolation("a row of constants gave " + step);
+      }
+      return Arrays.stream(batch.columns()).map(SessionCalls::copyOfFirst).toArray(Vector[]::new);
+    }
+  }
+
+  private static Vector copyOfFirst(Vector column) {
+    Vector copy = column instanceof BytesVector ? new BytesVector() : new LongVector();
+    copy.addFrom(column, 0);
+    return copy;
+  }
+
+  private QueryContext context() {
+    return Reads.context(planning.snapshot(), parameters.toArray(Vector[]::new));
+  }
+
+  private String setting(Setting setting) {
+    return session.variables().current().get(setting);
+  }
+
+  private static String text(Vector argument) {
+    return ((BytesVector) argument).text(0);
+  }
+
+  private static long number(Vector argument) {
+    return ((LongVector) argument).values[0];
+  }
+}

@@ -1,0 +1,156 @@
+package io.tidemark.gateway.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.gateway.copy.CopyOptions;
+import io.tidemark.gateway.planning.Plan;
+import io.tidemark.gateway.session.Planning;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.gateway.session.Settings;
+import io.tidemark.gateway.subscribe.Subscription;
+import io.tidemark.gateway.subscribe.SubscriptionRequest;
+import io.tidemark.gateway.subscribe.Subscriptions;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Rels;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.Step;
+import io.tidemark.router.Cluster;
+import io.tidemark.router.Snapshot;
+import io.tidemark.types.Column;
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * SUBSCRIBE. It never ends by itself, so the connection takes its rows from the subscription.
+ *
+ * @param copy the options of the COPY that it is written as, if it is
+ * @param checkAccess throws once the user may no longer read
+ * @param asShown returns what the user may see of an error
+ */
+public record Subscribing(
+    Subscription subscription,
+    List<Column> columns,
+    @Nullable Map<String, String> copy,
+    Runnable checkAccess,
+    UnaryOperator<SqlException> asShown)
+    implements Execution {
+  static Subscribing start(
+      Session session, Planning planning, Statement.Subscribe statement, Vector[] parameters) {
+    if (session.transaction().hasWritten()) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "SUBSCRIBE cannot follow a write in the same transaction");
+    }
+    if (statement.copy() != null) {
+      CopyOptions.of(statement.copy());
+    }
+    List<SqlType> types = planning.plan().parameterTypes();
+    List<@Nullable String> values = new ArrayList<>();
+    for (int i = 0; i < types.size(); i++) {
+      values.add(TextFormat.format(types.get(i), parameters[i], 0));
+    }
+    Settings settings = session.variables().current();
+    SubscriptionRequest request =
+        new SubscriptionRequest(
+            statement.sql(),
+            types,
+            values,
+            statement.query().columns(),
+            settings.zone(),
+            Rels.dependsOnUser(statement.query().plan()) ? session.user() : null);
+    Cluster cluster = session.services().cluster();
+    Subscription subscription =
+        new Subscription(
+            cluster,
+            request,
+            pinEvery(statement),
+            stalenessCheck(planning, settings.maxStaleness()));
+    Subscriptions feeds = session.services().subscriptions();
+    Plan plan = planning.plan();
+    Restriction restriction = Restriction.of(cluster, session.user(), plan);
+    if (statement.after() != null) {
+      subscription.resume(
+          feeds,
+          cluster
+              .pinned(statement.after())
+              .thenApply(pinned -> {
+                if (restriction != null) {
+                  restriction.requireGrantsIn(pinned.catalog());
+                }
+                return pinned;
+              }),
+          false);
+    } else if (settings.readEpoch().isPresent()) {
+      subscription.resume(feeds, CompletableFuture.completedFuture(planning.snapshot()), true);
+    } else {
+      subscription.start(feeds, planning.snapshot());
+    }
+    // The feed holds what it needs, and a subscriber may stay for days.
+    planning.close();
+    session.transaction().giveUpEpoch();
+    return new Subscribing(
+        subscription,
+        statement.columns(),
+        statement.copy(),
+        () -> Privileges.checkRunning(cluster, session.user(), plan),
+        error -> {
+          Restriction now = Restriction.of(cluster, session.user(), plan);
+          return now == null ? error : now.withoutValues(error);
+        });
+  }
+
+  private static @Nullable Duration pinEvery(Statement.Subscribe statement) {
+    return statement.pinEveryMicros() == null
+        ? null
+        : Duration.of(statement.pinEveryMicros(), ChronoUnit.MICROS);
+  }
+
+  /** Goes by names, since a view that is replaced gets a new id. */
+  private static @Nullable Consumer<Snapshot> stalenessCheck(Planning planning, Duration limit) {
+    if (limit.isZero()) {
+      return null;
+    }
+    Catalog catalog = planning.snapshot().catalog();
+    List<String> names =
+        requireNonNull(planning.plan().query()).reads().stream()
+            .map(id -> catalog.get(id).name())
+            .toList();
+    return epoch ->
+        Reads.checkStaleness(
+            names.stream()
+                .flatMap(name -> epoch.catalog().find(name).stream())
+                .map(Relation::id)
+                .toList(),
+            epoch,
+            limit);
+  }
+
+  @Override
+  public Step next() {
+    throw new InvariantViolation("a subscription was read as a cursor");
+  }
+
+  @Override
+  public String tag(long rowsSent) {
+    return "SUBSCRIBE";
+  }
+
+  @Override
+  public void close() {
+    subscription.close();
+  }
+}

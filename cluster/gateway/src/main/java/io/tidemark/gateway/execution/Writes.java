@@ -1,0 +1,153 @@
+package io.tidemark.gateway.execution;
+
+import io.tidemark.gateway.copy.CopyOptions;
+import io.tidemark.gateway.copy.CopyReader;
+import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.gateway.session.OpenTransaction;
+import io.tidemark.gateway.session.Planning;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.QueryContext;
+import io.tidemark.query.write.Transaction;
+import io.tidemark.query.write.Upload;
+import io.tidemark.router.Snapshot;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.Vector;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/** Runs INSERT, UPDATE, DELETE and COPY FROM. */
+final class Writes {
+  /** A long statement starts again so often if others delete its rows before it commits. */
+  private static final int MAX_SCANS = 8;
+
+  private Writes() {}
+
+  static Execution start(
+      Session session,
+      Planning planning,
+      Statement.Write write,
+      Vector[] parameters,
+      boolean last) {
+    checkWritable(session);
+    Snapshot snapshot = planning.snapshot();
+    Catalog catalog = session.transaction().catalogForWrites(snapshot);
+    QueryContext context = Reads.context(snapshot, parameters);
+    Executor background = session.services().background();
+    OpenTransaction transaction = session.transaction();
+    if (last && !session.inBlock() && transaction.isUnchanged()) {
+      // On its own, a statement runs on the latest state and cannot conflict.
+      planning.holdEpoch();
+      LongConsumer memory = transaction.memory();
+      Upload upload = transaction.newLoneUpload();
+      return Pending.afterCancellable(
+          startOn(
+              background,
+              () -> Transaction.autocommit(write, catalog, context, background, memory, upload)),
+          request -> send(session, write, parameters, request, 0));
+    }
+    transaction.keep(snapshot);
+    Transaction writes = transaction.writes();
+    return Pending.afterCancellable(
+        startOn(background, () -> writes.execute(write, catalog, context, background)),
+        count -> done(write, count));
+  }
+
+  static Execution copyIn(Session session, Planning planning, Statement.CopyIn copy) {
+    checkWritable(session);
+    CopyOptions options = CopyOptions.of(copy.options());
+    Catalog catalog = session.transaction().catalogForWrites(planning.snapshot());
+    Relation.Table table = (Relation.Table) catalog.get(copy.table());
+    session.transaction().keep(planning.snapshot());
+    Transaction writes = session.transaction().writes();
+    return new CopyingIn(
+        new CopyReader(
+                options,
+                table,
+                copy.columns(),
+                session.variables().current().zone(),
+                rows -> writes.insert(table, rows))
+            .withDefaults(Defaults.of(table, planning.snapshot().timeMicros())),
+        writes::room);
+  }
+
+  static void checkWritable(Session session) {
+    if (session.variables().current().readEpoch().isPresent()) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION, "cannot change anything while read_epoch is set");
+    }
+    if (session.variables().isReadOnly()) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION, "cannot change anything in a read-only transaction");
+    }
+  }
+
+  private static Execution send(
+      Session session, Statement.Write write, Vector[] parameters, byte[] request, int scans) {
+    CompletableFuture<byte[]> outcome = session.changes().write(request);
+    return Pending.after(
+        outcome.handle((_, _) -> true),
+        _ -> {
+          try {
+            byte[] result = ClientFutures.result(outcome);
+            if (!Transaction.needsScan(result)) {
+              session.changes().settle();
+              return done(write, Transaction.rowCount(result));
+            }
+          } catch (SqlException e) {
+            if (e.state() != SqlState.SERIALIZATION_FAILURE || scans == 0 || scans == MAX_SCANS) {
+              throw e;
+            }
+          }
+          session.changes().settle();
+          return Pending.afterCancellable(
+              session.services().cluster().confirmed(session.services().background()),
+              latest ->
+                  Pending.afterCancellable(
+                      scan(session, write, parameters, latest),
+                      scanned -> send(session, write, parameters, scanned, scans + 1)));
+        });
+  }
+
+  /** Finds a long statement's rows outside any epoch, so that no view waits for it. */
+  private static CompletableFuture<byte[]> scan(
+      Session session, Statement.Write write, Vector[] parameters, Snapshot latest) {
+    Executor background = session.services().background();
+    LongConsumer memory = session.transaction().memory();
+    QueryContext context = Reads.context(latest, parameters);
+    Upload upload = session.transaction().newLoneUpload();
+    Snapshot.Hold hold = latest.hold();
+    CompletableFuture<byte[]> request =
+        startOn(
+            background,
+            () -> Transaction.scan(write, latest.catalog(), context, background, memory, upload));
+    var _ = request.whenComplete((_, _) -> hold.close());
+    return request;
+  }
+
+  private static Execution done(Statement.Write write, long count) {
+    String verb =
+        switch (write) {
+          case Statement.Insert _ -> "INSERT 0 ";
+          case Statement.Update _ -> "UPDATE ";
+          case Statement.Delete _ -> "DELETE ";
+          case Statement.Truncate _ -> "TRUNCATE TABLE";
+        };
+    return Execution.done(write instanceof Statement.Truncate ? verb : verb + count);
+  }
+
+  /** Starts work on another thread. Cancelling the result cancels the work's own future. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private static <T> CompletableFuture<T> startOn(
+      Executor executor, Supplier<CompletableFuture<T>> work) {
+    CompletableFuture<CompletableFuture<T>> started = CompletableFuture.supplyAsync(work, executor);
+    CompletableFuture<T> result = started.thenCompose(running -> running);
+    result.whenComplete((_, _) -> started.thenAccept(running -> running.cancel(false)));
+    return result;
+  }
+}

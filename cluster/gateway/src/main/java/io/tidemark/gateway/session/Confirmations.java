@@ -1,0 +1,72 @@
+package io.tidemark.gateway.session;
+
+import io.tidemark.gateway.admission.RetryPace;
+import io.tidemark.router.Cluster;
+import io.tidemark.router.Snapshot;
+import io.tidemark.types.SqlException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets a session its confirmed epochs. One confirmation covers all messages that had arrived when
+ * it was asked for, so Parse and Execute, or a whole pipeline of queries, wait only once.
+ */
+public final class Confirmations {
+  private final QueryBatcher rounds;
+  private final Waiter waiter;
+  private @Nullable CompletableFuture<Snapshot> covering;
+  private long askedNanos;
+  private final RetryPace retries = new RetryPace();
+
+  Confirmations(QueryBatcher rounds, Waiter waiter) {
+    this.rounds = rounds;
+    this.waiter = waiter;
+  }
+
+  /** Makes the next statement ask again, as it must after new input and after any change. */
+  public void expire() {
+    covering = null;
+  }
+
+  /** Notes an error that the client gets, since its retry may have to wait. */
+  public void failed(SqlException error) {
+    retries.failed(error, System.nanoTime());
+  }
+
+  /** Returns whether the next statement would be held back. */
+  public boolean isPacing() {
+    return retries.remainingNanos(System.nanoTime()) > 0;
+  }
+
+  CompletableFuture<Snapshot> next(boolean queued) {
+    if (covering != null) {
+      return covering;
+    }
+    Request request = new Request();
+    covering = request;
+    waiter.expect(request);
+    askedNanos = rounds.pace().count(askedNanos);
+    rounds.confirm(request, queued, retries.remainingNanos(System.nanoTime()));
+    return request;
+  }
+
+  private final class Request extends CompletableFuture<Snapshot> implements Cluster.Confirmation {
+    @Override
+    public void confirmed(Snapshot snapshot) {
+      complete(snapshot);
+      resumeSession();
+    }
+
+    @Override
+    public void failed(SqlException cause) {
+      completeExceptionally(cause);
+      resumeSession();
+    }
+
+    private void resumeSession() {
+      waiter.arrived(this);
+      // Whatever the session waits for now may outlast an epoch that nobody holds.
+      expire();
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.tidemark.gateway.session;
+
+import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.write.Transaction;
+import io.tidemark.query.write.Upload;
+import io.tidemark.router.Snapshot;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the current transaction holds and has yet to commit. Nothing in here has taken effect, so to
+ * roll back is to close it.
+ */
+public final class OpenTransaction implements AutoCloseable {
+  private static final int MAX_SAVEPOINTS = 10_000;
+
+  private final Services services;
+  private final Capacity capacity;
+  private @Nullable WriteMemory memory;
+  private @Nullable CompletableFuture<Snapshot> snapshot;
+  private Snapshot.@Nullable Hold hold;
+  private long heldEpoch;
+  private @Nullable Transaction writes;
+  private @Nullable Upload loneUpload;
+  private @Nullable PendingDdl ddl;
+  private final List<String> savepoints = new ArrayList<>();
+
+  OpenTransaction(Services services) {
+    this.services = services;
+    capacity = services.capacity();
+  }
+
+  /** Returns the transaction's epoch, once it has one. */
+  public @Nullable CompletableFuture<Snapshot> snapshot() {
+    return snapshot;
+  }
+
+  /** Makes this the epoch of all further statements, unless there is one already. */
+  public void keep(Snapshot epoch) {
+    if (snapshot == null) {
+      capacity.heldEpochs().enter(epoch.epoch());
+      heldEpoch = epoch.epoch();
+      hold = epoch.hold();
+      snapshot = CompletableFuture.completedFuture(epoch);
+    }
+  }
+
+  /** Lets its epoch go, if it has one. All further reads then fail, since none could see it. */
+  public void giveUpEpoch() {
+    if (hold != null) {
+      hold.close();
+      capacity.heldEpochs().leave(heldEpoch);
+      hold = null;
+      snapshot =
+          CompletableFuture.failedFuture(
+              new SqlException(
+                  SqlState.SNAPSHOT_TOO_OLD,
+                  "SUBSCRIBE gave up this transaction's epoch; end the transaction"));
+    }
+  }
+
+  /** Returns the epoch that it keeps readable, if any. */
+  public @Nullable Long heldEpoch() {
+    return hold == null ? null : heldEpoch;
+  }
+
+  public boolean hasWritten() {
+    return writes != null;
+  }
+
+  public Transaction writes() {
+    if (writes == null) {
+      writes = Transaction.begin(memory(), new Upload(services.cluster()::write));
+    }
+    return writes;
+  }
+
+  /** Hands its writes, if it has any, to the caller, who must close them. */
+  @Nullable Transaction takeWrites() {
+    Transaction taken = writes;
+    writes = null;
+    return taken;
+  }
+
+  /** Returns an upload for a statement that is the whole transaction, in place of any earlier. */
+  public Upload newLoneUpload() {
+    if (loneUpload != null) {
+      loneUpload.abandon();
+    }
+    loneUpload = new Upload(services.cluster()::write);
+    return loneUpload;
+  }
+
+  /** Returns what its writes are charged to. */
+  public LongConsumer memory() {
+    if (memory == null) {
+      memory = new WriteMemory(capacity);
+    }
+    return memory;
+  }
+
+  /** Returns the changes to the catalog that COMMIT will make, if there are any. */
+  public @Nullable PendingDdl ddl() {
+    return ddl;
+  }
+
+  /** Puts a statement off until COMMIT, or throws if it cannot succeed at this epoch. */
+  public void defer(Statement.Ddl statement, Snapshot epoch) {
+    keep(epoch);
+    if (ddl == null) {
+      ddl = new PendingDdl(epoch.catalog());
+    }
+    ddl.add(statement);
+  }
+
+  /** Returns the catalog that a write runs with, in which the transaction's own tables exist. */
+  public Catalog catalogForWrites(Snapshot epoch) {
+    return ddl == null ? epoch.catalog() : ddl.catalogForWrites();
+  }
+
+  /** Returns whether it has nothing to commit so far. */
+  public boolean isUnchanged() {
+    return writes == null && ddl == null;
+  }
+
+  /** Only notes the name: nothing can roll back to it. */
+  public void addSavepoint(String name) {
+    if (savepoints.size() == MAX_SAVEPOINTS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction can have at most " + MAX_SAVEPOINTS + " savepoints");
+    }
+    savepoints.add(name);
+  }
+
+  /** Forgets a savepoint and all later ones. */
+  public void releaseSavepoint(String name) {
+    int index = savepoints.lastIndexOf(name);
+    if (index < 0) {
+      throw new SqlException(
+          SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
+    }
+    savepoints.subList(index, savepoints.size()).clear();
+  }
+
+  /** Lets the epoch go and forgets the rest, ready for the next transaction. */
+  @Override
+  public void close() {
+    if (hold != null) {
+      hold.close();
+      capacity.heldEpochs().leave(heldEpoch);
+    }
+    if (memory != null) {
+      memory.close();
+    }
+    if (writes != null) {
+      writes.close();
+    }
+    if (loneUpload != null) {
+      loneUpload.abandon();
+    }
+    loneUpload = null;
+    memory = null;
+    snapshot = null;
+    hold = null;
+    writes = null;
+    ddl = null;
+    savepoints.clear();
+  }
+}

@@ -1,0 +1,258 @@
+package io.tidemark.gateway.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.gateway.planning.Plan;
+import io.tidemark.gateway.planning.SqlText;
+import io.tidemark.gateway.planning.Template;
+import io.tidemark.router.Snapshot;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.Zone;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the epoch and the plan for one statement of a text. It may have to wait for both. */
+public final class Planning implements AutoCloseable {
+  private final Session session;
+  private final int index;
+  private final boolean runs;
+  private SqlText text;
+  private int statementCount;
+  private @Nullable CompletableFuture<Snapshot> snapshot;
+  private @Nullable CompletableFuture<Plan> plan;
+  private Vector @Nullable [] constants;
+  private Snapshot.@Nullable Hold hold;
+  private boolean scanning;
+  private int polls;
+  private @Nullable CompletableFuture<?> turn;
+  private @Nullable CompletableFuture<?> earlyCommit;
+
+  /** Plans a statement that is about to run. */
+  public Planning(Session session, SqlText text, int index) {
+    this(session, text, index, true);
+  }
+
+  /** Takes whether the statement is about to run, and is not only being prepared. */
+  public Planning(Session session, SqlText text, int index, boolean runs) {
+    this.runs = runs;
+    this.session = session;
+    this.text = text;
+    session.activity().began(text.sql());
+    this.index = index;
+  }
+
+  /** Returns true when done, and otherwise has the session wait. */
+  public boolean advance() {
+    if (!session.waiter().isReady(text.statements())) {
+      return false;
+    }
+    if (text.constants() != null && text.statements().isCompletedExceptionally()) {
+      return advanceAsWritten();
+    }
+    List<Template> statements = ClientFutures.result(text.statements());
+    statementCount = statements.size();
+    if (statementCount == 0) {
+      return true;
+    }
+    if (plan == null) {
+      plan = startPlanning(statements.get(index));
+    }
+    if (plan == null) {
+      return false;
+    }
+    if (!plan.isDone()) {
+      holdEpoch();
+      session.waiter().await(plan);
+      return false;
+    }
+    if (needsLaterEpoch()) {
+      awaitLaterEpoch();
+      return false;
+    }
+    List<String> lifted = text.constants();
+    return lifted == null || readConstants(lifted) || advanceAsWritten();
+  }
+
+  /** A statement that is tied to its epoch gets a retryable error instead. */
+  private boolean needsLaterEpoch() {
+    if (!runs
+        || snapshot == null
+        || snapshot().errors().isEmpty()
+        || requireNonNull(plan).isCompletedExceptionally()
+        || session.transaction().snapshot() != null
+        || session.variables().current().readEpoch().isPresent()) {
+      return false;
+    }
+    return TableWaits.isLocked(plan(), snapshot())
+        || (TableWaits.POLL.multipliedBy(polls).compareTo(TableWaits.LONGEST_BACKPRESSURE) < 0
+            && TableWaits.addsToBacklog(plan(), snapshot()));
+  }
+
+  private void awaitLaterEpoch() {
+    close();
+    polls++;
+    turn = null;
+    snapshot = null;
+    plan = null;
+    session.confirmations().expire();
+    session.waiter().pause(TableWaits.POLL);
+  }
+
+  /**
+   * Works as {@link #advance} does, for a statement that is about to run. If that needs the DDL
+   * before it to have taken effect, an implicit transaction commits first.
+   */
+  public boolean advanceToRun() {
+    if (earlyCommit == null) {
+      if (!advance()) {
+        return false;
+      }
+      PendingDdl ddl = session.transaction().ddl();
+      if (ddl == null || statementCount == 0 || !ddl.mustPrecede(plan())) {
+        return true;
+      }
+      if (session.inBlock()) {
+        if (plan().onlyDescribes()) {
+          return true;
+        }
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "a query after CREATE, ALTER or DROP, or the use of a relation after ADD COLUMN, in the same"
+                + " transaction block is not supported; commit first, or turn on autocommit");
+      }
+      close();
+      earlyCommit = session.commit();
+    }
+    if (!session.waiter().isReady(earlyCommit)) {
+      return false;
+    }
+    var _ = ClientFutures.result(earlyCommit);
+    session.committed();
+    session.changes().setPartlyCommitted(true);
+    earlyCommit = null;
+    snapshot = null;
+    plan = null;
+    return advance();
+  }
+
+  /** Returns the text that was planned, which has its constants back if lifting them failed. */
+  public SqlText text() {
+    return text;
+  }
+
+  public int statementCount() {
+    return statementCount;
+  }
+
+  /** Returns the plan, or throws what is wrong with the statement. */
+  public Plan plan() {
+    return ClientFutures.result(requireNonNull(plan));
+  }
+
+  /** Returns the plan's parameters if they were lifted from the text. */
+  public Vector @Nullable [] constants() {
+    return constants;
+  }
+
+  public Snapshot snapshot() {
+    return ClientFutures.result(requireNonNull(snapshot));
+  }
+
+  /** Keeps the statement's epoch readable until this is closed. */
+  public void holdEpoch() {
+    if (hold == null && snapshot != null) {
+      hold = snapshot().hold();
+    }
+  }
+
+  /** Takes one of the gateway's places for scans, and holds the epoch, until this is closed. */
+  public void startScan() {
+    session.services().capacity().startScan();
+    scanning = true;
+    holdEpoch();
+  }
+
+  @Override
+  public void close() {
+    if (turn != null) {
+      turn.cancel(false);
+    }
+    if (scanning) {
+      scanning = false;
+      session.services().capacity().endScan();
+    }
+    if (hold != null) {
+      hold.close();
+      hold = null;
+    }
+  }
+
+  /** Returns null while the epoch is awaited. */
+  private @Nullable CompletableFuture<Plan> startPlanning(Template template) {
+    CompletableFuture<Plan> local = template.localPlan();
+    if (session.status() == Session.Status.FAILED
+        && (local == null || !ClientFutures.result(local).endsTransaction())) {
+      throw new SqlException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+    if (local != null) {
+      return local;
+    }
+    if (snapshot == null) {
+      if (!hasTurn(template)) {
+        return null;
+      }
+      snapshot = session.snapshot(runs && template.mayUseShards());
+    }
+    if (!session.waiter().isReady(snapshot)) {
+      return null;
+    }
+    PendingDdl ddl = session.transaction().ddl();
+    return template.planFor(ddl == null ? snapshot().catalog() : ddl.catalog(), zone());
+  }
+
+  /** A large scan waits for others before it takes its epoch, which costs every worker to keep. */
+  private boolean hasTurn(Template template) {
+    if (turn == null) {
+      if (!runs || !template.scansMuch()) {
+        return true;
+      }
+      turn = session.services().cluster().scanTurn();
+    }
+    if (!session.waiter().isReady(turn)) {
+      return false;
+    }
+    var _ = ClientFutures.result(turn);
+    return true;
+  }
+
+  private Zone zone() {
+    return session.variables().current().zone();
+  }
+
+  private boolean readConstants(List<String> values) {
+    try {
+      constants = plan().readConstants(values, zone());
+      return true;
+    } catch (SqlException e) {
+      return false;
+    }
+  }
+
+  /**
+   * The text may need its constants in place, and its own errors are what the client should see.
+   */
+  private boolean advanceAsWritten() {
+    text = session.services().plans().parseAsWritten(text.sql(), List.of());
+    plan = null;
+    if (snapshot != null) {
+      holdEpoch();
+    }
+    return advance();
+  }
+}

@@ -1,0 +1,27 @@
+package io.tidemark.gateway.session;
+
+import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.gateway.admission.LongStatementQueue;
+import io.tidemark.gateway.planning.PlanCache;
+import io.tidemark.gateway.subscribe.Subscriptions;
+import io.tidemark.plan.Relation;
+import io.tidemark.router.Cluster;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * What the sessions of one event loop share.
+ *
+ * @param background for work that may take too long for an event loop
+ * @param validateSource fails if a new source's options are wrong
+ */
+public record Services(
+    Cluster cluster,
+    QueryBatcher rounds,
+    PlanCache plans,
+    LongStatementQueue turns,
+    Capacity capacity,
+    Subscriptions subscriptions,
+    Executor background,
+    Function<Relation.Source, CompletableFuture<?>> validateSource) {}

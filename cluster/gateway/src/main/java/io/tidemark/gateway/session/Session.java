@@ -1,0 +1,217 @@
+package io.tidemark.gateway.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.gateway.planning.PlanCache;
+import io.tidemark.gateway.planning.SqlText;
+import io.tidemark.plan.User;
+import io.tidemark.query.write.Transaction;
+import io.tidemark.router.Snapshot;
+import io.tidemark.types.SqlType;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's state between statements.
+ *
+ * <p>Outside BEGIN, statements run in an implicit transaction that lasts until the end of a query
+ * string or until Sync. BEGIN turns that into a block, which an error leaves failed until it ends.
+ */
+public final class Session implements AutoCloseable {
+  public static final String DATABASE = "tidemark";
+
+  private static final CompletableFuture<?> NOTHING_TO_DO = CompletableFuture.completedFuture(true);
+
+  /** Where the session stands. */
+  public enum Status {
+    IMPLICIT,
+    IN_BLOCK,
+    FAILED
+  }
+
+  private final Services services;
+  private final Waiter waiter;
+  private final String user;
+  private final Confirmations confirmations;
+  private final ChangeSender changes;
+  private final Variables variables;
+  private final PreparedStatements statements;
+  private final OpenTransaction transaction;
+  private final Capacity.Account texts;
+  private final Activity activity = new Activity();
+  private Status status = Status.IMPLICIT;
+  private int blocksEnded;
+  private boolean admitted;
+
+  public Session(Services services, Waiter waiter, String user, Settings settings) {
+    this.user = user;
+    this.services = services;
+    this.waiter = waiter;
+    confirmations = new Confirmations(services.rounds(), waiter);
+    changes = new ChangeSender(services);
+    variables = new Variables(settings);
+    statements = new PreparedStatements(services.capacity());
+    transaction = new OpenTransaction(services);
+    texts = services.capacity().newAccount();
+  }
+
+  public Services services() {
+    return services;
+  }
+
+  public String user() {
+    return user;
+  }
+
+  public Activity activity() {
+    return activity;
+  }
+
+  public Waiter waiter() {
+    return waiter;
+  }
+
+  public Confirmations confirmations() {
+    return confirmations;
+  }
+
+  public ChangeSender changes() {
+    return changes;
+  }
+
+  public Variables variables() {
+    return variables;
+  }
+
+  public PreparedStatements statements() {
+    return statements;
+  }
+
+  public OpenTransaction transaction() {
+    return transaction;
+  }
+
+  public Status status() {
+    return status;
+  }
+
+  public boolean inBlock() {
+    return status != Status.IMPLICIT;
+  }
+
+  /** Starts to parse a text. A long one is charged to the session until {@link #textDone}. */
+  public SqlText parse(String sql, List<SqlType> declaredTypes) {
+    if (!PlanCache.keeps(sql)) {
+      texts.set(TextMemory.of(sql));
+    }
+    return services.plans().parse(sql, declaredTypes);
+  }
+
+  public void textDone() {
+    texts.clear();
+  }
+
+  /** Notes that the client has been told that the session is ready for more. */
+  public void ready() {
+    admitted = false;
+  }
+
+  /**
+   * Returns the epoch that the next statement sees. Only the first statement of a transaction waits
+   * for admission and can be refused: what has begun goes on.
+   *
+   * @param usesShards whether the statement is about to read or write stored rows
+   */
+  CompletableFuture<Snapshot> snapshot(boolean usesShards) {
+    CompletableFuture<Snapshot> kept = transaction.snapshot();
+    if (kept != null) {
+      return withPresentRights(kept);
+    }
+    OptionalLong pin = variables.current().readEpoch();
+    boolean queued = usesShards && !admitted;
+    admitted = true;
+    return pin.isPresent()
+        ? withPresentRights(services.cluster().pinned(pin.getAsLong()))
+        : confirmations.next(queued);
+  }
+
+  /**
+   * An old epoch needs no confirmation, but a REVOKE through another gateway must count at once.
+   */
+  private CompletableFuture<Snapshot> withPresentRights(CompletableFuture<Snapshot> old) {
+    return user.equals(User.BUILT_IN)
+            || services.cluster().newest().catalog().user(user).filter(User::restricted).isEmpty()
+        ? old
+        : confirmations.next(false).thenCompose(_ -> old);
+  }
+
+  /** Returns a number that changes whenever a block ends. */
+  public int blocksEnded() {
+    return blocksEnded;
+  }
+
+  /** Takes null for a block that says neither READ ONLY nor READ WRITE. */
+  public void begin(@Nullable Boolean readOnly) {
+    status = Status.IN_BLOCK;
+    changes.setPartlyCommitted(false);
+    if (readOnly != null) {
+      variables.set(Setting.TRANSACTION_READ_ONLY, readOnly ? "on" : "off", true);
+    }
+  }
+
+  /** Starts to commit. Call {@link #committed} once that has succeeded, and else {@link #fail}. */
+  public CompletableFuture<?> commit() {
+    // Whatever the outcome, the block is over.
+    endBlock();
+    PendingDdl ddl = transaction.ddl();
+    Transaction writes = transaction.takeWrites();
+    transaction.close();
+    if (ddl == null && (writes == null || writes.isEmpty())) {
+      return NOTHING_TO_DO;
+    }
+    confirmations.expire();
+    CompletableFuture<?> outcome =
+        ddl != null ? changes.commit(ddl, writes) : changes.commit(requireNonNull(writes));
+    if (writes != null) {
+      var _ = outcome.whenComplete((_, _) -> writes.close());
+    }
+    return outcome;
+  }
+
+  public void committed() {
+    variables.commit();
+    changes.settle();
+  }
+
+  private void endBlock() {
+    blocksEnded += inBlock() ? 1 : 0;
+    status = Status.IMPLICIT;
+  }
+
+  public void rollBack() {
+    endBlock();
+    transaction.close();
+    variables.rollBack();
+  }
+
+  /** Handles an error in a statement. */
+  public void fail() {
+    boolean wasInBlock = inBlock();
+    rollBack();
+    changes.settle();
+    changes.setPartlyCommitted(false);
+    if (wasInBlock) {
+      status = Status.FAILED;
+    }
+  }
+
+  @Override
+  public void close() {
+    rollBack();
+    textDone();
+    statements.close();
+  }
+}

@@ -1,0 +1,165 @@
+package io.tidemark.gateway.subscribe;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.query.Cursor;
+import io.tidemark.query.Step;
+import io.tidemark.router.Cluster;
+import io.tidemark.router.Snapshot;
+import io.tidemark.types.Batch;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One client's stream of changes. It belongs to the client's event loop. */
+public final class Subscription implements AutoCloseable {
+  private static final Duration STALENESS_CHECKS = Duration.ofMillis(250);
+
+  private final Mailbox mailbox = new Mailbox();
+  private final Cluster cluster;
+  private final SubscriptionRequest request;
+  private final @Nullable Duration pinEvery;
+  private final @Nullable Consumer<Snapshot> checkStaleness;
+  private CompletableFuture<?> awaited = ClientFutures.NOW;
+  private @Nullable Cursor scan;
+  private boolean scanned;
+  private int chunksSent;
+  private @Nullable Snapshot committed;
+  private @Nullable CompletableFuture<Void> pinning;
+  private long pinDueNanos = System.nanoTime();
+
+  /**
+   * Makes a subscription that has not started.
+   *
+   * @param checkStaleness throws if the client may not be left at an epoch
+   */
+  public Subscription(
+      Cluster cluster,
+      SubscriptionRequest request,
+      @Nullable Duration pinEvery,
+      @Nullable Consumer<Snapshot> checkStaleness) {
+    this.cluster = cluster;
+    this.request = request;
+    this.pinEvery = pinEvery;
+    this.checkStaleness = checkStaleness;
+  }
+
+  /** Starts with the result at this epoch or a later one. */
+  public void start(Subscriptions feeds, Snapshot epoch) {
+    feeds.join(request, new SubscriptionFeed.Joiner(mailbox, epoch, false, true));
+  }
+
+  /** Starts with the changes after a pinned epoch, or before those with the result at it. */
+  public void resume(Subscriptions feeds, CompletableFuture<Snapshot> pinned, boolean withResult) {
+    var _ =
+        pinned.whenComplete((epoch, failure) -> {
+          if (failure == null) {
+            feeds.join(request, new SubscriptionFeed.Joiner(mailbox, epoch, true, withResult));
+          } else {
+            mailbox.fail(ClientFutures.forClient(failure));
+          }
+        });
+  }
+
+  /**
+   * Returns the next rows, which are valid until the next call, or null if it must first wait for
+   * {@link #awaited}.
+   *
+   * @throws SqlException what ends the stream
+   */
+  public @Nullable Chunk next() {
+    mailbox.touch();
+    if (pinning != null && committed != null) {
+      if (!pinning.isDone()) {
+        return waitFor(pinning);
+      }
+      if (endPinning(pinning)) {
+        return Chunk.marker(committed.epoch(), Chunk.Change.PIN, request.columns().size());
+      }
+    }
+    Update update = mailbox.peek();
+    if (update == null) {
+      return waitForUpdate();
+    }
+    if (update.scan != null && !scanned) {
+      scan = scan != null ? scan : update.scan.get();
+      switch (scan.next()) {
+        case Step.Rows(Batch rows) -> {
+          return new Chunk(update.epoch.epoch(), Chunk.Change.INSERT, rows);
+        }
+        case Step.Wait(var ready) -> {
+          return waitFor(ready);
+        }
+        case Step.Done _ -> endScan();
+      }
+    }
+    Chunk chunk = update.chunks.get(chunksSent++);
+    if (chunksSent == update.chunks.size()) {
+      commit(update.epoch);
+    }
+    return chunk;
+  }
+
+  public CompletableFuture<?> awaited() {
+    return awaited;
+  }
+
+  @Override
+  public void close() {
+    endScan();
+    mailbox.fail(ended());
+  }
+
+  static SqlException ended() {
+    return new SqlException(SqlState.QUERY_CANCELED, "the subscription has ended");
+  }
+
+  private void commit(Snapshot epoch) {
+    if (checkStaleness != null) {
+      checkStaleness.accept(epoch);
+    }
+    committed = epoch;
+    if (pinEvery != null && System.nanoTime() - pinDueNanos >= 0) {
+      pinning = cluster.pin(epoch);
+    }
+    chunksSent = 0;
+    scanned = false;
+    mailbox.removeFirst();
+  }
+
+  /** An epoch that could not be pinned, as after a long backlog, leaves that to the next. */
+  private boolean endPinning(CompletableFuture<Void> outcome) {
+    pinning = null;
+    if (!outcome.isCompletedExceptionally()) {
+      pinDueNanos = System.nanoTime() + requireNonNull(pinEvery).toNanos();
+    }
+    return !outcome.isCompletedExceptionally();
+  }
+
+  private void endScan() {
+    if (scan != null) {
+      scan.close();
+      scan = null;
+    }
+    scanned = true;
+  }
+
+  private @Nullable Chunk waitForUpdate() {
+    CompletableFuture<?> arrival = mailbox.arrival();
+    if (checkStaleness != null && committed != null) {
+      checkStaleness.accept(committed);
+      var _ = arrival.completeOnTimeout(null, STALENESS_CHECKS.toNanos(), TimeUnit.NANOSECONDS);
+    }
+    return waitFor(arrival);
+  }
+
+  private @Nullable Chunk waitFor(CompletableFuture<?> future) {
+    awaited = future;
+    return null;
+  }
+}

@@ -1,0 +1,231 @@
+package io.tidemark.gateway;
+
+import io.tidemark.dataflow.heap.HeapShard;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.ViewError;
+import io.tidemark.query.write.Requests;
+import io.tidemark.router.Cluster;
+import io.tidemark.router.Pressure;
+import io.tidemark.router.Snapshot;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Column;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster whose epoch rises with each confirmation. The table {@code notes} stays empty, and
+ * {@code numbers} holds 1 to {@link #rowCount}. It records changes, and leaves them pending if told
+ * to.
+ */
+final class FakeCluster implements Cluster {
+  private static final List<Column> COLUMNS =
+      List.of(new Column("n", SqlType.BIGINT), new Column("label", SqlType.TEXT));
+  static final Relation NUMBERS = new Relation.Virtual(new RelationId(1000), "numbers", COLUMNS);
+  static final Relation NOTES =
+      new Relation.Table(new RelationId(1001), "notes", COLUMNS, List.of(0), List.of(0));
+
+  final AtomicLong epoch = new AtomicLong();
+  final AtomicInteger holds = new AtomicInteger();
+  final List<byte[]> writes = new CopyOnWriteArrayList<>();
+  final List<Statement.Ddl> ddl = new CopyOnWriteArrayList<>();
+  final List<CompletableFuture<Void>> offsetWaits = new CopyOnWriteArrayList<>();
+  final List<CompletableFuture<byte[]>> reads = new CopyOnWriteArrayList<>();
+  private final Map<Long, Snapshot> pins = new ConcurrentHashMap<>();
+  final List<CompletableFuture<?>> cancels = new CopyOnWriteArrayList<>();
+  volatile Catalog catalog = new Catalog(1, 1002, List.of(NUMBERS, NOTES));
+  volatile @Nullable Catalog catalogAtNextConfirmation;
+  volatile int rowCount = 5;
+  volatile Duration staleness = Duration.ZERO;
+  volatile Pressure pressure = Pressure.NONE;
+  volatile boolean cutOff;
+
+  /** Gets the answer to the next confirmation, to deliver when it likes. */
+  final AtomicReference<CompletableFuture<Runnable>> interceptor = new AtomicReference<>();
+
+  volatile boolean shardsSilent;
+
+  /** Once this is set, {@code notes} keeps its rows in it. */
+  volatile @Nullable HeapShard stored;
+
+  volatile CompletableFuture<Void> changeOutcome = CompletableFuture.completedFuture(null);
+
+  @Override
+  public Snapshot newest() {
+    return new Epoch(epoch.get(), catalog);
+  }
+
+  @Override
+  public void confirm(Executor executor, Confirmation callback) {
+    if (cutOff) {
+      executor.execute(
+          () -> callback.failed(new SqlException(SqlState.CANNOT_CONNECT_NOW, "cut off")));
+    } else {
+      catalog = Objects.requireNonNullElse(catalogAtNextConfirmation, catalog);
+      Snapshot snapshot = new Epoch(epoch.incrementAndGet(), catalog);
+      Runnable answer = () -> executor.execute(() -> callback.confirmed(snapshot));
+      CompletableFuture<Runnable> interested = interceptor.getAndSet(null);
+      if (interested == null || !interested.complete(answer)) {
+        answer.run();
+      }
+    }
+  }
+
+  @Override
+  public Pressure pressure() {
+    return pressure;
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> pinned(long number) {
+    return pins.containsKey(number)
+        ? CompletableFuture.completedFuture(pins.get(number))
+        : CompletableFuture.failedFuture(new SqlException(SqlState.SNAPSHOT_TOO_OLD, "not pinned"));
+  }
+
+  @Override
+  public CompletableFuture<Void> pin(Snapshot snapshot) {
+    return CompletableFuture.runAsync(() -> pins.put(snapshot.epoch(), snapshot));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> administer(String verb, List<NodeId> nodes) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> release(long number) {
+    return CompletableFuture.supplyAsync(() -> pins.remove(number) != null);
+  }
+
+  @Override
+  public CompletableFuture<Void> execute(Statement.Ddl statement, CompletableFuture<?> cancel) {
+    ddl.add(statement);
+    cancels.add(cancel);
+    return changeOutcome;
+  }
+
+  @Override
+  public CompletableFuture<Void> commit(
+      Statement.Steps steps,
+      Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> request,
+      CompletableFuture<?> cancel) {
+    return execute(steps, cancel)
+        .thenCompose(_ -> request.apply(Map.of()))
+        .thenCompose(this::write)
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<byte[]> write(byte[] request) {
+    writes.add(request);
+    return changeOutcome.thenApply(
+        _ -> Requests.create().write(request, catalog, shard(), (_, _) -> {}));
+  }
+
+  @Override
+  public CompletableFuture<Void> waitForOffset(String source, int partition, long offset) {
+    CompletableFuture<Void> wait = new CompletableFuture<>();
+    offsetWaits.add(wait);
+    return wait;
+  }
+
+  private HeapShard shard() {
+    return Objects.requireNonNullElseGet(stored, HeapShard::new);
+  }
+
+  private final class Epoch implements Snapshot {
+    private final long number;
+    private final Catalog definitions;
+
+    Epoch(long number, Catalog definitions) {
+      this.number = number;
+      this.definitions = definitions;
+    }
+
+    @Override
+    public long epoch() {
+      return number;
+    }
+
+    @Override
+    public long timeMicros() {
+      return number;
+    }
+
+    @Override
+    public Catalog catalog() {
+      return definitions;
+    }
+
+    @Override
+    public List<ViewError> errors() {
+      return List.of();
+    }
+
+    @Override
+    public Duration staleness(RelationId relation) {
+      return staleness;
+    }
+
+    @Override
+    public CompletableFuture<Batch> rows(Relation.Virtual table) {
+      LongVector numbers = new LongVector();
+      BytesVector labels = new BytesVector();
+      for (int n = 1; n <= rowCount; n++) {
+        numbers.add(n);
+        labels.add("number " + n);
+      }
+      return CompletableFuture.completedFuture(new Batch(new Vector[] {numbers, labels}, rowCount));
+    }
+
+    @Override
+    public byte[] origin() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Hold hold() {
+      holds.incrementAndGet();
+      return holds::decrementAndGet;
+    }
+
+    @Override
+    public int shardCount() {
+      return 1;
+    }
+
+    @Override
+    public ShardReader local(int shard) {
+      return shardsSilent ? null : shard();
+    }
+
+    @Override
+    public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
+      CompletableFuture<byte[]> answer = new CompletableFuture<>();
+      reads.add(answer);
+      return answer;
+    }
+  }
+}

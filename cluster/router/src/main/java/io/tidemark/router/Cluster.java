@@ -1,0 +1,136 @@
+package io.tidemark.router;
+
+import io.tidemark.plan.SessionOrder;
+import io.tidemark.plan.SessionRow;
+import io.tidemark.plan.Statement;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * The cluster as SQL sessions see it. Safe from any thread. Futures complete on any thread, and
+ * fail with a {@link SqlException} whose code tells the client what to do.
+ */
+public interface Cluster {
+  /**
+   * Returns the newest committed epoch that this gateway has heard of, without waiting. Nothing
+   * read from it may reach a client until it is confirmed.
+   *
+   * @throws SqlException if the gateway has not heard of any
+   */
+  Snapshot newest();
+
+  /**
+   * Calls back with an epoch no older than any that was served, anywhere, before this call. That is
+   * usually {@link #newest}, so a read can run meanwhile, and run again if it was not. Concurrent
+   * calls share one round trip, and one task on each executor.
+   */
+  void confirm(Executor executor, Confirmation callback);
+
+  /** Does what {@link #confirm} does, and completes on the executor. */
+  default CompletableFuture<Snapshot> confirmed(Executor executor) {
+    CompletableFuture<Snapshot> result = new CompletableFuture<>();
+    confirm(
+        executor,
+        new Confirmation() {
+          @Override
+          public void confirmed(Snapshot snapshot) {
+            result.complete(snapshot);
+          }
+
+          @Override
+          public void failed(SqlException cause) {
+            result.completeExceptionally(cause);
+          }
+        });
+    return result;
+  }
+
+  /**
+   * Runs some work on this thread, and sends the point reads that it starts together at its end.
+   */
+  default void gatheringReads(Runnable work) {
+    work.run();
+  }
+
+  /**
+   * Completes once a large scan that starts now can run at full speed, so that a statement need not
+   * hold an epoch while it waits. It fails with 53000 if that takes long. Cancel it to stop
+   * waiting.
+   */
+  default CompletableFuture<?> scanTurn() {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  /** Returns how much room ingest leaves for queries at present. */
+  Pressure pressure();
+
+  /** Returns a pinned epoch. */
+  CompletableFuture<Snapshot> pinned(long epoch);
+
+  /** Pins the snapshot's epoch in the commit log for at least ten minutes. */
+  CompletableFuture<Void> pin(Snapshot snapshot);
+
+  /** Gives a pin back, and returns whether there was one. */
+  CompletableFuture<Boolean> release(long epoch);
+
+  /**
+   * Completes once later queries see the change, which for a view is after it has been built.
+   *
+   * @param cancel complete it to stop the statement. The result still tells what became of it.
+   */
+  CompletableFuture<Void> execute(Statement.Ddl ddl, CompletableFuture<?> cancel);
+
+  /**
+   * Commits a transaction's DDL and its writes together, as {@link #execute} and {@link #write} do.
+   *
+   * @param writes makes their request, given the real id for each provisional one
+   */
+  CompletableFuture<Void> commit(
+      Statement.Steps ddl,
+      Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> writes,
+      CompletableFuture<?> cancel);
+
+  /**
+   * Runs a request through {@code ShardRequests.write} exactly once, and completes with its result
+   * once its epoch is committed and later queries see it.
+   */
+  CompletableFuture<byte[]> write(byte[] request);
+
+  /**
+   * Changes which nodes the cluster uses, and completes with true once that has been carried out.
+   *
+   * @param verb the name of a {@link io.tidemark.protocol.NodeVerb}
+   */
+  CompletableFuture<Boolean> administer(String verb, List<NodeId> nodes);
+
+  /** Completes once later queries see the event. Cancel the future to stop waiting. */
+  CompletableFuture<Void> waitForOffset(String source, int partition, long offset);
+
+  /** Makes this gateway's sessions known to operators on all gateways. */
+  default void serve(Sessions sessions) {}
+
+  /** Cancels or terminates sessions on any gateway, and completes with those that exist. */
+  default CompletableFuture<Set<Integer>> signal(SessionOrder order) {
+    return CompletableFuture.completedFuture(Set.of());
+  }
+
+  /** One gateway's sessions. */
+  interface Sessions {
+    /** Completes with those that the order names, or for a list with all. */
+    CompletableFuture<List<SessionRow>> carryOut(SessionOrder order);
+  }
+
+  /** Gets the outcome of {@link #confirm}. */
+  interface Confirmation {
+    void confirmed(Snapshot snapshot);
+
+    void failed(SqlException cause);
+  }
+}

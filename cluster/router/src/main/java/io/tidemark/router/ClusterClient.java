@@ -1,0 +1,327 @@
+package io.tidemark.router;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.SessionOrder;
+import io.tidemark.plan.SessionRow;
+import io.tidemark.plan.Statement;
+import io.tidemark.protocol.ClusterReport;
+import io.tidemark.protocol.Command;
+import io.tidemark.protocol.CoordinatorList;
+import io.tidemark.protocol.NodeVerb;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.ShardResponse;
+import io.tidemark.protocol.Timings;
+import io.tidemark.protocol.ToGateway;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Platform;
+import io.tidemark.runtime.Ticker;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** A gateway's connection to the cluster. */
+public final class ClusterClient implements Cluster {
+  private static final Duration TICK = Duration.ofMillis(10);
+  private static final Duration HEARTBEAT = Duration.ofMillis(100);
+  private static final long IN_USE_NANOS = Duration.ofSeconds(4).toNanos();
+
+  private final Platform platform;
+  private final LocalShards localShards;
+  private final Loop loop;
+  private final EpochFeed feed;
+  private final EpochConfirmer confirmer;
+  private final PressureGauge gauge;
+  private final ReadRouter reads;
+  private final ReadBatches batches;
+  private final Lease lease;
+  private final Visibility visibility;
+  private final SessionDirectory sessions;
+  private final CoordinatorCommands commands;
+  private final UserWrites writes;
+  private final DefinitionChanges definitions;
+  private final Map<Long, Snapshot> pinned = new ConcurrentHashMap<>();
+  private final WakeUp wakeUp;
+  private final Ticker ticker;
+
+  /** Whether a query has come since the last heartbeat. */
+  private volatile boolean used;
+
+  private long usedNanos;
+  private long heartbeatNanos;
+
+  private ClusterClient(
+      Platform platform, Supplier<CoordinatorList> roster, LocalShards localShards) {
+    this.platform = platform;
+    this.localShards = localShards;
+    loop = platform.newLoop("client");
+    feed = new EpochFeed(platform.network(), this::snapshotOf);
+    wakeUp = new WakeUp(platform, loop, roster, feed);
+    ticker = new Ticker(loop, platform.clock(), this::tick);
+    usedNanos = platform.clock().nanos();
+    heartbeatNanos = usedNanos;
+    lease = new Lease(platform, roster, feed);
+    confirmer = new EpochConfirmer(platform, loop, roster, feed, lease);
+    gauge = new PressureGauge(platform.clock());
+    reads = new ReadRouter(platform, feed, lease, gauge);
+    batches = new ReadBatches(platform, feed, lease, gauge, reads);
+
+    visibility = new Visibility(platform.clock(), loop, feed, confirmer);
+    sessions = new SessionDirectory(platform, loop, roster);
+    commands = new CoordinatorCommands(platform, loop, roster);
+    writes = new UserWrites(this, platform, loop, feed, visibility, this::use);
+    definitions = new DefinitionChanges(this, loop, visibility, commands, writes);
+  }
+
+  /** Connects, and stays connected for as long as the node lives. */
+  public static Cluster start(
+      Platform platform, Supplier<CoordinatorList> roster, LocalShards localShards) {
+    ClusterClient client = new ClusterClient(platform, roster, localShards);
+    client.feed.onChange(() -> client.loop.execute(client::feedChanged));
+    // Handled on the network's threads, so that a query waits for no further hop.
+    platform.network().listen(Channel.GATEWAY, ToGateway.class, Runnable::run, client::receive);
+    platform.network().listen(Channel.CONFIRMED, ToGateway.class, Runnable::run, client::receive);
+    platform
+        .network()
+        .listen(
+            Channel.RESPONSE,
+            ShardResponse.class,
+            Runnable::run,
+            (_, response) -> client.receive(response));
+    client.loop.execute(() -> client.ticker.within(TICK));
+    return client;
+  }
+
+  @Override
+  public Snapshot newest() {
+    wakeUp.askIfDue();
+    Snapshot newest = feed.newest();
+    if (newest == null) {
+      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the cluster is starting");
+    }
+    return newest;
+  }
+
+  @Override
+  public void confirm(Executor executor, Confirmation callback) {
+    use();
+    if (wakeUp.askIfDue()) {
+      confirmer.confirm(executor, callback);
+    } else {
+      wakeUp.then(() -> confirmer.confirm(executor, callback));
+    }
+  }
+
+  @Override
+  public void gatheringReads(Runnable work) {
+    batches.gather(work);
+  }
+
+  @Override
+  public CompletableFuture<?> scanTurn() {
+    return reads.scanTurn();
+  }
+
+  @Override
+  public Pressure pressure() {
+    return gauge.pressure();
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> pinned(long epoch) {
+    return confirmed(loop)
+        .thenCompose(latest -> {
+          Snapshot known = pinned.get(epoch);
+          if (known != null && ((EpochSnapshot) latest).pinned().contains(epoch)) {
+            return CompletableFuture.completedFuture(known);
+          }
+          return commands
+              .run(new Command.FindPinned(epoch), ToGateway.Update.class, Outcomes.NO_LEADER)
+              .thenApply(found -> {
+                Snapshot snapshot =
+                    snapshotOf(
+                        new EpochFeed.Heard(
+                            found.epoch(), requireNonNull(found.catalog()), List.of()));
+                pinned.put(epoch, snapshot);
+                return snapshot;
+              });
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> pin(Snapshot snapshot) {
+    Snapshot.Hold hold = snapshot.hold();
+    return commands
+        .run(new Command.Pin(snapshot.epoch()), Long.class, Outcomes.NO_LEADER)
+        .whenComplete((_, _) -> hold.close())
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Boolean> release(long epoch) {
+    return commands
+        .run(new Command.Release(epoch), Long.class, Outcomes.UNKNOWN)
+        .thenCompose(from ->
+            visibility
+                .await(snapshot -> snapshot.epoch() >= from, Outcomes.UNKNOWN)
+                .thenApply(_ -> from > 0));
+  }
+
+  @Override
+  public CompletableFuture<Void> execute(Statement.Ddl ddl, CompletableFuture<?> cancel) {
+    return definitions.execute(ddl, cancel);
+  }
+
+  @Override
+  public CompletableFuture<Void> commit(
+      Statement.Steps ddl,
+      Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> request,
+      CompletableFuture<?> cancel) {
+    return definitions.commit(ddl, request, cancel);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> administer(String verb, List<NodeId> nodes) {
+    Command order = new Command.Administer(NodeVerb.valueOf(verb), nodes);
+    return confirmed(loop).thenCompose(_ -> commands.run(order, Boolean.class, Outcomes.UNKNOWN));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> write(byte[] request) {
+    return writes.write(request, null);
+  }
+
+  @Override
+  public CompletableFuture<Void> waitForOffset(String source, int partition, long offset) {
+    return visibility.await(snapshot -> snapshot.contains(source, partition, offset), null);
+  }
+
+  @Override
+  public void serve(Sessions own) {
+    sessions.serve(own);
+  }
+
+  @Override
+  public CompletableFuture<Set<Integer>> signal(SessionOrder order) {
+    return sessions
+        .ask(order)
+        .thenApply(found ->
+            found.values().stream()
+                .flatMap(List::stream)
+                .map(SessionRow::pid)
+                .collect(Collectors.toSet()));
+  }
+
+  SessionDirectory sessions() {
+    return sessions;
+  }
+
+  Clock clock() {
+    return platform.clock();
+  }
+
+  LocalShards localShards() {
+    return localShards;
+  }
+
+  ReadRouter reads() {
+    return reads;
+  }
+
+  ReadBatches batches() {
+    return batches;
+  }
+
+  Snapshot.Hold hold(long epoch) {
+    return lease.hold(epoch);
+  }
+
+  CompletableFuture<ClusterReport> report() {
+    return commands.run(new Command.Report(), ClusterReport.class, Outcomes.NO_LEADER);
+  }
+
+  private EpochSnapshot snapshotOf(EpochFeed.Heard heard) {
+    return new EpochSnapshot(this, heard, feed.placement().shards().size());
+  }
+
+  private void receive(NodeId coordinator, ToGateway message) {
+    switch (message) {
+      case ToGateway.Update update -> {
+        feed.accept(update);
+        confirmer.spare(coordinator);
+      }
+      case ToGateway.Confirmed answer -> confirmer.receive(coordinator, answer);
+      case ToGateway.SessionsAsked asked ->
+          loop.execute(() -> sessions.receive(coordinator, asked));
+      case ToGateway.SessionsFound found -> loop.execute(() -> sessions.receive(found));
+      case ToGateway.Settled answer -> loop.execute(() -> commands.settle(answer));
+    }
+  }
+
+  private void receive(ShardResponse response) {
+    switch (response) {
+      case ShardResponse.Answer answer -> reads.receive(answer);
+      case ShardResponse.Answers answers -> batches.receive(answers);
+      case ShardResponse.Miss miss -> reads.receive(miss);
+      case ShardResponse.Written written -> loop.execute(() -> writes.acknowledge(written));
+    }
+  }
+
+  private void feedChanged() {
+    wakeUp.check();
+    visibility.check();
+    Placement placement = feed.placement();
+    writes.follow(placement);
+    EpochSnapshot newest = feed.newest();
+    if (newest != null) {
+      pinned.keySet().retainAll(newest.pinned());
+      gauge.observe(newest.committed(), placement.grid().timings());
+    }
+  }
+
+  /**
+   * Notes a query. The ticks that hedge and repeat requests come often only while there are some.
+   */
+  private void use() {
+    if (!used) {
+      used = true;
+      loop.execute(() -> {
+        usedNanos = platform.clock().nanos();
+        ticker.within(TICK);
+      });
+    }
+  }
+
+  private Duration tick() {
+    confirmer.tick();
+    batches.tick();
+    reads.tick();
+    commands.tick();
+    writes.tick();
+    long now = platform.clock().nanos();
+    if (now - heartbeatNanos >= HEARTBEAT.toNanos()) {
+      heartbeatNanos = now;
+      used = false;
+      lease.renew();
+      visibility.check();
+    }
+    if (now - usedNanos < IN_USE_NANOS || lease.isHolding()) {
+      return TICK;
+    }
+    EpochSnapshot newest = feed.newest();
+    return newest != null && newest.precedesRest() ? Timings.RESTING_HEARTBEAT : HEARTBEAT;
+  }
+}

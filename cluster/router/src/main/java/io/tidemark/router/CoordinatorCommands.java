@@ -1,0 +1,72 @@
+package io.tidemark.router;
+
+import io.tidemark.plan.Statement;
+import io.tidemark.protocol.Command;
+import io.tidemark.protocol.CoordinatorList;
+import io.tidemark.protocol.Outcome;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToGateway;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Platform;
+import io.tidemark.runtime.codec.Codec;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Sends commands to the coordinators, and completes each one's future with its outcome. */
+final class CoordinatorCommands {
+  private final Platform platform;
+  private final Loop loop;
+  private final Supplier<CoordinatorList> roster;
+  private final Requester requester;
+
+  CoordinatorCommands(Platform platform, Loop loop, Supplier<CoordinatorList> roster) {
+    this.platform = platform;
+    this.loop = loop;
+    this.roster = roster;
+    requester = new Requester(platform, Duration.ofMillis(300));
+  }
+
+  <T> CompletableFuture<T> run(Command command, Class<T> resultType, Outcome.Failed onSilence) {
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    loop.execute(() -> submit(command, onSilence, result));
+    return result.thenApply(bytes -> Codec.decode(bytes, resultType));
+  }
+
+  /** Completes with the catalog version that has the change. */
+  CompletableFuture<Long> define(Statement.Ddl ddl, CompletableFuture<?> cancel) {
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    loop.execute(() -> {
+      Command stop = new Command.Cancel(submit(new Command.Define(ddl), Outcomes.UNKNOWN, result));
+      var _ = cancel.thenCompose(_ -> run(stop, Long.class, Outcomes.UNKNOWN));
+    });
+    return result.thenApply(bytes -> Codec.decode(bytes, Long.class));
+  }
+
+  /** Takes a coordinator's answer, on the loop. */
+  void settle(ToGateway.Settled answer) {
+    CompletableFuture<byte[]> result = requester.settle(answer.id(), answer.outcome());
+    if (result != null) {
+      Outcomes.complete(result, answer.outcome());
+    }
+  }
+
+  void tick() {
+    requester.tick();
+  }
+
+  private long submit(Command command, Outcome.Failed onSilence, CompletableFuture<byte[]> result) {
+    return requester.submit(
+        id ->
+            roster
+                .get()
+                .coordinators()
+                .forEach(node ->
+                    platform
+                        .network()
+                        .send(node, Channel.COORDINATOR, new ToCoordinator.Submit(id, command))),
+        onSilence,
+        result);
+  }
+}

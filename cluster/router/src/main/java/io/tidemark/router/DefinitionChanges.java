@@ -1,0 +1,173 @@
+package io.tidemark.router;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.dataflow.graph.StateReuse;
+import io.tidemark.dataflow.lane.DataflowPlan;
+import io.tidemark.plan.Build;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.Outcome;
+import io.tidemark.runtime.Loop;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks and submits DDL, and waits until all queries see it. {@link Cluster} describes the calls.
+ */
+final class DefinitionChanges {
+  private static final Outcome.Failed NOT_YET_COMMITTED =
+      new Outcome.Failed(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the change is recorded, and takes effect as soon as the cluster commits epochs again");
+  private static final Outcome.Failed NOT_YET_STARTED =
+      new Outcome.Failed(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the source is recorded but cannot be reached; it will start where its topic ends once it can be");
+  private static final Outcome.Failed GIVEN_UP =
+      new Outcome.Failed(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the transaction was given up before its writes were sent, and had no effect");
+
+  private final Cluster cluster;
+  private final Loop loop;
+  private final Visibility visibility;
+  private final CoordinatorCommands commands;
+  private final UserWrites writes;
+
+  DefinitionChanges(
+      Cluster cluster,
+      Loop loop,
+      Visibility visibility,
+      CoordinatorCommands commands,
+      UserWrites writes) {
+    this.cluster = cluster;
+    this.loop = loop;
+    this.visibility = visibility;
+    this.commands = commands;
+    this.writes = writes;
+  }
+
+  CompletableFuture<Void> execute(Statement.Ddl ddl, CompletableFuture<?> cancel) {
+    return apply(ddl, cancel, NOT_YET_COMMITTED).thenCompose(_ -> awaitStarts(ddl));
+  }
+
+  CompletableFuture<Void> commit(
+      Statement.Steps ddl,
+      Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> request,
+      CompletableFuture<?> cancel) {
+    CompletableFuture<Boolean> abandon = new CompletableFuture<>();
+    return apply(ddl, CompletableFuture.anyOf(cancel, abandon), GIVEN_UP)
+        .exceptionally(failure -> {
+          // Without the writes nothing takes effect, so the outcome is known.
+          throw stateOf(failure) == SqlState.STATEMENT_COMPLETION_UNKNOWN
+              ? GIVEN_UP.toException()
+              : new CompletionException(failure.getCause());
+        })
+        .thenCompose(_ -> {
+          Build build = buildOf(ddl, cluster.newest()).orElseThrow(GIVEN_UP::toException);
+          return request
+              .apply(requireNonNull(build.transaction()).ids())
+              .thenCompose(bytes -> writes.write(bytes, build.id()));
+        })
+        .exceptionallyCompose(failure -> {
+          abandon.complete(true);
+          // A client that tries again at once must not find this attempt in its way.
+          CompletableFuture<Void> gone =
+              stateOf(failure) == SqlState.CANNOT_CONNECT_NOW
+                      || stateOf(failure) == SqlState.STATEMENT_COMPLETION_UNKNOWN
+                  ? CompletableFuture.completedFuture(null)
+                  : visibility.await(snapshot -> buildOf(ddl, snapshot).isEmpty(), GIVEN_UP);
+          return gone.handle((_, _) -> failure).thenCompose(CompletableFuture::failedFuture);
+        })
+        .thenCompose(_ -> awaitStarts(ddl));
+  }
+
+  private static @Nullable SqlState stateOf(Throwable failure) {
+    return failure.getCause() instanceof SqlException error ? error.state() : null;
+  }
+
+  private static Optional<Build> buildOf(Statement.Steps ddl, Snapshot snapshot) {
+    return snapshot.catalog().builds().stream()
+        .filter(build -> build.transaction() != null && build.transaction().token() == ddl.token())
+        .findAny();
+  }
+
+  private CompletableFuture<Void> apply(
+      Statement.Ddl ddl, CompletableFuture<?> cancel, Outcome.Failed ifUnseen) {
+    // A gateway that is cut off says so before it sends anything, while the outcome is still known.
+    return cluster
+        .confirmed(loop)
+        .thenCompose(snapshot -> {
+          Catalog catalog = catalogFor(ddl, snapshot);
+          List<ViewError> errors = ((EpochSnapshot) snapshot).committed().errors();
+          Statement.Ddl planned = StateReuse.plan(ddl, catalog, snapshot.shardCount(), errors);
+          checkCompiles(planned, catalog, snapshot);
+          return commands.define(planned, cancel);
+        })
+        .thenCompose(version ->
+            visibility.await(snapshot -> snapshot.catalog().version() >= version, ifUnseen));
+  }
+
+  private CompletableFuture<Void> awaitStarts(Statement.Ddl ddl) {
+    return CompletableFuture.allOf(
+        ddl.parts().stream().map(this::awaitStart).toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** A source that starts at its log's end must not miss what is sent after its CREATE returns. */
+  private CompletableFuture<Void> awaitStart(Statement.Ddl ddl) {
+    if (ddl instanceof Statement.Create create
+        && create.relation() instanceof Relation.Source source
+        && source.startsAtLatest()) {
+      return visibility.await(
+          snapshot ->
+              snapshot
+                  .catalog()
+                  .find(source.name())
+                  .filter(Relation.Source.class::isInstance)
+                  .map(created -> snapshot.sources().containsKey(created.id()))
+                  .orElse(true),
+          NOT_YET_STARTED);
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /**
+   * Returns the catalog to try a statement on. A build that is in its way may have failed since the
+   * epoch, so only the coordinators can refuse it for that.
+   */
+  private static Catalog catalogFor(Statement.Ddl ddl, Snapshot snapshot) {
+    Catalog catalog = snapshot.catalog();
+    try {
+      var _ = CatalogChanges.apply(catalog, ddl, snapshot.errors());
+      return catalog;
+    } catch (SqlException _) {
+      return catalog.removing(catalog.builds().stream().map(Build::id).toList());
+    }
+  }
+
+  /** Refuses views that workers could not run, before they reach the catalog. */
+  private static void checkCompiles(Statement.Ddl ddl, Catalog catalog, Snapshot snapshot) {
+    Catalog after =
+        switch (ddl) {
+          case Statement.Create(Relation.View view, _, _) -> catalog.adding(view);
+          case Statement.Replace replace -> catalog.adding(replace.versions(), replace.replaced());
+          case Statement.Steps _ -> CatalogChanges.apply(catalog, ddl, snapshot.errors());
+          default -> catalog;
+        };
+    if (after.builds().size() > catalog.builds().size()) {
+      DataflowPlan.of(after, snapshot.shardCount()).check();
+    }
+  }
+}

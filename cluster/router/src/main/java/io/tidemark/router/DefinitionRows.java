@@ -1,0 +1,69 @@
+package io.tidemark.router;
+
+import static io.tidemark.router.SystemRows.row;
+
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.SystemRelations;
+import io.tidemark.plan.User;
+import io.tidemark.types.Batch;
+import io.tidemark.types.Interval;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the rows of the system tables that describe an epoch's definitions. */
+final class DefinitionRows {
+  /** What was never known to be complete counts as stale since 1970. */
+  private static final Duration UNKNOWN_STALENESS = Duration.ofDays(50 * 365);
+
+  private DefinitionRows() {}
+
+  /** Returns the table's rows, if it is one of these. */
+  static Optional<Batch> of(Relation.Virtual table, Snapshot snapshot) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    List<Relation> published =
+        snapshot.catalog().userRelations().stream()
+            .filter(relation -> !relation.building())
+            .toList();
+    if (table.equals(SystemRelations.RELATIONS)) {
+      published.forEach(relation ->
+          rows.add(
+              row(
+                  relation.name(),
+                  Statement.ObjectKind.of(relation).noun(),
+                  staleness(relation, snapshot),
+                  timeZone(relation),
+                  snapshot.catalog().suspended().get(relation.id()))));
+    } else if (table.equals(SystemRelations.DEPENDENCIES)) {
+      published.forEach(relation ->
+          relation
+              .dependencies()
+              .forEach(
+                  input -> rows.add(row(relation.name(), snapshot.catalog().get(input).name()))));
+    } else if (table.equals(SystemRelations.USERS)) {
+      rows.add(row(User.BUILT_IN, true));
+      snapshot.catalog().users().forEach(user -> rows.add(row(user.name(), user.administrator())));
+    } else {
+      return Optional.empty();
+    }
+    return Optional.of(SystemRows.batch(table, rows));
+  }
+
+  private static @Nullable String timeZone(Relation relation) {
+    return relation instanceof Relation.View view && !view.isIndex()
+        ? view.definition().timeZone()
+        : null;
+  }
+
+  private static @Nullable Interval staleness(Relation relation, Snapshot snapshot) {
+    Duration staleness = snapshot.staleness(relation.id());
+    return relation instanceof Relation.PlainView
+            || snapshot.catalog().suspended().containsKey(relation.id())
+            || staleness.compareTo(UNKNOWN_STALENESS) > 0
+        ? null
+        : new Interval(0, 0, staleness.toMillis() * 1000);
+  }
+}

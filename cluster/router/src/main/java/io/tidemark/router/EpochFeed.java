@@ -1,0 +1,79 @@
+package io.tidemark.router;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.PlacementChange;
+import io.tidemark.protocol.ToCoordinator.Knowledge;
+import io.tidemark.protocol.ToGateway;
+import io.tidemark.runtime.Network;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The newest committed epoch and placement that a gateway has heard of. Safe from any thread. */
+final class EpochFeed {
+  private final Network network;
+  private final Function<Heard, EpochSnapshot> snapshots;
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private volatile @Nullable EpochSnapshot newest;
+  private volatile Placement placement = Placement.NONE;
+
+  /** A committed epoch with its catalog, and the epochs that users had pinned by then. */
+  record Heard(CommittedEpoch epoch, Catalog catalog, List<Long> pinned) {}
+
+  EpochFeed(Network network, Function<Heard, EpochSnapshot> snapshots) {
+    this.network = network;
+    this.snapshots = snapshots;
+  }
+
+  @Nullable EpochSnapshot newest() {
+    return newest;
+  }
+
+  Placement placement() {
+    return placement;
+  }
+
+  /** Calls the listener, on any thread, after each change. */
+  void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Says what this gateway knows, with the given snapshot as its newest. */
+  Knowledge knowledge(@Nullable EpochSnapshot snapshot) {
+    return snapshot == null
+        ? new Knowledge(0, -1, placement.version())
+        : new Knowledge(snapshot.epoch(), snapshot.catalog().version(), placement.version());
+  }
+
+  /** Takes an update from any coordinator. Each is committed, though it may be outdated. */
+  void accept(ToGateway.Update update) {
+    if (advance(update)) {
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  private synchronized boolean advance(ToGateway.Update update) {
+    boolean changed = false;
+    Placement next = PlacementChange.apply(placement, update.placement());
+    if (next.version() > placement.version()) {
+      next.addressesSince(placement).forEach(network::introduce);
+      placement = next;
+      changed = true;
+    }
+    EpochSnapshot last = newest;
+    Catalog catalog =
+        last != null && last.catalog().version() == update.epoch().catalogVersion()
+            ? last.catalog()
+            : update.catalog();
+    if (catalog != null
+        && placement.version() > 0
+        && (last == null || update.epoch().epoch() > last.epoch())) {
+      newest = snapshots.apply(new Heard(update.epoch(), catalog, update.pinned()));
+      changed = true;
+    }
+    return changed;
+  }
+}

@@ -1,0 +1,263 @@
+package io.tidemark.router;
+
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogSchema;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SystemRelations;
+import io.tidemark.plan.ViewError;
+import io.tidemark.plan.postgres.CatalogRows;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.RestorePoint;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.query.ReadCache;
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.TableDirectory;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.Stamp;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A committed epoch, read through a gateway's connection to the cluster. */
+final class EpochSnapshot implements Snapshot {
+  /**
+   * What the replicas in this process can tell about all tables at this epoch.
+   *
+   * @param missing the shards of which they know nothing
+   */
+  private record Holdings(TableDirectory directory, BitSet missing) {}
+
+  private final ClusterClient client;
+  private final EpochFeed.Heard heard;
+  private final Stamp stamp;
+  private final List<ViewError> errors;
+  private final int shardCount;
+  private final long heardNanos;
+  private final @Nullable ShardReader[] readers;
+  private volatile @Nullable Holdings holdings;
+
+  EpochSnapshot(ClusterClient client, EpochFeed.Heard heard, int shardCount) {
+    this.client = client;
+    this.heard = heard;
+    this.stamp = heard.epoch().stamp();
+    this.errors = ViewError.withSuspensions(heard.epoch().errors(), heard.catalog());
+    this.shardCount = shardCount;
+    this.readers = new ShardReader[shardCount];
+    this.heardNanos = client.clock().nanos();
+  }
+
+  @Override
+  public long epoch() {
+    return stamp.epoch();
+  }
+
+  boolean precedesRest() {
+    return heard.epoch().precedesRest();
+  }
+
+  long heardNanos() {
+    return heardNanos;
+  }
+
+  @Override
+  public long timeMicros() {
+    return heard.epoch().timeMicros();
+  }
+
+  @Override
+  public Catalog catalog() {
+    return heard.catalog();
+  }
+
+  @Override
+  public List<ViewError> errors() {
+    return errors;
+  }
+
+  @Override
+  public Duration staleness(RelationId relation) {
+    return switch (catalog().get(relation)) {
+      case Relation.View view ->
+          view.reads().stream()
+              .map(this::staleness)
+              .max(Comparator.naturalOrder())
+              .orElse(Duration.ZERO);
+      case Relation.Source source when source.id().value() >= Catalog.FIRST_USER_ID -> {
+        SourceProgress progress = heard.epoch().sources().get(relation);
+        // Whichever clock is ahead counts, so that skew can refuse a fresh read but not pass a
+        // stale one.
+        long nowMillis =
+            Math.max(
+                client.clock().wallMillis(),
+                heard.epoch().wallMillis() + (client.clock().nanos() - heardNanos) / 1_000_000);
+        yield Duration.ofMillis(
+            nowMillis - (progress == null ? 0 : Math.max(0, progress.completeMillis())));
+      }
+      default -> Duration.ZERO;
+    };
+  }
+
+  @Override
+  public CompletableFuture<Batch> rows(Relation.Virtual table) {
+    if (table.id().equals(SystemRelations.SOURCE_OFFSETS.id())) {
+      return CompletableFuture.completedFuture(SystemRows.sourceOffsets(heard.epoch(), catalog()));
+    }
+    if (table.id().equals(SystemRelations.VIEW_OFFSETS.id())) {
+      return CompletableFuture.completedFuture(HistoryRows.viewOffsets(heard.epoch(), catalog()));
+    }
+    if (table.id().equals(SystemRelations.SOURCE_GAPS.id())) {
+      return CompletableFuture.completedFuture(HistoryRows.sourceGaps(catalog()));
+    }
+    if (table.id().equals(SystemRelations.FAILURES.id())) {
+      return CompletableFuture.completedFuture(HistoryRows.failures(heard.epoch(), catalog()));
+    }
+    if (table.id().equals(SystemRelations.SESSIONS.id())) {
+      return client.sessions().rows();
+    }
+    if (CatalogSchema.find(table.id()).isPresent()) {
+      return CompletableFuture.completedFuture(CatalogRows.of(table, catalog()));
+    }
+    return DefinitionRows.of(table, this)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> client.report().thenApply(report -> SystemRows.of(table, report)));
+  }
+
+  @Override
+  public byte[] origin() {
+    return Codec.encode(new RestorePoint(shardCount, heard.epoch(), catalog()));
+  }
+
+  @Override
+  public Hold hold() {
+    return client.hold(epoch());
+  }
+
+  @Override
+  public int shardCount() {
+    return shardCount;
+  }
+
+  @Override
+  public @Nullable ShardReader local(int shard) {
+    // A race only makes a second reader.
+    ShardReader reader = readers[shard];
+    if (reader == null) {
+      reader = client.localShards().readers().snapshot(shard, stamp);
+      readers[shard] = reader;
+    }
+    return reader;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
+    if (!bulk) {
+      return client.batches().read(stamp, shard, request);
+    }
+    Scan scan = startScan();
+    CompletableFuture<byte[]> answer = scan.read(shard, request);
+    var _ = answer.whenComplete((_, _) -> scan.close());
+    return answer;
+  }
+
+  @Override
+  public Object workerOf(int shard) {
+    return client.reads().workerOf(shard);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readAtWorker(int shard, byte[] request) {
+    return client.reads().readAtWorker(stamp, shard, request);
+  }
+
+  @Override
+  public Scan startScan() {
+    return client.reads().startScan(stamp);
+  }
+
+  @Override
+  public ReadCache cache() {
+    return client.reads().cache();
+  }
+
+  @Override
+  public BitSet shardsWith(TableId table) {
+    Holdings known = holdings();
+    BitSet shards = (BitSet) known.missing.clone();
+    known.directory.addShardsWith(table, epoch(), shardCount, shards);
+    return shards;
+  }
+
+  @Override
+  public long unchangedSince(TableId table, boolean singleton, long epoch) {
+    TableDirectory present = client.localShards().directory().get();
+    if (present == null || present.lastChange(table) >= epoch) {
+      return epoch;
+    }
+    Holdings known = holdings();
+    boolean knowsAll =
+        singleton ? !known.missing.get(Dataflow.SINGLETON_SHARD) : known.missing.isEmpty();
+    return knowsAll ? Math.min(epoch, known.directory.lastChange(table)) : epoch;
+  }
+
+  private Holdings holdings() {
+    Holdings known = holdings;
+    if (known == null) {
+      LocalShards local = client.localShards();
+      TableDirectory directory = local.directory().get();
+      BitSet missing = new BitSet();
+      for (int shard = 0; directory != null && shard < shardCount; shard++) {
+        missing.set(shard, local.readers().snapshot(shard, stamp) == null);
+      }
+      // A store that was opened meanwhile has a directory of its own.
+      if (directory == null || !directory.equals(local.directory().get())) {
+        directory = new TableDirectory();
+        missing.set(0, shardCount);
+      }
+      known = new Holdings(directory, missing);
+      holdings = known;
+    }
+    return known;
+  }
+
+  /** Returns the epochs that users had pinned when this one was announced. */
+  List<Long> pinned() {
+    return heard.pinned();
+  }
+
+  CommittedEpoch committed() {
+    return heard.epoch();
+  }
+
+  Map<RelationId, SourceProgress> sources() {
+    return heard.epoch().sources();
+  }
+
+  /** Returns whether the tables hold an event. */
+  boolean contains(String source, int partition, long offset) {
+    Relation relation =
+        catalog()
+            .find(source)
+            .filter(Relation.Source.class::isInstance)
+            .orElseThrow(() ->
+                new SqlException(
+                    SqlState.UNDEFINED_TABLE, "source \"%s\" does not exist".formatted(source)));
+    if (partition < 0) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "there is no partition " + partition);
+    }
+    SourceProgress progress = heard.epoch().sources().get(relation.id());
+    return progress != null
+        && partition < progress.offsets().length
+        && progress.offsets()[partition] > offset;
+  }
+}

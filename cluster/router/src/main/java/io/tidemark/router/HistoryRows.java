@@ -1,0 +1,83 @@
+package io.tidemark.router;
+
+import static io.tidemark.router.SystemRows.row;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.SystemRelations;
+import io.tidemark.plan.Upserts;
+import io.tidemark.plan.ViewError;
+import io.tidemark.plan.ViewOptions;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the rows of the system tables that say which of a source's events the views count. */
+final class HistoryRows {
+  private HistoryRows() {}
+
+  static Batch viewOffsets(CommittedEpoch epoch, Catalog catalog) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (Relation.View view : catalog.views().filter(view -> !view.building()).toList()) {
+      for (RelationId input : view.reads()) {
+        Relation source = catalog.get(input);
+        SourceProgress progress = epoch.sources().get(input);
+        if (progress != null && !Upserts.feed(source)) {
+          for (int partition = 0; partition < progress.origins().length; partition++) {
+            Long first = firstOffset(view, input, partition, progress.origins()[partition]);
+            rows.add(row(view.name(), source.name(), partition, first));
+          }
+        }
+      }
+    }
+    return SystemRows.batch(SystemRelations.VIEW_OFFSETS, rows);
+  }
+
+  static Batch failures(CommittedEpoch epoch, Catalog catalog) {
+    Map<RelationId, Long> counts = new HashMap<>();
+    epoch.errors().stream()
+        .filter(ViewError::isOfRows)
+        .forEach(error -> counts.merge(error.view(), error.rows(), Long::sum));
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (Relation relation : catalog.userRelations()) {
+      Long count = counts.getOrDefault(relation.id(), 0L);
+      if (relation instanceof Relation.Source && !relation.building()) {
+        rows.add(row(relation.name(), count, null, null));
+      } else if (relation instanceof Relation.View view && !view.building() && !view.isIndex()) {
+        boolean skips = SkippedRows.areKept(view);
+        rows.add(row(view.name(), null, skips ? null : count, skips ? count : null));
+      }
+    }
+    return SystemRows.batch(SystemRelations.FAILURES, rows);
+  }
+
+  static Batch sourceGaps(Catalog catalog) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (Relation relation : catalog.userRelations()) {
+      if (relation instanceof Relation.Source source) {
+        source
+            .gaps()
+            .all()
+            .forEach(gap -> rows.add(row(source.name(), gap.partition(), gap.from(), gap.to())));
+      }
+    }
+    return SystemRows.batch(SystemRelations.SOURCE_GAPS, rows);
+  }
+
+  /** Returns null for a view that may have started late, and has no record of where. */
+  private static @Nullable Long firstOffset(
+      Relation.View view, RelationId source, int partition, long origin) {
+    List<Long> starts = view.starts().get(source);
+    if (starts == null) {
+      return ViewOptions.acceptMissingHistory(view.options()) ? null : origin;
+    }
+    return partition < starts.size() ? starts.get(partition) : origin;
+  }
+}

@@ -1,0 +1,103 @@
+package io.tidemark.router;
+
+import io.tidemark.protocol.CoordinatorList;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Platform;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * What a gateway needs kept readable, as its heartbeats tell the coordinators. Safe from any
+ * thread.
+ */
+final class Lease {
+  /** Short queries register nothing, and have at least this long to read their epoch. */
+  private static final long SHORT_QUERY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long OVERDUE_NANOS = Duration.ofMillis(250).toNanos();
+
+  private final Platform platform;
+  private final Supplier<CoordinatorList> roster;
+  private final EpochFeed feed;
+  private final long incarnation;
+  private final Map<Long, Integer> held = new ConcurrentHashMap<>();
+  private final List<Sample> recent = new ArrayList<>();
+  private long sequence;
+  private volatile long renewedNanos;
+  private volatile long confirmingEpoch;
+
+  private record Sample(long atNanos, long epoch) {}
+
+  Lease(Platform platform, Supplier<CoordinatorList> roster, EpochFeed feed) {
+    this.platform = platform;
+    this.roster = roster;
+    this.feed = feed;
+    this.incarnation = platform.newRandom().nextLong();
+    this.renewedNanos = platform.clock().nanos();
+  }
+
+  Snapshot.Hold hold(long epoch) {
+    held.merge(epoch, 1, Integer::sum);
+    AtomicBoolean closed = new AtomicBoolean();
+    return () -> {
+      if (closed.compareAndSet(false, true)) {
+        held.computeIfPresent(epoch, (_, count) -> count == 1 ? null : count - 1);
+      }
+    };
+  }
+
+  boolean isHolding() {
+    return !held.isEmpty();
+  }
+
+  /** Keeps the epoch that a round is confirming, or with 0 none. */
+  void confirming(long epoch) {
+    confirmingEpoch = epoch;
+  }
+
+  /**
+   * Coordinators assume that a gateway stops serving new epochs when it falls silent, so one whose
+   * heartbeat is starved must speak up before it does.
+   */
+  void renewIfOverdue() {
+    if (platform.clock().nanos() - renewedNanos > OVERDUE_NANOS) {
+      renew();
+    }
+  }
+
+  synchronized void renew() {
+    long now = platform.clock().nanos();
+    renewedNanos = now;
+    ToCoordinator.Knowledge knowledge = feed.knowledge(feed.newest());
+    if (knowledge.epoch() > 0) {
+      recent.add(new Sample(now, knowledge.epoch()));
+    }
+    long floor = recent.isEmpty() ? 0 : recent.getFirst().epoch;
+    while (recent.size() > 1 && now - recent.getFirst().atNanos > SHORT_QUERY_NANOS) {
+      recent.removeFirst();
+    }
+    ToCoordinator status =
+        new ToCoordinator.GatewayStatus(
+            platform.network().self(),
+            incarnation,
+            ++sequence,
+            knowledge,
+            floor,
+            Stream.concat(Stream.of(confirmingEpoch), held.keySet().stream())
+                .filter(epoch -> epoch > 0)
+                .distinct()
+                .sorted()
+                .toList());
+    roster
+        .get()
+        .coordinators()
+        .forEach(node -> platform.network().send(node, Channel.COORDINATOR, status));
+  }
+}

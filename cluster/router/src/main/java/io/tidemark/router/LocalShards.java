@@ -1,0 +1,23 @@
+package io.tidemark.router;
+
+import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.TableDirectory;
+import io.tidemark.types.Stamp;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas that this process holds, which a gateway reads in place.
+ *
+ * @param directory gives that of the store which is open at the moment, if one is
+ */
+public record LocalShards(Readers readers, Supplier<@Nullable TableDirectory> directory) {
+  /** For a node that is no worker. */
+  public static final LocalShards NONE = new LocalShards((_, _) -> null, () -> null);
+
+  /** Opens replicas. */
+  public interface Readers {
+    /** Returns a reader of a committed epoch, or null if there is no replica here that holds it. */
+    @Nullable ShardReader snapshot(int shard, Stamp stamp);
+  }
+}

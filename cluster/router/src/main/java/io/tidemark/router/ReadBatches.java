@@ -1,0 +1,240 @@
+package io.tidemark.router;
+
+import io.tidemark.protocol.ShardRequest;
+import io.tidemark.protocol.ShardResponse;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.Stamp;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the point reads that one thread makes in a row as one message for each worker. Those that a
+ * worker declines go to the {@link ReadRouter}. Those that it is slow with go to other replicas as
+ * well, again in batches and ever more rarely, so that slow workers do not get more work. Safe from
+ * any thread.
+ */
+final class ReadBatches {
+  private static final int MAX_READS = 256;
+  private static final long PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long SHUN_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Network network;
+  private final Clock clock;
+  private final EpochFeed feed;
+  private final Lease lease;
+  private final PressureGauge gauge;
+  private final ReadRouter router;
+  private final WorkerLoads loads;
+  private final AtomicLong ids;
+  private final Map<Long, Batch> pending = new ConcurrentHashMap<>();
+
+  @SuppressWarnings(
+      "ThreadLocalUsage") // It is empty between calls, and a process may be many nodes.
+  private final ThreadLocal<@Nullable Gathering> gathering = new ThreadLocal<>();
+
+  /** Workers that have let a batch wait, and when that was last noticed. */
+  private final Map<NodeId, Long> shunned = new ConcurrentHashMap<>();
+
+  /** Batches that are being filled, with reads that were first asked for at one moment. */
+  private final class Gathering {
+    final long sinceNanos;
+    final Map<NodeId, Batch> open = new LinkedHashMap<>();
+
+    Gathering(long sinceNanos) {
+      this.sinceNanos = sinceNanos;
+    }
+
+    void add(Stamp stamp, int shard, byte[] request, CompletableFuture<byte[]> result) {
+      NodeId worker = choose(feed.placement().shards().get(shard).inSync());
+      if (worker == null) {
+        router.takeOver(stamp, shard, request, result);
+        return;
+      }
+      Batch batch = open.get(worker);
+      if (batch == null
+          || batch.results.size() == MAX_READS
+          || !batch.reads.stamp().equals(stamp)) {
+        if (batch != null) {
+          batch.send();
+        }
+        batch = new Batch(worker, stamp, sinceNanos);
+        open.put(worker, batch);
+      }
+      batch.reads.shards().add(shard);
+      batch.reads.requests().add(request);
+      batch.results.add(result);
+    }
+
+    void send() {
+      open.values().forEach(Batch::send);
+    }
+
+    /**
+     * A message costs many times what a read does, so a worker that gets one anyway comes first.
+     * This node is never chosen: its replica has just failed to answer in place.
+     */
+    private @Nullable NodeId choose(List<NodeId> replicas) {
+      Batch smallest = null;
+      for (NodeId replica : replicas) {
+        Batch batch = shunned.containsKey(replica) ? null : open.get(replica);
+        if (batch != null && (smallest == null || batch.results.size() < smallest.results.size())) {
+          smallest = batch;
+        }
+      }
+      if (smallest != null) {
+        return smallest.worker;
+      }
+      NodeId best = null;
+      NodeId fallback = null;
+      long first = ids.get();
+      for (int i = 0; i < replicas.size(); i++) {
+        NodeId replica = replicas.get(Math.floorMod(first + i, replicas.size()));
+        if (!replica.equals(network.self()) && !network.isUnreachable(replica, Channel.REQUEST)) {
+          if (!shunned.containsKey(replica)
+              && (best == null || loads.isClearlyBusier(best, replica))) {
+            best = replica;
+          }
+          fallback = fallback == null ? replica : fallback;
+        }
+      }
+      if (best != null) {
+        return best;
+      }
+      // A replica here is better than a slow one elsewhere.
+      return replicas.contains(network.self()) ? null : fallback;
+    }
+  }
+
+  private final class Batch {
+    final NodeId worker;
+    final ShardRequest.Reads reads;
+    final Snapshot.Hold hold;
+    final List<CompletableFuture<byte[]>> results = new ArrayList<>();
+    final long sinceNanos;
+    private long overdueNanos;
+
+    /** Whether its reads have been passed on, so that its answer is only a bonus. */
+    private final AtomicBoolean passedOn = new AtomicBoolean();
+
+    Batch(NodeId worker, Stamp stamp, long sinceNanos) {
+      this.worker = worker;
+      this.sinceNanos = sinceNanos;
+      reads =
+          new ShardRequest.Reads(
+              ids.incrementAndGet(), stamp, new ArrayList<>(), new ArrayList<>());
+      hold = lease.hold(stamp.epoch());
+    }
+
+    void send() {
+      long now = clock.nanos();
+      overdueNanos = now + Math.max(PATIENCE_NANOS, (now - sinceNanos) / 2);
+      pending.put(reads.id(), this);
+      network.send(worker, Channel.REQUEST, reads);
+    }
+
+    void finish(List<byte[]> answers) {
+      for (int i = 0; i < answers.size(); i++) {
+        if (answers.get(i).length > 0) {
+          results.get(i).complete(answers.get(i));
+        }
+      }
+      passOn(router::takeOver);
+    }
+
+    void tick(long now) {
+      if (now - sinceNanos > ReadRouter.POINT_DEADLINE_NANOS) {
+        pending.remove(reads.id());
+        passOn((_, shard, _, result) -> result.completeExceptionally(ReadRouter.unanswered(shard)));
+      } else if (now - overdueNanos > 0 && !passedOn.get()) {
+        shunned.put(worker, now);
+        Gathering again = new Gathering(sinceNanos);
+        passOn(again::add);
+        again.send();
+      }
+    }
+
+    private void passOn(Taker taker) {
+      if (passedOn.compareAndSet(false, true)) {
+        try (hold) {
+          for (int i = 0; i < results.size(); i++) {
+            if (!results.get(i).isDone()) {
+              taker.take(
+                  reads.stamp(), reads.shards().get(i), reads.requests().get(i), results.get(i));
+            }
+          }
+        }
+      }
+    }
+  }
+
+  private interface Taker {
+    void take(Stamp stamp, int shard, byte[] request, CompletableFuture<byte[]> result);
+  }
+
+  ReadBatches(
+      Platform platform, EpochFeed feed, Lease lease, PressureGauge gauge, ReadRouter router) {
+    this.network = platform.network();
+    this.clock = platform.clock();
+    this.feed = feed;
+    this.lease = lease;
+    this.gauge = gauge;
+    this.router = router;
+    this.loads = new WorkerLoads(clock);
+    this.ids = new AtomicLong(platform.newRandom().nextLong());
+  }
+
+  /** Works as {@link Cluster#gatheringReads} does. */
+  void gather(Runnable work) {
+    Gathering batches = new Gathering(clock.nanos());
+    gathering.set(batches);
+    try {
+      work.run();
+    } finally {
+      gathering.set(null);
+      batches.send();
+    }
+  }
+
+  CompletableFuture<byte[]> read(Stamp stamp, int shard, byte[] request) {
+    Gathering batches = gathering.get();
+    if (batches == null) {
+      return router.read(stamp, shard, request);
+    }
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    batches.add(stamp, shard, request, result);
+    return result;
+  }
+
+  void receive(ShardResponse.Answers response) {
+    if (response.strained()) {
+      gauge.workerIsStrained();
+    }
+    Batch batch = pending.remove(response.id());
+    if (batch != null) {
+      // Among few workers, all reads would swing to whichever is least busy at the moment.
+      if (!feed.placement().grid().isDirect()) {
+        loads.heard(batch.worker, response.busyPercent());
+      }
+      batch.finish(response.answers());
+    }
+  }
+
+  void tick() {
+    long now = clock.nanos();
+    loads.forgetOld();
+    shunned.values().removeIf(sinceNanos -> now - sinceNanos > SHUN_NANOS);
+    List.copyOf(pending.values()).forEach(batch -> batch.tick(now));
+  }
+}

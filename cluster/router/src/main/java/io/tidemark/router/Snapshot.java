@@ -1,0 +1,42 @@
+package io.tidemark.router;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.ViewError;
+import io.tidemark.query.ShardAccess;
+import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One committed epoch of all tables. It stays readable for a second or so unless it is held. */
+public interface Snapshot extends ShardAccess {
+  long epoch();
+
+  /** Returns the epoch's timestamp, which is what {@code now()} gives. */
+  long timeMicros();
+
+  Catalog catalog();
+
+  /** Returns the failures of views that exist at this epoch. Usually there are none. */
+  List<ViewError> errors();
+
+  /** Returns how far a relation's rows trail the sources that feed it, by now. */
+  Duration staleness(RelationId relation);
+
+  /** Returns the rows of a system table that is not stored in shards. */
+  CompletableFuture<Batch> rows(Relation.Virtual table);
+
+  /** Returns, encoded, what a new cluster's coordinators need to go on from this epoch. */
+  byte[] origin();
+
+  /** Keeps the epoch readable until the hold is closed: for transactions and for all that scans. */
+  Hold hold();
+
+  /** A claim on an epoch. */
+  interface Hold extends AutoCloseable {
+    @Override
+    void close();
+  }
+}

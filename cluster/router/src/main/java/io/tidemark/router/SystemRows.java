@@ -1,0 +1,185 @@
+package io.tidemark.router;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SystemRelations;
+import io.tidemark.protocol.ClusterReport;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.DoubleVector;
+import io.tidemark.types.Interval;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.ObjectVector;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.Vector;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the rows of the system tables that are not stored in shards. */
+final class SystemRows {
+  private static final Map<RelationId, Function<ClusterReport, Batch>> REPORTED =
+      Map.of(
+          SystemRelations.NODES.id(),
+          SystemRows::nodes,
+          SystemRelations.SOURCES.id(),
+          SystemRows::sources,
+          SystemRelations.PROGRESS.id(),
+          SystemRows::progress,
+          SystemRelations.DECISIONS.id(),
+          SystemRows::decisions,
+          SystemRelations.STORAGE.id(),
+          SystemRows::storage,
+          SystemRelations.PINS.id(),
+          SystemRows::pins,
+          SystemRelations.BUILDS.id(),
+          SystemRows::builds);
+
+  private SystemRows() {}
+
+  static Batch sourceOffsets(CommittedEpoch epoch, Catalog catalog) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    epoch
+        .sources()
+        .forEach((source, progress) -> {
+          if (catalog.get(source).building()) {
+            return;
+          }
+          String name = catalog.get(source).name();
+          for (int partition = 0; partition < progress.offsets().length; partition++) {
+            rows.add(row(name, partition, progress.offsets()[partition]));
+          }
+        });
+    return batch(SystemRelations.SOURCE_OFFSETS, rows);
+  }
+
+  /** Returns the rows of a table that describes the present rather than an epoch. */
+  static Batch of(Relation.Virtual table, ClusterReport report) {
+    return requireNonNull(REPORTED.get(table.id())).apply(report);
+  }
+
+  private static Batch progress(ClusterReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (ClusterReport.Progress worker : report.progress()) {
+      ToCoordinator.Work work = worker.work();
+      rows.add(
+          row(
+              worker.node(),
+              worker.holdsBack(),
+              work.activity().step(),
+              work.activity().shard(),
+              work.activity().operator(),
+              joined(work.waitingFor().nodes()),
+              Math.round(100 * worker.busy()),
+              worker.weight(),
+              joined(work.hotShards().keySet())));
+    }
+    return batch(SystemRelations.PROGRESS, rows);
+  }
+
+  private static Batch decisions(ClusterReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    report.decisions().forEach(made -> rows.add(row(made.name(), made.node(), made.value())));
+    return batch(SystemRelations.DECISIONS, rows);
+  }
+
+  private static Batch storage(ClusterReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    report
+        .storage()
+        .forEach(held ->
+            rows.add(
+                row(
+                    held.node(),
+                    held.relation(),
+                    held.purpose(),
+                    held.memoryBytes(),
+                    held.diskBytes())));
+    return batch(SystemRelations.STORAGE, rows);
+  }
+
+  private static Batch pins(ClusterReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    report.pins().forEach(pin -> rows.add(row(pin.epoch(), pin.holder())));
+    return batch(SystemRelations.PINS, rows);
+  }
+
+  private static @Nullable String joined(Collection<?> items) {
+    return items.isEmpty()
+        ? null
+        : items.stream().map(Object::toString).collect(Collectors.joining(","));
+  }
+
+  private static Batch nodes(ClusterReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (ClusterReport.NodeReport node : report.nodes()) {
+
+      rows.add(
+          row(
+              node.node(),
+              joined(node.roles()),
+              node.state(),
+              node.leader(),
+              node.shardsLed(),
+              node.replicasInSync(),
+              node.detail()));
+    }
+    return batch(SystemRelations.NODES, rows);
+  }
+
+  private static Batch sources(ClusterReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    report
+        .sources()
+        .forEach(source ->
+            rows.add(row(source.name(), source.state(), source.lagEvents(), source.error())));
+    return batch(SystemRelations.SOURCES, rows);
+  }
+
+  private static Batch builds(ClusterReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (ClusterReport.BuildReport build : report.builds()) {
+      Long micros = build.microsLeft();
+      Interval timeLeft = micros == null ? null : new Interval(0, 0, micros / 100_000 * 100_000);
+      rows.add(
+          row(
+              build.name(),
+              build.partOf(),
+              build.progress(),
+              build.eventsLeft(),
+              build.shardsLeft(),
+              timeLeft));
+    }
+    return batch(SystemRelations.BUILDS, rows);
+  }
+
+  static @Nullable Object[] row(@Nullable Object... values) {
+    return values;
+  }
+
+  static Batch batch(Relation table, List<@Nullable Object[]> rows) {
+    Vector[] columns = Batch.vectorsOf(table.types());
+    for (@Nullable Object[] row : rows) {
+      for (int i = 0; i < columns.length; i++) {
+        Object value = row[i];
+        switch (value) {
+          case null -> columns[i].addNull();
+          case Boolean truth -> ((LongVector) columns[i]).add(truth ? 1 : 0);
+          case Double share -> ((DoubleVector) columns[i]).add(share);
+          case Interval span -> ((ObjectVector) columns[i]).add(span);
+          case Number number -> ((LongVector) columns[i]).add(number.longValue());
+          default -> ((BytesVector) columns[i]).add(value.toString());
+        }
+      }
+    }
+    return new Batch(columns, rows.size());
+  }
+}

@@ -1,0 +1,114 @@
+package io.tidemark.router;
+
+import io.tidemark.dataflow.Dataflow;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.ShardResponse;
+import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Sends users' writes to the leader of their shard, and confirms each once all queries see it. */
+final class UserWrites {
+  private static final long MAX_WRITE_BYTES_IN_FLIGHT =
+      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
+
+  /** Workers take about this long to enter a new generation. */
+  private static final Duration RECOVERY = Duration.ofMillis(100);
+
+  private final Cluster cluster;
+  private final Platform platform;
+  private final Loop loop;
+  private final EpochFeed feed;
+  private final Visibility visibility;
+  private final Runnable onUse;
+  private final Requester requester;
+  private final AtomicLong writeBytesInFlight = new AtomicLong();
+  private @Nullable NodeId sequencer;
+  private long generation;
+
+  UserWrites(
+      Cluster cluster,
+      Platform platform,
+      Loop loop,
+      EpochFeed feed,
+      Visibility visibility,
+      Runnable onUse) {
+    this.cluster = cluster;
+    this.platform = platform;
+    this.loop = loop;
+    this.feed = feed;
+    this.visibility = visibility;
+    this.onUse = onUse;
+    requester = new Requester(platform, Duration.ofSeconds(1));
+  }
+
+  CompletableFuture<byte[]> write(byte[] request, @Nullable RelationId build) {
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    if (writeBytesInFlight.getAndAdd(request.length) > MAX_WRITE_BYTES_IN_FLIGHT) {
+      result.completeExceptionally(
+          new SqlException(
+              SqlState.INSUFFICIENT_RESOURCES, "too many writes are waiting; try again later"));
+    } else {
+      // Otherwise this would run on the caller's thread whenever the confirmation is first.
+      var _ =
+          cluster
+              .confirmed(loop)
+              .whenCompleteAsync(
+                  (_, failure) -> {
+                    if (failure == null) {
+                      new WriteCall(loop, platform.clock(), this::submit, result)
+                          .start(request, build);
+                    } else {
+                      result.completeExceptionally(failure);
+                    }
+                  },
+                  loop);
+    }
+    return result.whenComplete((_, _) -> writeBytesInFlight.addAndGet(-request.length));
+  }
+
+  void acknowledge(ShardResponse.Written written) {
+    CompletableFuture<byte[]> result = requester.settle(written.id(), written.outcome());
+    if (result != null) {
+      var _ =
+          visibility
+              .await(snapshot -> snapshot.epoch() >= written.epoch(), Outcomes.UNKNOWN)
+              .whenComplete((_, failure) ->
+                  Outcomes.complete(
+                      result, failure == null ? written.outcome() : Outcomes.UNKNOWN));
+    }
+  }
+
+  /** Sends the open writes again soon, if the placement has a new generation or leader for them. */
+  void follow(Placement placement) {
+    NodeId leader =
+        placement.shards().isEmpty()
+            ? null
+            : placement.shards().get(Dataflow.SINGLETON_SHARD).leader();
+    if (placement.generation() != generation || !Objects.equals(leader, sequencer)) {
+      generation = placement.generation();
+      sequencer = leader;
+      requester.resendWithin(RECOVERY);
+    }
+  }
+
+  void tick() {
+    requester.tick();
+  }
+
+  private CompletableFuture<byte[]> submit(byte[] request, @Nullable RelationId build) {
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    onUse.run();
+    requester.submit(
+        new WriteSender(platform.network(), feed, request, build), Outcomes.UNKNOWN, answer);
+    return answer;
+  }
+}

@@ -1,0 +1,153 @@
+package io.tidemark.server.node;
+
+import io.tidemark.connectors.standard.StandardConnectors;
+import io.tidemark.consensus.ReplicatedLogs;
+import io.tidemark.coordinator.RestorePointFile;
+import io.tidemark.gateway.Gateway;
+import io.tidemark.gateway.GatewayLimits;
+import io.tidemark.protocol.Role;
+import io.tidemark.router.Cluster;
+import io.tidemark.runtime.Affinity;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.net.Creation;
+import io.tidemark.runtime.system.SystemPlatform;
+import io.tidemark.server.backup.Restore;
+import io.tidemark.server.http.HttpPort;
+import io.tidemark.storage.node.BulkLoader;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** One node in this process, on real sockets and disks. */
+public final class Node implements AutoCloseable {
+  /** How long a stopping gateway waits for statements and transactions to end. */
+  private static final Duration SESSION_GRACE = Duration.ofSeconds(4);
+
+  /** The disk's reserve must hold the epochs under way, whose size the memory bounds. */
+  private static final int MEMORY_PER_RESERVED_BYTE = 64;
+
+  private static final long MAX_DISK_RESERVE_BYTES = 128 << 20;
+
+  private final SystemPlatform platform;
+  private final StandardConnectors connectors;
+  private final NodeLifecycle lifecycle;
+  private final Optional<Gateway> gateway;
+  private final Optional<HttpPort> http;
+
+  private Node(
+      SystemPlatform platform,
+      StandardConnectors connectors,
+      NodeLifecycle lifecycle,
+      Optional<Gateway> gateway,
+      Optional<HttpPort> http) {
+    this.http = http;
+    this.platform = platform;
+    this.connectors = connectors;
+    this.lifecycle = lifecycle;
+    this.gateway = gateway;
+  }
+
+  /** Prepares a coordinator's empty folder for a new cluster. */
+  public static void format(NodeConfig config) {
+    try (SystemPlatform platform = platform(config)) {
+      ReplicatedLogs.create(platform.disk(), List.copyOf(config.coordinators().keySet()));
+      long random = platform.newRandom().nextLong();
+      platform.recordCreation(
+          known -> known.foundedBy(config.name(), config.coordinators().keySet(), random));
+    }
+  }
+
+  /**
+   * Fills a new node's folder from a backup: as a worker, with one of several shares, counted from
+   * 0.
+   */
+  public static void restore(NodeConfig config, Restore backup, int share, int shares) {
+    try (SystemPlatform platform = platform(config)) {
+      platform.recordCreation(_ -> Creation.restoredFrom(backup.backupId()));
+      if (config.roles().contains(Role.COORDINATOR)) {
+        RestorePointFile.write(platform.disk(), backup.origin());
+      }
+      if (config.roles().contains(Role.WORKER)) {
+        backup.load(new BulkLoader(platform.disk()), share, shares);
+      }
+    }
+  }
+
+  /** Starts the node. It serves queries once it has caught up with the cluster. */
+  public static Node start(
+      NodeConfig config, Optional<InetSocketAddress> httpAddress, boolean warmedUp) {
+    SystemPlatform platform = platform(config);
+    try {
+      platform.keepDiskReserve(
+          Math.min(config.memoryBytes() / MEMORY_PER_RESERVED_BYTE, MAX_DISK_RESERVE_BYTES));
+      NodeLifecycle lifecycle = new NodeLifecycle(platform, config);
+      StandardConnectors connectors = new StandardConnectors(platform);
+      Optional<Cluster> client = Roles.start(config, platform, connectors, lifecycle, warmedUp);
+      Optional<Gateway> gateway =
+          client.map(cluster ->
+              Gateway.start(
+                  cluster,
+                  config.sqlAddress(),
+                  GatewayLimits.of(config.lanes(), config.roles().contains(Role.WORKER))
+                      .on(Affinity.shareOf(config.name().name(), config.lanes())),
+                  config.credentials() == null ? null : config.credentials().security(),
+                  StandardConnectors::validate));
+      gateway.ifPresent(sql -> platform.network().readOn(Channel.CONFIRMED, sql.firstLoop()));
+      gateway.ifPresent(sql -> sql.whenCrowded(platform::yieldToQueries));
+      HttpPort.Sql sql =
+          client
+              .map(cluster -> new HttpPort.Sql(config.name(), cluster, config.sqlAddress()))
+              .orElse(null);
+      return new Node(
+          platform,
+          connectors,
+          lifecycle,
+          gateway,
+          httpAddress.map(address -> new HttpPort(address, platform, sql, config.credentials())));
+    } catch (RuntimeException e) {
+      platform.close();
+      throw e;
+    }
+  }
+
+  /** Returns when an operator has removed the node from its cluster. */
+  public void awaitRemoval() {
+    lifecycle.removed().join();
+  }
+
+  /** Hands the node's duties over and lets its sessions end, and then stops it. */
+  public void retire() {
+    platform.announceStop();
+    lifecycle.leave().join();
+    try {
+      if (gateway.isPresent()) {
+        gateway.get().retire(SESSION_GRACE);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    close();
+  }
+
+  /** Stops the node. Nothing needs saving first: all that was confirmed is on disk. */
+  @Override
+  public void close() {
+    http.ifPresent(HttpPort::close);
+    gateway.ifPresent(Gateway::close);
+    platform.close();
+    connectors.close();
+  }
+
+  private static SystemPlatform platform(NodeConfig config) {
+    return new SystemPlatform(
+        new SystemPlatform.Settings(
+            config.name(),
+            config.clusterId(),
+            config.listen(),
+            config.advertise(),
+            config.dataDir(),
+            config.credentials() == null ? null : config.credentials().peerTls(),
+            ProtocolVersion.CURRENT));
+  }
+}

@@ -1,0 +1,61 @@
+package io.tidemark.server.node;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.coordinator.Coordinator;
+import io.tidemark.coordinator.placement.PlacementManager;
+import io.tidemark.protocol.Role;
+import io.tidemark.router.Cluster;
+import io.tidemark.router.ClusterClient;
+import io.tidemark.router.LocalShards;
+import io.tidemark.runtime.Platform;
+import io.tidemark.worker.Worker;
+import io.tidemark.worker.status.WorkerSettings;
+import java.util.Optional;
+
+/** Starts a node's roles on any platform, real or simulated. */
+public final class Roles {
+  /** What a process needs beside its heap and store: compiled code, classes, stacks and buffers. */
+  private static final long JVM_BYTES = 256 << 20;
+
+  /** On top of that, the collector's tables and the network's buffers grow with the budget. */
+  private static final int MEMORY_PER_JVM_BYTE = 32;
+
+  private Roles() {}
+
+  /** Starts the roles, and returns the connection to the cluster if the node is a gateway. */
+  public static Optional<Cluster> start(
+      NodeConfig config,
+      Platform platform,
+      Connectors connectors,
+      NodeLifecycle lifecycle,
+      boolean warmedUp) {
+    lifecycle.start(() ->
+        Coordinator.start(
+            platform,
+            config.coordinators(),
+            config.lostCoordinators(),
+            connectors,
+            new PlacementManager.Formation(
+                config.shards(), config.workers(), config.groupedFrom())));
+    LocalShards localShards = LocalShards.NONE;
+    if (config.roles().contains(Role.WORKER)) {
+      long memory = config.memoryBytes();
+      long jvmBytes = Runtime.getRuntime().maxMemory() + JVM_BYTES + memory / MEMORY_PER_JVM_BYTE;
+      long storeBytes = Math.max(memory / 8, memory - jvmBytes);
+      WorkerSettings settings =
+          new WorkerSettings(
+              lifecycle::roster,
+              config.advertise(),
+              config.machine(),
+              config.zone(),
+              config.lanes(),
+              storeBytes,
+              warmedUp);
+      Worker worker = Worker.start(platform, settings, connectors);
+      localShards = new LocalShards(worker::snapshotInMemory, worker::directory);
+    }
+    return config.roles().contains(Role.GATEWAY)
+        ? Optional.of(ClusterClient.start(platform, lifecycle::roster, localShards))
+        : Optional.empty();
+  }
+}

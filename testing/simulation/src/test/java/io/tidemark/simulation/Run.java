@@ -1,0 +1,186 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.fakes.Simulation;
+import io.tidemark.protocol.NodeVerb;
+import io.tidemark.router.Snapshot;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
+
+/** One seed: a cluster under load and faults, and then healed. */
+final class Run {
+  private static final Duration FAULTS_FOR = Duration.ofSeconds(40);
+  private static final Duration RECOVERS_WITHIN = Duration.ofSeconds(60);
+
+  private final Simulation simulation;
+  private final Bank bank = new Bank();
+  private final Referee referee = new Referee(bank);
+  private final SimulatedCluster cluster;
+  private final Clients clients;
+  private final Nemesis nemesis;
+
+  /** What a run did, which the seed alone decides. */
+  record Summary(
+      int epochsChecked,
+      int writesConfirmed,
+      int versionsServed,
+      int stepsServed,
+      int nodeChanges,
+      List<String> faults,
+      Duration took) {}
+
+  private Run(long seed, SimulatedCluster.Shape shape) {
+    simulation = new Simulation(seed);
+    cluster = new SimulatedCluster(simulation, shape, bank.logs);
+    nemesis = new Nemesis(simulation, cluster, bank);
+    clients = new Clients(simulation, cluster, bank, referee, nemesis::wasDiskFullLately);
+    simulation.afterEveryStep(referee::rule);
+    if (LoggerFactory.getLogger(Run.class).isInfoEnabled()) {
+      simulation.afterEveryStep(() -> MDC.put("simulation", simulation.now().toString()));
+    }
+  }
+
+  static Summary of(long seed) {
+    return of(seed, SimulatedCluster.Shape.small(3 + (int) (seed % 3)));
+  }
+
+  /** Runs a cluster that is just large enough for groups of three or four. */
+  static Summary inGroups(long seed) {
+    return of(seed, new SimulatedCluster.Shape(9 + (int) (seed % 3), 14, 2, 1));
+  }
+
+  /** Drains and refills one node after another all the time, so that faults meet moves. */
+  static Summary whileMoving(long seed) {
+    boolean grouped = seed % 4 == 3;
+    Run run =
+        new Run(
+            seed,
+            grouped
+                ? new SimulatedCluster.Shape(10, 14, 2, 1)
+                : SimulatedCluster.Shape.small(4 + (int) (seed % 4)));
+    run.nemesis.keepWorkMoving();
+    return play(run);
+  }
+
+  private static Summary of(long seed, SimulatedCluster.Shape shape) {
+    return play(new Run(seed, shape));
+  }
+
+  private static Summary play(Run run) {
+    try {
+      return run.play();
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError(
+          "%s failed after %s"
+              .formatted(run.simulation, String.join("\n  ", run.nemesis.history())),
+          e);
+    }
+  }
+
+  private Summary play() {
+    eventually("the first epoch", Session::latest);
+    Bank.SCHEMA.forEach(sql -> await(sql, session().define(sql)));
+    await("the counter's row", session().write("INSERT INTO counter VALUES ($1, 0)", 1));
+    CompletableFuture<Snapshot> ready = session().latest();
+    await("the first read", ready);
+    clients.start(ready.join().epoch());
+    nemesis.start();
+    simulation.runFor(FAULTS_FOR);
+
+    nemesis.heal();
+    simulation.runFor(Duration.ofSeconds(7));
+    clients.stop();
+    Duration deadline = simulation.now().plus(RECOVERS_WITHIN);
+    putAllNodesBack();
+    bank.logs.forEach((source, log) ->
+        IntStream.range(0, log.ends().length)
+            .forEach(partition ->
+                eventually(
+                    "all events",
+                    session ->
+                        session
+                            .cluster()
+                            .waitForOffset(source, partition, log.ends()[partition] - 1))));
+    assertThat(simulation.now())
+        .as("when all nodes and events were in")
+        .isLessThanOrEqualTo(deadline);
+    eventually(
+        "every copy",
+        session ->
+            session
+                .latest()
+                .thenCompose(snapshot ->
+                    session.query(
+                        "SELECT name, state, detail FROM tidemark.nodes WHERE state <> 'up'",
+                        snapshot))
+                .thenAccept(states -> {
+                  if (!states.isEmpty()) {
+                    throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "nodes are " + states);
+                  }
+                }));
+    for (SimulatedNode node : simulation.nodes()) {
+      Session session = cluster.sessionOn(node);
+      Referee.Floor floor = referee.floor();
+      await(
+          "a read on " + node.id(),
+          session.latest().thenCompose(snapshot -> clients.readAll(session, snapshot, floor)));
+    }
+    List.copyOf(clients.pins())
+        .forEach(epoch -> await("pinned epoch " + epoch, clients.readPin(session(), epoch)));
+    return new Summary(
+        referee.epochsChecked(),
+        referee.notesConfirmed(),
+        referee.versions.servedCount(),
+        referee.migrations.servedCount(),
+        nemesis.changesDone(),
+        nemesis.history(),
+        simulation.now());
+  }
+
+  private void putAllNodesBack() {
+    List<NodeId> all = simulation.nodes().stream().map(SimulatedNode::id).toList();
+    simulation.await("nodes that are stopping", RECOVERS_WITHIN, cluster::allRun);
+    await(
+        "all nodes to be in service",
+        session().cluster().administer(NodeVerb.ADD_NODES.name(), all));
+    simulation.await("nodes that were removed", RECOVERS_WITHIN, cluster::allRun);
+  }
+
+  private Session session() {
+    return cluster.anySession();
+  }
+
+  private void await(String what, CompletableFuture<?> operation) {
+    simulation.await(what, RECOVERS_WITHIN, operation::isDone);
+    operation.join();
+  }
+
+  /** Repeats an operation for as long as it fails with the code that says to try again. */
+  private void eventually(String what, Function<Session, CompletableFuture<?>> operation) {
+    Duration deadline = simulation.now().plus(RECOVERS_WITHIN);
+    while (true) {
+      try {
+        await(what, operation.apply(session()));
+        return;
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof SqlException cause
+                && cause.state() == SqlState.CANNOT_CONNECT_NOW)
+            || simulation.now().compareTo(deadline) > 0) {
+          throw new AssertionError("waited in vain for " + what, e);
+        }
+        simulation.runFor(Duration.ofMillis(500));
+      }
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.fakes.Simulation;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.router.Snapshot;
+import io.tidemark.runtime.Channel;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** An index or an upsert source that keeps failing is set aside, and all else goes on. */
+class SettingAsideTest {
+  private static final long START_MILLIS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+
+  private final Simulation simulation = new Simulation(1);
+  private final Bank bank = new Bank();
+  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, bank.logs);
+
+  SettingAsideTest() {
+    simulation.runFor(Duration.ofSeconds(3));
+    await(session().define("CREATE TABLE notes (id BIGINT PRIMARY KEY, topic BIGINT)"));
+  }
+
+  @Test
+  void queriesDoWithoutASuspendedIndex() {
+    await(session().define("CREATE INDEX by_topic ON notes (topic)"));
+    await(session().write("INSERT INTO notes VALUES ($1, 7)", 1));
+    RelationId index = await(session().latest()).catalog().find("by_topic").orElseThrow().id();
+    for (long generation = 0; generation < 6; generation++) {
+      report(new ToCoordinator.ViewFailed(generation, index, "it is broken"));
+    }
+
+    await(session().write("INSERT INTO notes VALUES ($1, 7)", 2));
+    assertThat(query("SELECT suspended FROM tidemark.relations WHERE name = 'by_topic'"))
+        .containsExactly("it is broken");
+    assertThat(query("SELECT id FROM notes WHERE topic = 7")).containsExactly("1", "2");
+    await(session().define("DROP INDEX by_topic"));
+  }
+
+  /** The simulated reader knows nothing of upserts, so its events lack columns that they need. */
+  @Test
+  void anUpsertSourceWhoseEventsBreakItsOperatorIsStopped() {
+    await(
+        session()
+            .define(
+                """
+                CREATE SOURCE cheques (payer BIGINT PRIMARY KEY, payee BIGINT, amount BIGINT)
+                WITH (connector = 'simulated', envelope = 'upsert')\
+                """));
+    await(session().define("CREATE MATERIALIZED VIEW payers AS SELECT count(*) FROM cheques"));
+    for (int i = 0; i < 20; i++) {
+      bank.logs
+          .get("cheques")
+          .append(simulation.random(), START_MILLIS + simulation.now().toMillis());
+    }
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(query("SELECT state, error FROM tidemark.sources"))
+        .singleElement()
+        .asString()
+        .startsWith("stopped internal error");
+    assertThat(await(session().write("INSERT INTO notes VALUES ($1, 7)", 1))).isOne();
+    await(session().define("DROP SOURCE cheques CASCADE"));
+  }
+
+  private void report(ToCoordinator.ViewFailed failure) {
+    for (SimulatedNode node : simulation.nodes()) {
+      simulation
+          .nodes()
+          .getFirst()
+          .platform()
+          .network()
+          .send(node.id(), Channel.COORDINATOR, failure);
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private List<String> query(String sql) {
+    Snapshot latest = await(session().latest());
+    return await(session().query(sql, latest));
+  }
+
+  private <T> T await(CompletableFuture<T> operation) {
+    simulation.await("a statement", Duration.ofSeconds(30), operation::isDone);
+    return operation.join();
+  }
+
+  private Session session() {
+    return cluster.sessionOn(simulation.nodes().getFirst());
+  }
+}
