@@ -1,94 +1,168 @@
 # Journal
 
-One file for each key design decision: the problem, the options with their numbers, the choice, and
-what went wrong.
+The journal says why Tidemark is built as it is. Each page covers one design decision. It opens with the problem and today's choice, and
+then gives the options with their numbers, what failed, and the wrong guesses. [The manual](../README.md) describes the product itself.
 
-## Foundations
+To begin, read [the starting points](starting-points.md), [committing an epoch](commit-and-recovery.md) and [the shard store](shard-store.md).
 
-- [Starting points: what we take from barrier snapshots and epoch-versioned storage](starting-points.md)
-- [Committing an epoch, and recovering from a failure](commit-and-recovery.md)
-- [The Raft library: MicroRaft, not Ratis](raft-library.md)
-- [The restart rule](restart-rule.md)
-- [Keeping epochs rising across gateways](rising-epochs.md)
-- [Changing the coordinators](changing-coordinators.md)
-- [Recovery times](recovery-times.md)
-- [Who writes to a socket](network.md)
-- [How long an epoch is](epoch-length.md)
-- [What an epoch costs when little changes](idle-epochs.md)
-- [How users' writes run](user-writes.md)
-- [A schema for what the coordinators store](stored-schema.md)
+## Reading a page
+
+- Only the paragraph that begins **Today** is kept current. The rest records what was known when the decision was made, and links to
+  any later page that changed it.
+- Figures belong to the commit and the machine named beside them, so compare them only within a table. [Performance](../docs/performance.md)
+  has the current ones. A machine's *load* is its load average, and most machines here were virtual ones with 32 AMD EPYC cores.
+- Release 0.1.0 is commit d2c1bdf.
+- The [glossary](../docs/glossary.md) explains the terms, and [Marrowgate](../examples/marrowgate/README.md) the workloads: the main job,
+  the full and the standard load, the audit and the back office.
+- Many pages say *copy* for a replica and *build* for a backfill. Where they set *the leader* against *a replica*, they mean a shard's
+  leader and one of its two other replicas. A *parcel* is one message of the exchange.
+
+## Epochs and commits
+
+| Page | What was decided |
+| --- | --- |
+| [Starting points](starting-points.md) | Barriers cut the stream into epochs, queries read those epochs, and state lives in warm replicas rather than an object store. |
+| [Committing an epoch](commit-and-recovery.md) | One Raft record commits an epoch once its replicas are on disk, and a failure starts a new generation from the last commit. |
+| [Keeping epochs rising](rising-epochs.md) | A gateway confirms its epoch with a majority of the coordinators for each batch of queries, and trusts no clock. |
+| [How long an epoch is](epoch-length.md) | An epoch lasts 80 ms, and longer while the cluster trails. |
+| [What an idle epoch costs](idle-epochs.md) | An epoch costs only what changed, and a quiet cluster rests. |
+| [Bounding epochs in a backlog](backlogs.md) | Each epoch has a budget of events, and sources advance through a backlog together by record time. |
+
+## Coordinators and the network
+
+| Page | What was decided |
+| --- | --- |
+| [The Raft library](raft-library.md) | The commit log runs on MicroRaft and not on Ratis. |
+| [The restart rule](restart-rule.md) | A coordinator never trusts its own disk at a start, and catches up before it votes. |
+| [Changing the coordinators](changing-coordinators.md) | An entry ends the log's era, and the new coordinators start a Raft group of their own. |
+| [A schema for stored records](stored-schema.md) | The coordinators' records stay CBOR, and a checked-in schema fixes their names. |
+| [Who writes to a socket](network.md) | A sender writes a small message itself, without waking the network's thread. |
+
+## Failures, placement and scale
+
+| Page | What was decided |
+| --- | --- |
+| [Recovery times](recovery-times.md) | A restarted worker warms up on real events and takes its share in steps, because its return did more harm than its loss. |
+| [Losing a machine under load](losing-a-machine.md) | A recovery deals partitions by their cost, and workers warm up while they load their replicas. |
+| [Placing replicas](placement.md) | Runs of shards share their three workers, and go to the emptiest ones. |
+| [Moving work without a pause](moving-work.md) | Leads and partitions move at a barrier, under one rule. |
+| [Moving work off a slow worker](balancing.md) | Release 0.1.0 had four rules for that, which the one rule has replaced. |
+| [From 4 workers to 1,000](scaling.md) | From 96 workers on, rows and barriers travel through groups. |
 
 ## Storage
 
-- [The shard store](shard-store.md)
-- [An aggregate's state as the view's table](state-as-the-table.md)
-- [The write path: from a decoded batch to three disks](write-path.md)
-- [Eviction](eviction.md)
-- [Keeping a node within `--memory`](memory-budget.md)
-- [Long pins](archives.md)
-- [Each copy compacts for itself](who-compacts.md)
-- [Reading fsync and rename against the manual](fsync.md)
-- [Backup and restore](backup.md)
+| Page | What was decided |
+| --- | --- |
+| [The shard store](shard-store.md) | Every replica has indexed rows that change in place, and an undo log for recent epochs. |
+| [The write path](write-path.md) | Stored rows got smaller, and did not get a fixed word for each number. |
+| [Eviction](eviction.md) | A replica that does not fit keeps its latest rows in memory, over a stack of segments. |
+| [Long pins](archives.md) | A pin waits in the undo log, and then becomes a file. |
+| [Who compacts](who-compacts.md) | Each replica compacts for itself, because sharing segments saved little and cost much traffic. |
+| [Reading fsync and rename](fsync.md) | A file counts only once its folder is synced, and a failed fsync is never repeated. |
+| [Backup and restore](backup.md) | A client pages through a pinned epoch, and a restore writes those pages straight into segments. |
 
-## SQL and views
+## Operators of views
 
-- [The SQL front end](sql-frontend.md)
-- [Exact numerics at the speed of longs](numerics.md)
-- [Combining before the exchange](combining-before-the-exchange.md)
-- [Aggregates under retraction, and their errors](aggregates-under-retraction.md)
-- [Top-N when the leaders are the hottest rows](top-n.md)
-- [Keeping joins, top-N and expiry out of ordered tables](ordered-tables.md)
-- [Operators that store fewer keys and bytes](fewer-stored-bytes.md)
-- [Views in a small heap](views-in-a-small-heap.md)
-- [Operators whose work is far larger than their input](bounding-bursts.md)
-- [Joins and extremes that store less](cheaper-joins.md)
-- [An index is a hidden view](indexes.md)
-- [Reprocessing inside live epochs](reprocessing.md)
-- [History that Kafka no longer has](history-that-is-gone.md)
-- [Time zones](time-zones.md)
+| Page | What was decided |
+| --- | --- |
+| [An aggregate's state as the table](state-as-the-table.md) | A view stores only its aggregate's state, and computes its columns when it is read. |
+| [Combining before the exchange](combining-before-the-exchange.md) | Lanes add up rows in a small table, or send them in packed blocks where that saves little. |
+| [Aggregates under retraction](aggregates-under-retraction.md) | Each group keeps enough to take any row back exactly, with its error. |
+| [Top-N over hot rows](top-n.md) | Shards pass on only the changes before a shared threshold. |
+| [Avoiding ordered tables](ordered-tables.md) | Joins, rankings and expiry pack many rows into one hashed value. |
+| [Storing fewer keys and bytes](fewer-stored-bytes.md) | Over input that only grows, operators keep only the rows that can still matter. |
+| [Joins and extremes that store less](cheaper-joins.md) | A join reads an aggregate's own table, and `min` and `max` use a hash trie. |
+| [Ranking in place, and panes](ranking-in-place.md) | A ranking reads groups from its aggregate, and a hopping window copies sums rather than events. |
+| [Indexes](indexes.md) | An index is a hidden view. |
+
+## Changing a view
+
+| Page | What was decided |
+| --- | --- |
+| [Reprocessing](reprocessing.md) | A new version backfills inside the live epochs, and is published by one commit. |
+| [Replacing a view without its history](keeping-state.md) | A new version takes over the tables of every operator that it leaves unchanged. |
+| [History that Kafka no longer has](history-that-is-gone.md) | A replacement that would count fewer events fails, unless its statement says to discard them. |
+
+## SQL and writes
+
+| Page | What was decided |
+| --- | --- |
+| [The SQL front end](sql-frontend.md) | The binder and the optimiser are our own, and not Calcite's. |
+| [Exact numerics](numerics.md) | A numeric is a long with a scale, and a `BigDecimal` only where that overflows. |
+| [Infinite times and `NaN`](non-finite-values.md) | Such values have stand-ins that sort correctly and cost ordinary values nothing. |
+| [Time zones](time-zones.md) | The binder writes the session's zone into the plan. |
+| [Windows, percentiles and variances](windows-in-queries.md) | One sorting operator on the gateway computes windows and percentiles, and variances are exact sums. |
+| [PostgreSQL's system catalog](catalog-tables.md) | The catalog is ordinary tables, which the ordinary planner reads. |
+| [Users' writes](user-writes.md) | A lone statement runs on the latest rows, and a transaction is checked at its commit. |
+| [Upserts](upserts.md) | `ON CONFLICT` runs at the commit whenever its client cannot tell the difference. |
+| [Large writes](staging-large-writes.md) | Rows are staged, and then applied over several epochs under a table lock. |
+| [DDL together with writes](atomic-ddl.md) | New relations stay hidden until the commit record of their transaction's writes publishes them. |
 
 ## Input
 
-- [Reading Kafka](kafka-reading.md)
-- [One reader for all of a worker's lanes, within one budget](sharing-readers.md)
-- [Decoding JSON](json-decoding.md)
-- [Events that are not the row, and keys](wrapped-events.md)
-- [Avro by way of JSON, and logging in to brokers](avro.md)
-- [Which record of an upsert key wins](upsert-order.md)
-- [CSV and JSON as people write them](untidy-input.md)
+| Page | What was decided |
+| --- | --- |
+| [Reading Kafka](kafka-reading.md) | Tidemark sends its own fetches, which name the topic's id and the leader epoch. |
+| [One reader for all lanes](sharing-readers.md) | A worker has one reader for each source, within one memory budget, and any lane decodes any partition. |
+| [Decoding JSON](json-decoding.md) | A learned order of fields reads many events at once, with a scanner and Jackson behind it. |
+| [Nested events](nested-events.md) | Constant paths into a document are decoded like flat fields. |
+| [Wrapped events, and keys](wrapped-events.md) | An envelope is opened or rejected, and never read as a row of NULLs. |
+| [Avro](avro.md) | Avro is turned into JSON, so that both formats have one set of rules. |
+| [Which record of a key wins](upsert-order.md) | The partition with the key's greatest record time owns it. |
+| [Untidy CSV and JSON](untidy-input.md) | An untidy file gives the clean result or a clear error, and nothing is guessed. |
 
-## Serving
+## Serving queries
 
-- [How a gateway runs sessions](gateway-sessions.md)
-- [How queries reach their rows](query-paths.md)
-- [The cost of a point query](short-path.md)
-- [What a dashboard's read costs](small-reads.md)
-- [The slowest queries and events of the main job](tail-latency.md)
-- [Refusing queries, and what a query costs](admission.md)
-- [Where a subscription's changes come from](subscriptions.md)
-- [A catalog that the ordinary planner reads](catalog-tables.md)
-- [Credentials, users and TLS](security.md)
-- [A console that shows only what is true](console.md)
-- [The launcher's builds and JVM options](launcher.md)
-- [Compiling before the load comes](warm-up.md)
+| Page | What was decided |
+| --- | --- |
+| [How a gateway runs sessions](gateway-sessions.md) | A connection is a state machine on one event loop. |
+| [How queries reach their rows](query-paths.md) | One kind of operator tree looks rows up by key, or sends a plan to the shards. |
+| [The cost of a point query](short-path.md) | Short queries bypass the general protocol code, and run in batches. |
+| [What a dashboard's read costs](small-reads.md) | Rows that are read together lie in a few shards, and queries share small results. |
+| [Constants as parameters](lifting-constants.md) | A constant in plain text becomes a parameter if it is compared with or has varied. |
+| [The slowest queries and events](tail-latency.md) | Heavy threads have a lower priority, and each gateway loop has CPUs of its own. |
+| [Subscriptions](subscriptions.md) | The gateway computes changes as the difference between two committed epochs. |
 
-## Load and scale
+## Overload and limits
 
-- [Bounding epochs, and cutting a backlog by time](backlogs.md)
-- [Moving work off a slow or hot worker](balancing.md)
-- [Moving work without a pause](moving-work.md)
-- [Keeping one input from stopping the cluster](containing-failures.md)
-- [A deaf gateway, many pins and a full disk](holding-the-cluster-back.md)
-- [Placing copies, and moving them under load](placement.md)
-- [From 4 workers to 1,000](scaling.md)
+| Page | What was decided |
+| --- | --- |
+| [Refusing queries](admission.md) | Queries wait in a queue, and are refused only after a second. |
+| [Containing one input](containing-failures.md) | A row, a write, a view and a session each have a limit, and a view that keeps failing is suspended. |
+| [Bursts of output](bounding-bursts.md) | An operator with far more work than input does a bounded part in each epoch. |
+| [Sizing work before it is read](sizing-by-worst-case.md) | A batch is sized for the most that the views could make of it. |
+| [Views in a small heap](views-in-a-small-heap.md) | Operators hold only scratch memory, and are dropped when it runs short. |
+| [Staying within `--memory`](memory-budget.md) | The JVM has a reserve, and the store's budget bounds each epoch's input. |
+| [A deaf gateway, many pins and a full disk](holding-the-cluster-back.md) | Each has a bound, so that commits go on. |
 
-## Checking and measuring
+## Running a cluster
 
-- [The fault checker](fault-checker.md)
-- [Model checking](model-checking.md)
-- [SQL oracles](sql-oracles.md)
-- [Fuzzing the parsers](fuzzing.md)
-- [Reading our code against what it relies on](reading-the-specifications.md)
-- [The baseline, and progress against it](baseline.md)
-- [The main job and queries in release 0.1.0](release-0.1.0.md)
-- [Giving Flink its best chance](flink-peer.md)
+| Page | What was decided |
+| --- | --- |
+| [Credentials, users and TLS](security.md) | All nodes share one certificate, and users live in the catalog. |
+| [Rights to read](rights-to-read.md) | A new user reads nothing, and every run of a plan is checked against the newest grants. |
+| [The console](console.md) | Each run of the query box stands by itself, and Netty serves the port. |
+| [The launcher](launcher.md) | Each version of the sources is built in its own copy, and a node's size picks its JVM options. |
+| [Warming up](warm-up.md) | A new cluster's nodes compile their code on a scratch cluster before they serve. |
+
+## Checking
+
+| Page | What was decided |
+| --- | --- |
+| [The fault checker](fault-checker.md) | A black-box checker records what clients see under faults, and holds that against each promise. |
+| [Model checking](model-checking.md) | Spin searches several small models, each also with its guards turned off. |
+| [SQL oracles](sql-oracles.md) | Random views and sqllogictest run on real nodes beside PostgreSQL. |
+| [Fuzzing the parsers](fuzzing.md) | A difference from a reference counts as a finding, and not only a crash. |
+| [Reading the specifications](reading-the-specifications.md) | The code was read against Kafka, MicroRaft and PostgreSQL, and the page lists each mismatch. |
+
+## Measuring
+
+| Page | What was decided or shown |
+| --- | --- |
+| [The baseline](baseline.md) | Progress is measured against a fixed commit, in turn on one machine. |
+| [Where the main job's CPU goes](main-job-cpu.md) | The profile is flat, so the fixed costs were cut. Half of release 0.1.0's CPU time was not reached. |
+| [Giving Flink its best chance](flink-peer.md) | Flink runs rewritten SQL with the best settings that we found. |
+| [Runs under overload](overload-runs.md) | Every checked answer was right, and unsteady machines missed several targets for freshness. |
+| [Release 0.1.0: the main job and queries](release-0.1.0.md) | It held the full load for 15 minutes on one machine, and did not keep up on another. |
+| [Release 0.1.0: the store](release-0.1.0-storage.md) | It held pins at the standard load, and state of ten times its memory. |
+| [Release 0.1.0: scaling, failures and membership](cluster-0.1.0.md) | It scaled in line up to 64 workers, and ran with 1,000. |

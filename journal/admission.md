@@ -1,16 +1,18 @@
 # Refusing queries, and what a query costs
 
-**Problem.** More queries arrive than a gateway can answer, after a cold start, a pause or a spike, and clients send a refused query again.
-The overload must end by itself.
+**Problem.** After a cold start, a pause or a spike, more queries arrive than a gateway can answer, and clients send each refused query
+again. The overload must end by itself.
 
-**Chosen.** Statements wait in one queue for each loop, oldest first, and only one that has waited for a second is refused. After any
-error that invites a retry, the session's next query is held back for 10 to 320 ms.
+**Today.** Each of a gateway's event loops keeps statements in one queue, oldest first, and refuses only one that has waited for a second.
+After any error that invites a retry, the session's next query is held back for 10 to 320 ms. This replaced the throttle of release 0.1.0,
+which the last part of this page describes.
 
 ## Why refusing collapsed
 
 The first design, described further down, admitted a share of the statements and refused the rest at once. Its benchmark never
 retried. With clients that retry after 50 ms it had a second stable state. 8,000 connections then send up to 160,000 queries a second,
-refusing those alone makes every round long, and long rounds keep the share at its least. These runs of d2c1bdf were on a shared machine
+and refusing those alone makes every round of the event loop long. Long rounds in turn keep the admitted share at its least. These runs of
+release 0.1.0 were on a shared machine
 that was very busy, where a random read of 1 GiB took 430 to 600 ns. Each is one run.
 
 | load, and engine cores | answered a second | refused a second | ended |
@@ -20,7 +22,7 @@ that was very busy, where a random read of 1 GiB took 430 to 600 ns. Each is one
 | 500,000 events and 25,000 queries through pgjdbc, 4 | 8,000 to 22,000 | up to 12,900 | not in 75 s; the cores were short even without refusals |
 
 In the second run, seven in eight queries were refused, and the loops still took 27 to 30 µs for each. Three fifths of that were the
-calls that receive and send. The earlier guess that refusing doubles what a gateway can take was about right, and beside the point: a
+calls that receive and send. We had guessed that refusing doubles what a gateway can take. That was about right, and beside the point: a
 refused query comes back, so each answer cost seven refusals.
 
 ## Options
@@ -39,7 +41,7 @@ From a cold start into 1 million events and 50,000 queries a second on 8 cores o
 
 | | refusals | the last one after | fresh after |
 | --- | --- | --- | --- |
-| the throttle (d2c1bdf) | 1,200,021; 554,751; 736,461 | 43, 33, 38 s | 46, 30, 34 s |
+| the throttle (release 0.1.0) | 1,200,021; 554,751; 736,461 | 43, 33, 38 s | 46, 30, 34 s |
 | the queue | 70, 75, 60 | 3 s each | 29, 35, 32 s |
 
 ## After a spike, a pause and a restart
@@ -70,7 +72,8 @@ The restart took the nodes away for 27 s. They then ran cold code, and for 25 s 
 ### Why the spike's excess is not refused
 
 The spike's target is that answered queries keep a p99 of 50 ms while the rest get `53000`. A refusal costs a receive and a send, which is about 21 of a query's 31 µs.
-Refusing 400,000 a second would so take more than the 8 cores that there are. Whatever the gateway does, most of the spike waits in the clients, and the benchmark counts that wait.
+Refusing 400,000 a second would therefore take more than the 8 cores that there are. Whatever the gateway does, most of the spike waits in
+the clients, and the benchmark counts that wait.
 
 Each attempt could be kept within 50 ms: once the queue has stood for a quarter of a second, serve only what has waited under 25 ms, and refuse the rest after their second.
 This was designed and not built. With 16,000 connections it would turn about 120 ms for everybody into 25 ms for seven attempts in eight, and an error after a second for the eighth.
@@ -79,12 +82,15 @@ answered without an error, and would be refused for as long as they last.
 
 ## The first design: a throttle
 
+This part describes release 0.1.0, and its present tense is that release's. The queue has replaced its rules for refusing, and [a short
+path](short-path.md) and [turns for scans](small-reads.md#large-scans) have replaced its timing of loops and scans.
+
 The runs before [the spike](#a-spike-at-the-standard-load) shared a 32-core machine whose load was 100 to 200. CPU times are inflated by that, and latencies say little.
 Each figure is one run.
 
 ### When to refuse
 
-**Problem.** A gateway's queue is in its sockets, where it cannot be counted. A refusal at normal load counts as a miss, so
+**The difficulty.** A gateway's queue is in its sockets, where it cannot be counted. A refusal at normal load counts as a miss, so
 a pause, a burst or a failover must refuse nothing. And gateway threads run above the lanes' priority.
 
 **Not built.** A limit on queries in flight cannot tell overload from a second's wait for a confirmation. A fixed rate needs
@@ -96,12 +102,12 @@ queries a second, on loops that were busy about 30% of the time, it refused 24%.
 
 **Second form (8c30f6d).** Only the loop's own CPU time between ticks counts, for 500 ms in a row. Beside that run, on other
 CPUs, it refused none. But a swamped loop is idle while it waits for a confirmation, and by my reading one such tick
-started the count again. So trouble now leaks away instead of being reset. In a spike to 60,000 queries a second, the
-second form refused almost nothing and its answers had a p99 of 7.9 s. This one had 113 ms, on a somewhat quieter machine.
+started the count again. So in a third form the count leaked away instead of being reset. In a spike to 60,000 queries a second, the
+second form refused almost nothing and its answers had a p99 of 7.9 s. The third had 113 ms, on a somewhat quieter machine.
 
 **CPU budgets** hold only while a source that is being read trails by over 1 s. Otherwise they would refuse queries on an
 idle cluster. Workers do not refuse point reads, since the message has cost most of the work by then. They mark their
-answers, and the gateway refuses before it sends. The thirds, fifths and sixths are guesses from profiles, not tuned.
+answers, and the gateway refuses before it sends. The budgets' shares of the CPU, a third, a fifth and a sixth, are guesses from profiles and were not tuned.
 
 **A refusal is not far cheaper than an answer.** It skips parameters, the epoch, the plan and all exceptions. But in a profile
 of the main job the send alone was 35% of the gateway's time, and the receive comes on top. So refusing at best about
@@ -127,8 +133,8 @@ them, and no Java method had more than 3%. Confirmation rounds took half as much
 | 45,000 a second on 3 loops, no sleep | 27.7 | 6.9 | 4% |
 | the same at the same time, a period of 2 ms | 25.7 | 6.1 | 3% |
 
-The gain is 6 to 7%, and more for each answered query. That is within this machine's noise, and far from the 10 µs that the
-design budgets. I took 1 ms rather than 2, since a query's p99 is to be 10 ms.
+The gain is 6 to 7%, and more for each answered query. That is within this machine's noise, and far from our goal of 10 µs for a query. I
+took 1 ms rather than 2, since a query's p99 is to be 10 ms.
 
 **Not tried.** io_uring would save entries into the kernel, but the profile has the send's time in TCP and in waking the
 reader, which stay. Looking up a batch's keys together could touch at most the 15 to 19% that look-ups take.

@@ -1,7 +1,16 @@
 # Aggregates under retraction, and their errors
 
-These choices were made for correctness and were not timed against their alternatives. `RandomViewsTest` checks them
-against a naive evaluation at every epoch.
+**Problem.** When the input of an aggregate can change, rows are retracted as well as added. The result must still be what PostgreSQL would
+compute from the rows that remain, including its digits and its errors. A running total is not enough for that.
+
+**Today.** Each group keeps just enough to take any row back: the values behind `min`, `max` and `DISTINCT`, a count for each numeric scale,
+an exact sum for floats, and the errors of its failing rows. Views created since release 0.1.0 keep the values of a large `min` or `max` in
+[a hash trie](cheaper-joins.md).
+
+## The choices
+
+These choices were made for correctness and were not timed against their alternatives. `RandomViewsTest` checks them against a naive
+evaluation at every epoch.
 
 | problem | rejected | chosen |
 | --- | --- | --- |

@@ -1,17 +1,18 @@
 # Long pins
 
-Under the main job nearly every row changes within two minutes. A pin that was meant to cost only the changed rows so kept almost a
-second copy in memory, and every checkpoint wrote that copy again.
+**Problem.** A pin keeps an old epoch readable for at least ten minutes, and was meant to cost only the rows that change meanwhile. But
+under the main job nearly every row changes within two minutes. A pin therefore kept almost a second copy of the data in memory, and every
+checkpoint wrote that copy again.
 
-**Today** a new pin waits in the undo log, and if it lasts, one checkpoint is taken at it and kept as its archive. Saving versions is left
-for copies that change slowly.
+**Today.** A new pin is served from the undo log. If it lasts, each replica takes one checkpoint at the pinned epoch and keeps that file as
+the pin's archive. Only replicas that change slowly still save old versions of rows in memory.
 
 ## What a new pin costs
 
 Archives made an old pin free, but a new one still cost 45 CPU seconds over 35 s at the full load: 9% of all CPU time went into saving
 versions, and 12% into two rounds of checkpoints that merged them. A scan that outlasted the floor paid at the same rate.
 
-| option | cost | |
+| option | cost | verdict |
 | --- | --- | --- |
 | Keep the copy's segment and the log up to the pin, and build the archive at the first read | Nothing at first; about 5 CPU s if all is read (estimated) | Not built. The log is shared and as large as the live rows, so one pin takes two copies of disk and breaks the bound of three times. Restarts and transfers would need a second kind of base. |
 | Hold the floor for longer | Memory for every change, on every copy, for as long as any scan runs | This was the rule up to 2.5 s. It is gone, since each copy now decides for itself. |
@@ -20,9 +21,9 @@ versions, and 12% into two rounds of checkpoints that merged them. A scan that o
 The wait ends when keeping the undo log has cost about as much as the checkpoint will, so pins and scans need not be told apart.
 
 - The first version let small copies wait for a share of the node's budget. The log cannot be trimmed past a horizon, so a small store's
-  files grew to 4.3 times its rows, and `SpaceTest` failed. Small copies now go to the history at the same limit as large ones.
+  files grew to 4.3 times its rows, and `SpaceTest` failed. Small copies now begin to save versions at the same limit as large ones.
 - I measured the undo log by the difference of two positions. Positions skip 64 KiB with each small block, so small copies never waited.
-- **It is not free.** On the slower machine, with its 8 cores already full, all copies reach their limit about 10 s after the pin and write
+- **It is not free.** On the slower of our two kinds of machine, with its 8 cores already full, all copies reach their limit about 10 s after the pin and write
   together. In six runs, the rate in those five seconds was 1.7 to 2.6 million events a second, against 2.3 to 3.4 in the five before.
   The old design was not timed beside it with a pin. The limits now differ from copy to copy, between 3/8 and 7/8, to spread that work.
 
@@ -51,11 +52,11 @@ never changed. Pins cannot share rows either: six epochs took 7.4 times the live
 fifth of it with the network's tunnel. Ingest kept up, also through the kill. But at times half of the point queries were refused, and
 scans of pins had started over 28 times and were piling up. That was my sizing, so the second run had twice the CPUs for gateways.
 
-**[The second](../docs/storage.md#pins-at-the-standard-load) met every target for the disk, and lost one rescan.** A pin lasted 12
+**[The second](release-0.1.0-storage.md#pins-at-the-standard-load) met every target for the disk, and lost one rescan.** A pin lasted 12
 minutes, and the last rescan begins at 11. The other four took 28 to 49 s. This one was refused with `53000` after 15 s, began again,
 and got `72000` between two tables. No promise was broken, but a job that is reading a pin should not lose it.
 
-| Option | |
+| Option | Verdict |
 | --- | --- |
 | A longer life | It only moves the edge, and forgotten pins hold their disk for longer. |
 | Let the benchmark renew its pins | Every user would have to do the same. |
@@ -67,12 +68,13 @@ gone at 12 minutes.
 Gateways report what they hold with their heartbeats, so a pin that sees only quick point reads may still lapse at 12 minutes.
 
 While pins were scanned, the gateways refused 1.8% of the run's point queries, though the one that I looked at was at most 68% busy. In
-the worst minute lag stayed under 0.8 s, which points to the rule about long rounds. [That rule](../docs/overload.md#admission) has since become more patient.
+the worst minute lag stayed under 0.8 s, which points to the throttle's rule about long rounds. [A queue](admission.md) has since replaced that throttle.
 I did not profile it, or measure it again at this load.
 
 ## Small stores
 
-The log may always hold 15 s of changes, which at the standard load is about 0.7 of the live rows. With fewer rows for the rate it is
+At the time of these runs the log could always hold 15 s of changes, and [it may now hold 20 s](write-path.md#the-logs-size). At the
+standard load, 15 s are about 0.7 of the live rows. With fewer rows for the rate it is
 more, and the limits of two and three times do not hold. An early run with 1 million keys at 50,000 events a second reached 2.2 and 3.1, and
 the run at a tenth of the standard size 2.08 and 3.23. I expected the latter to scale with the standard load and pass. My guess is that
 its epochs combine fewer events into one changed row, so that 15 s of log weigh more; I did not check. A shorter floor would meet the limits there, for

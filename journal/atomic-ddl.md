@@ -1,11 +1,12 @@
 # Committing DDL together with writes
 
-A transaction's DDL is decided in the coordinators' log, and its writes by the worker that leads users' tables. A gateway used to send the
-statements one by one and drop what they had made if a later one failed. Other sessions saw each step, rows that they wrote into
-the new table went with it, and a gateway that died left half a transaction.
+**Problem.** A transaction's DDL is decided in the commit log, and its writes by the worker that leads users' tables. A gateway used to send
+the statements one by one, and drop what they had made if a later one failed. Other sessions saw each step, rows that they wrote into the
+new table were dropped with it, and a gateway that died left half a transaction.
 
-**Today:** the relations that a transaction adds enter the catalog as one hidden build. Once its views are level, the gateway sends the writes, which name
-that build. The commit record of the epoch that has them publishes it. `Transactions` holds the rules.
+**Today.** The relations that a transaction adds enter the catalog together and hidden, as one *build*. Once its views have caught up, the
+gateway sends the writes, which name that build. The commit record of the epoch that contains the writes also publishes the relations.
+`Transactions` holds the rules.
 
 ## Who decides
 

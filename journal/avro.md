@@ -1,16 +1,22 @@
 # Avro by way of JSON, and logging in to brokers
 
-**Problem.** A second format needs all that the first has: matching names, converting to each column's type, NULLs, upserts' keys,
-and taking back a half-read row. Written twice, the two would drift apart.
+**Problem.** A second format for events needs all that JSON has: matching names, converting to each column's type, NULLs, upserts' keys, and
+taking back a half-read row. If those rules were written twice, the two would drift apart.
 
-| option | ns for one of Marrowgate's orders | |
+**Today.** The Avro reader walks the writer's schema, writes each event as JSON, and gives that to the JSON decoder. This costs about half a
+microsecond more for each event. A partition waits while its schema cannot be fetched, and a source's secrets are options that
+`ALTER SOURCE` can change.
+
+## Decoding
+
+| option | ns for one of Marrowgate's orders | verdict |
 | --- | --- | --- |
 | JSON itself, for comparison | 68 to 76 | |
 | Avro's `GenericDatumReader`, without any conversion to columns | 96 to 248 | It allocates whatever length a record claims, so one damaged event could end a node with 2 GB of heap demand. |
 | Walk the schema, write JSON, decode that | 576 to 770 | The first form. |
 | **The same, with encoded names and cheaper timestamps** | 449 to 711 | Chosen. |
 
-One thread, 200,000 events, three passes after warm-up, on a busy machine. I had guessed 300 ns. So Avro costs about half a microsecond
+The figures are from three passes over 200,000 events after a warm-up, on one thread of a busy machine. I had guessed 300 ns. So Avro costs about half a microsecond
 an event more than JSON, which is the price of one set of rules. Reading numbers and timestamps straight into the columns should
 bring it near JSON's cost, with the text path kept for all other pairs of types. That is not built.
 

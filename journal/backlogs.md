@@ -1,13 +1,15 @@
 # Bounding epochs, and cutting a backlog by time
 
-## The problem
+**Problem.** After an outage, hours of events wait in Kafka. Read at full speed they would make one enormous epoch. A quiet topic would also
+finish long before a busy one, so that sold items would show as in stock.
 
-After an outage, hours of events wait in Kafka. Read at full speed they would make one enormous
-epoch, and a quiet topic would finish long before a busy one, so that sold items showed as in stock.
+**Today.** The leading coordinator gives each epoch a budget of events, which it adjusts so that the epoch's work takes about 0.4 s. While a
+source is behind, each epoch also has a latest record time, so sources that meet in a view advance through their backlogs together. This
+page calls that time the *horizon*; it has nothing to do with a replica's horizon in the store.
 
 ## Size
 
-Credits on each hop, as first planned, bound queues but not epochs. Here rows wait at their receiver
+Our first plan was flow control by credits between each pair of workers, which bounds queues but not epochs. Here rows wait at their receiver
 until the barrier anyway, so one bound does for both: each lane's events in an epoch, times the three
 epochs in flight. The leader lowers that budget when an epoch's work takes over 400 ms, and raises it
 by half when it was used up quickly.
@@ -17,7 +19,7 @@ not cure, would shrink the budget to nothing. It leaves out the wait behind earl
 that wait included, one slow epoch and the two small ones behind it took the budget from 152,000 to
 16,000, for the lane that was trying to catch up.
 
-While events trail by more than 3 s, epochs are twice as long, since freshness is lost anyway and a
+While events trail by more than 3 s, epochs last 400 ms instead of 200, since freshness is lost anyway and a
 longer epoch writes fewer rows for each event. I did not measure that apart from the other changes.
 
 ## Time

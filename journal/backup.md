@@ -1,7 +1,10 @@
 # Backup and restore
 
-**Problem.** Three copies do not survive a wrong `DROP` or the loss of a site. And views cannot be rebuilt from Kafka, which keeps
-minutes or days. So a backup needs operators' state too: the sets behind a distinct count, and both sides of a join.
+**Problem.** Three replicas do not survive a wrong `DROP` or the loss of a site. Views cannot be rebuilt from Kafka either, which keeps only
+minutes or days of events. So a backup needs the operators' state too, such as the sets behind a distinct count and both sides of a join.
+
+**Today.** A client takes a backup by paging through every shard at a pinned epoch. A restore writes each shard as one segment before its
+node starts, and the new cluster then makes the other replicas as it would after a failure.
 
 The options in the two tables were ruled out by reading, not built.
 

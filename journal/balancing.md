@@ -1,14 +1,13 @@
 # Moving work off a slow or hot worker
 
-This page records the four rules that moved work while every move was a new generation. [One rule and moves at a barrier](moving-work.md)
-have replaced them all, and the figures here are what they were worth.
+**Problem.** An epoch ends when its slowest worker does, so work must move off a worker that is slow or has a hot shard. In release 0.1.0
+every move was a new generation and paused all commits, so the question was when a move was worth its pause.
 
-## The problem
+**Today.** Work [moves at a barrier, under one rule](moving-work.md), and costs no pause. That has replaced all four rules on this page. The
+figures here show what they were worth, and the present tense below is that of release 0.1.0.
 
-An epoch ends when its slowest worker does. Each worker has a weight, which sets its share of the
-partitions and of the shards' leads, and below 40 of the copies too. Every change is a new generation
-and costs a pause, so the question is when to make one. All runs here are at the standard load, on
-virtual machines whose speeds differ by up to a factor of two and drift within a minute.
+In that release each worker's weight set its share of the partitions and of the shards' leads, and below 40 of the replicas too. All runs
+here are at the standard load, on virtual machines whose speeds differ by up to a factor of two and drift within a minute.
 
 ## Giving work back
 

@@ -1,10 +1,15 @@
 # The baseline, and progress against it
 
-The tag `baseline` is commit 10dff1a. It is the first on which the benchmark ran the main job from Kafka, on three
-processes, with every answer right. The goal is 2.5M events and 50,000 queries a second on 8 cores.
+**Problem.** The goal is 2.5 million events and 50,000 queries a second on 8 cores. Machines differ too much for a single figure to show
+progress, so each step needs a fixed commit to run against, in turn and on the same machine.
 
-Every run here is `bin/tidemark bench marrowgate`, and short. They are the steps on the way.
-[Performance](../docs/performance.md) gives the method and the latest comparison.
+**Today.** Changes are compared with release 0.1.0, and [Performance](../docs/performance.md) has the method and the current figures. Until
+that release they were compared with the tag `baseline`, commit 10dff1a. It is the first on which the benchmark ran the main job from Kafka,
+on three processes, with every answer right.
+
+The runs on this page show three things. The baseline took 5 to 6.6 CPU seconds per million events at the full load, and did not keep up on
+8 cores. Commit 39c005e, shortly before the release, took 36% less on one machine. And one commit can take half as much again on one machine as on another of the same
+kind, so only runs in turn can be compared. Every run here is a short run of `bin/tidemark bench marrowgate`.
 
 ## The first run
 
@@ -103,8 +108,9 @@ at the median, with all queries answered.
 
 ## Where the halving stands
 
-[The manual](../docs/performance.md#the-main-job) has three runs each of 0da04814 and release 0.1.0 with clients that retry. The release answers
-almost no queries there, so its CPU time covers less work. For a fairer pair, each ran once more at the full load on 8 cores of an otherwise idle EPYC
+The next goal was half of release 0.1.0's CPU time for each event. Commit 0da04814 and the release ran three times each with clients that
+retry. The release answered almost no queries there, so its CPU time covers less work. For a fairer pair, each ran once more at the full
+load on 8 cores of an otherwise idle EPYC
 of family 26, where a random read of 1 GiB took 445 to 598 ns. The release had its own best conditions: root, no retries, and 55 s of warm-up instead of 40.
 
 | | CPU s per million events | fresh after | freshness p99 | latency p99 | slowest audit |
@@ -114,4 +120,4 @@ of family 26, where a random read of 1 GiB took 445 to 598 ns. The release had i
 
 Both answered every query in the measured seconds, and all answers were right. That is 0.84 of the release's CPU time in one pair, against a goal of
 0.5. The parts had promised more: 0.54 to 0.63 for the write path, and 0.87 for a query. What shorter epochs, two more stages and the new reader
-give back has not been profiled.
+give back was [profiled later](main-job-cpu.md).

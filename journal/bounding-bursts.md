@@ -1,14 +1,17 @@
 # Operators whose work is far larger than their input
 
-## The problem and the choice
+**Problem.** Four small inputs killed nodes or stopped all commits, because each makes an operator do far more work than it has input. They
+were table rows that expire together, a million ties in a ranking, a hopping window of 288 steps, and a comparison with an average.
 
-Four small inputs killed nodes or stopped all commits: table rows that expire together, a million ties in a ranking, a hop
-of 288 steps, and a comparison with an average. Each now does a bounded part in each epoch and keeps its place in its own
-tables. Its view refuses reads meanwhile. If that lasts over a second, its sources wait (`Lag`, `Backpressure`).
+**Today.** Each such operator does a bounded part of its work in each epoch, and keeps its place in its own tables. Its view refuses reads
+meanwhile. If that lasts over a second, the view's sources wait (`Lag`, `Backpressure`). [Sizing work before it is
+read](sizing-by-worst-case.md) covers functions that inflate single rows.
+
+## The four inputs
 
 | input | before | now |
 | --- | --- | --- |
-| Expiries of rows that can be retracted | All at once, because a retraction must find its row as the output has it | The agenda has its own clock, which stands at the last key taken. A change is scheduled as of that clock (`RowTimerTable`). |
+| Expiries of rows that can be retracted | All at once, because a retraction must find its row as the output has it | The table of pending expiries, or agenda, has its own clock, which stands at the last key taken. A change is scheduled as of that clock (`RowAgenda`). |
 | Over 1,024 leaders in a partition | All were read twice and tallied on the heap in each epoch | Segments of about 256 rows, each with a summary and the ranking as of which it is shown (`LongLists`) |
 | A cross join with over 32 constants | A copy of the pipeline for each, run as events were read | One operator that nets equal rows, with a backlog (`Expansion`). Sums and counts are first added up for each step (`EagerAggregation`). |
 | `x > (SELECT avg(x) …)` | Each new average paired all rows twice | The rows in order, and a scan between the old and the new bound (`BoundFilter`) |
@@ -16,7 +19,7 @@ tables. Its view refuses reads meanwhile. If that lasts over a second, its sourc
 ## What was measured
 
 `BurstLimitsTest` with `-Dpercent=100` gives the longest time that an event of another source took to show. These are single runs of three
-nodes with 16 shards, on 11 CPUs that other jobs shared, at a load of 50 to 85 on 32. No node died, and each result was right. The goal is 2 s.
+nodes with 16 shards, on 11 CPUs that other jobs shared, at a load average of 50 to 85 on 32 CPUs. No node died, and each result was right. The goal is 2 s.
 
 | input | 1 GiB | 8 GiB |
 | --- | --- | --- |
@@ -74,6 +77,6 @@ None of these was timed.
 ## What is still unbounded
 
 - A long list that shows `row_number()` reads each segment that an epoch's changes touch, at once.
-- A table's writers are not slowed by a view's backlog.
+- A table's writers [wait at most 5 s](staging-large-writes.md#what-a-write-costs) for a view's backlog, and then add to it.
 - The allowance times only the operator's own turn, and not what its rows cost in later stages and on replicas.
 - The store's copy of a table, when it evicts.

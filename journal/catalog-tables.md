@@ -1,9 +1,14 @@
 # A catalog that the ordinary planner reads
 
-**Problem.** psql's `\d`, JDBC's metadata and SQLAlchemy's reflection all failed with `0A000`. Their queries are long, change
-with each release, and use a corner of PostgreSQL that nothing else here needs: `regclass`, `OPERATOR(pg_catalog.~)`,
-`array_agg … ORDER BY`, functions that return rows in a select list, and zero-based `int2vector`. asyncpg cannot even bind an
-array of integers without first running a doubly recursive query on `pg_type`.
+**Problem.** psql's `\d`, JDBC's metadata and SQLAlchemy's reflection all failed with `0A000`. Their queries of PostgreSQL's system catalog
+are long, change with each release, and use a corner of PostgreSQL that nothing else here needed: `regclass`, `OPERATOR(pg_catalog.~)`,
+`array_agg … ORDER BY`, functions that return rows in a select list, and zero-based `int2vector`. asyncpg cannot even bind an array of
+integers without first running a doubly recursive query on `pg_type`.
+
+**Today.** `pg_catalog` and `information_schema` are tables and views made from the definitions of the epoch being read. The ordinary
+planner runs clients' queries on them, and no query is recognised by its text.
+
+## Options
 
 | option | why not, or why |
 | --- | --- |
@@ -20,13 +25,13 @@ array of integers without first running a doubly recursive query on `pg_type`.
   codec and kernel. The mark must reach the wire, because asyncpg looks up any array type but `oid[]` and `text[]`, and would
   do so for the parameter of that very look-up.
 - `unnest` is a join with the numbers 1 to 64, and recursion is written out for one step and a check. Both fail past their
-  limit, and both are allowed only in queries of the catalog, where the limits never bind.
+  limit, and both forms are used only in queries of the catalog, where the limits never bind. Other queries have [a general `unnest`](nested-events.md#unnesting).
 - `array_agg`, `string_agg` and `~` are useful anywhere, so they are real: one accumulator that sorts by a key in front of
   each element, and RE2, whose time is linear.
 
-**Checked** by running the same `\d` commands, `information_schema` queries and `DatabaseMetaData` calls against PostgreSQL 15
-and comparing the text. 27 of the first 28 cases passed at once. What I had not foreseen was outside the catalog: SQLAlchemy
+**How it is checked.** The same `\d` commands, `information_schema` queries and `DatabaseMetaData` calls run against PostgreSQL 15,
+and the text is compared. 27 of the first 28 cases passed at once. What I had not foreseen was outside the catalog: SQLAlchemy
 calls `current_setting` in the middle of a join, and psycopg wraps its type look-up in a savepoint.
 
-**A slip.** To let asyncpg look up a type after a write, I first allowed reads of all system tables there. That broke the
-test of a rule that was meant, so only the catalog is exempt.
+**A slip.** To let asyncpg look up a type after a write, I first allowed reads of all system tables there. That broke the test of an
+intended rule, so only the catalog is exempt.

@@ -1,11 +1,12 @@
 # Changing the coordinators
 
-## The problem
+**Problem.** The coordinators, which are the voters of the Raft log, were fixed when a cluster was created, and an operator must be able to
+replace them. Two safety rules assume a fixed set. The [restart rule](restart-rule.md) admits a voter once *all others* have reported, and a
+disk that is an old copy has an old idea of who those are. [Epochs rise](rising-epochs.md) because any two majorities of coordinators meet,
+and majorities of two different sets need not.
 
-The voters were fixed when a cluster was created. Two rules lean on that. The
-[restart rule](restart-rule.md) admits a voter once *all others* have reported, and a disk that is an
-old copy has an old idea of who those are. [Epochs rise](rising-epochs.md) because any two majorities
-of witnesses meet, and majorities of two different sets need not.
+**Today.** One entry ends the log's *era*. The new coordinators then start a Raft group of their own from the state at that entry. Any set
+can follow any other in one step, and both rules hold within each era.
 
 ## Options
 

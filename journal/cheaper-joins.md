@@ -1,10 +1,13 @@
 # Joins and extremes that store less
 
-## The problem and the choice
+**Problem.** The back office's joins, minima and maxima were costly. A profile put the operators' own code at only about 8% of all CPU time.
+Puts, the two other replicas and the collection of deleted keys took about three times as much, and the JIT compiler 35% of a short run. So
+an operator gets cheaper by storing fewer keys, and above all fewer ordered ones.
 
-A profile of the back office put the operators' own code at about 8% of all CPU time. Puts, the two replicas and the collection of
-deleted keys took about three times as much, and the compiler 35% of a short run. So an operator gets cheaper by storing fewer keys, and
-above all fewer ordered ones. Views with layout version 1 have four such changes.
+**Today.** Views with layout version 1, which are those created since release 0.1.0, store less in the four patterns below. Older views keep
+layout 0 and their stored state.
+
+## The four patterns
 
 | pattern | before | now |
 | --- | --- | --- |

@@ -1,13 +1,22 @@
 # Scaling, failures and membership in release 0.1.0
 
-These figures were the manual's for release 0.1.0, in which every move of work was a rollback.
-[Losing a machine under load](losing-a-machine.md) has later runs.
+**Problem.** Later work on scaling, recovery and membership is measured against release 0.1.0, so that release's figures must stay on record
+with their machines and method.
+
+**Today.** Work now [moves without a pause](moving-work.md), whereas in that release every move was a new generation. [Losing a machine
+under load](losing-a-machine.md) has later runs, and [Performance](../docs/performance.md) the current figures. Those below were the
+manual's for the release.
+
+They show throughput growing in line with the workers up to 64, and 1,000 small workers staying just within 2 s of freshness. After a worker
+or the leading coordinator was killed, commits on six workers stood still for under 1.6 s, and doubling or halving the workers failed no
+query. Ten times the full load was not shown.
 
 ## Large clusters
 
 ### Machines and method
 
-All figures are single runs of the [main job](../docs/performance.md#method) on new seeds, and, but for the one marked, every answer that it checks was right: all five tables at
+All figures are single runs of the [main job](../examples/marrowgate/README.md) on new seeds, and, but for the one marked, every answer that
+it checks was right: all five tables at
 the end, the audits, and about 100 queries a second from each sender. Events come from the built-in generator unless Kafka is named.
 "Cores busy" counts whole machines, with the kernel and the tunnels.
 

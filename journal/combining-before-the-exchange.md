@@ -1,9 +1,12 @@
 # Combining before the exchange
 
-## Problem
-Marrowgate's five views turn an event into 2.3 rows for aggregates, and an epoch of 625,000 events touches 1.39 stored
-groups per event. Every row that is not merged before the exchange is encoded, sent, split, probed and merged again.
-The target was 350 ns per event for all five views, without JSON and without the store.
+**Problem.** Marrowgate's five views turn an event into 2.3 rows for aggregates, and an epoch of 625,000 events touches 1.39 stored groups
+per event. Every row that is not merged before the exchange is encoded, sent, split, probed and merged again. The target was 350 ns per
+event for all five views, without JSON and without the store.
+
+**Today.** Each lane first adds up rows in a table of 2,048 groups, which stays in the processor's cache. Where that saves under 70% of the
+rows, it steps aside, and the rows travel [in packed blocks](#rows-in-blocks-where-combining-does-not-pay). A *parcel*, below, is one
+message of the exchange.
 
 ## How it was measured
 One thread drove one `Dataflow` over 256 shards of the real store in memory, with the built-in generator at full size:
@@ -31,7 +34,7 @@ network. Larger tables leave the cache and save few more records, because the ke
 little more than the noise. It stays because it sends no more bytes and spares the probe where keys never repeat.
 
 ## Writing parcels
-The first `ClientOutput` (c360daf) appended each record to its shard's buffer. That was 13% of the profile, about 39 ns a
+The first version (c360daf) appended each record to its shard's buffer. That was 13% of the profile, about 39 ns a
 record. Writing the three header varints with one store changed nothing, which pointed at cache misses: 256 streams of
 writes are more than the processor prefetches. Now a batch is sorted by shard and written to the end of one buffer, and
 a flush gathers the runs.
@@ -44,7 +47,7 @@ a flush gathers the runs.
 
 ## Wrong guesses
 - We blamed mispredicted branches for the 18% spent in `KeyTable`, and removed the branch on "is the key new". The
-  median went from 445 to 437 ns. It paid only once a batch took three passes: make two-word prints of the keys, probe,
+  median went from 445 to 437 ns. It paid only once a batch took three passes: make two-word fingerprints of the keys, probe,
   then store the new keys (the last row above). That helped after the exchange and not before it.
 - We expected smaller batches to win by staying in cache. Medians were 515 ns for batches of 4,096, 488 for 1,024 and
   500 for 512, with up to 14% more parcel bytes.

@@ -1,14 +1,15 @@
 # Committing an epoch, and recovering from a failure
 
-## The problem
+**Problem.** Three replicas of each of 256 shards must agree on every committed epoch, through crashes, pauses, lost messages and disks that
+come back empty or old. Commits should resume within 2 s of a kill.
 
-Three copies of 256 shards must agree on every committed epoch through crashes, pauses, lost
-messages and disks that come back empty or old. Commits should resume within 2 s of a kill.
+**Today.** Each worker tells the coordinators what its disk holds. One Raft record commits an epoch and its source offsets once all replicas
+that are in sync have it. After a failure or a lost message, a new generation starts from the last commit, and only a replica that has
+reported that epoch may lead.
 
 ## Decisions
 
-The alternatives below were reasoned through, not built. The measurements of the result are in
-[recovery-times.md](recovery-times.md).
+The alternatives below were reasoned through, not built. [Recovery times](recovery-times.md) has the measurements of the result.
 
 | Question | Chosen | Not chosen, and why |
 | --- | --- | --- |
@@ -18,7 +19,7 @@ The alternatives below were reasoned through, not built. The measurements of the
 | What does a new coordinator do? | It starts a generation. | Going on with the old one: two leaders could then send different plans for one epoch. |
 | How does a copy catch up? | It pulls, and keeps the deltas that arrive meanwhile. The coordinator only sees its head move. | A transfer that the coordinator directs: more state in the log. |
 | What if a message is lost? | The barrier counts the messages before it, so the epoch stalls and is rolled back. | Retransmission: buffers, and a second way to fail. |
-| What if a view throws? | The generation ends and the process lives, so the view can be dropped. | Halting, which we did first: one unsupported view stopped all three nodes. |
+| What if a view throws? | The generation ends and the process lives. A view that fails again is [suspended](containing-failures.md#suspending-a-view). | Halting, which we did first: one unsupported view stopped all three nodes. |
 
 ## Wrong guesses
 
@@ -30,7 +31,7 @@ The alternatives below were reasoned through, not built. The measurements of the
 - **The busiest node is the slow one.** The first balancer relieved any worker that was over 90% busy
   and 15 points above the rest. With any backlog some worker always is, because all wait for it. On
   six equal machines with no fault it started 25 generations in 200 s, and lag grew past 39 s where it
-  had been 0.45 s. It now acts only when the others are mostly idle.
+  had been 0.45 s. The next version acted only when the others were mostly idle, and [today's rule](moving-work.md) makes small moves that cost no pause.
 - **A returning node is a relief.** Its code is not compiled yet. With a full share it held the
   cluster at 310,000 to 420,000 events a second for 10 to 15 s, and freshness took 26 to 35 s to
   return. Starting at an eighth of a share left a stall of 1.9 to 3.2 s for its first epoch. It now

@@ -1,12 +1,14 @@
 # A console that shows only what is true
 
-**Problem.** The console showed old figures as live, drew edges behind boxes that they did not join, answered "Done" to a transaction that
-it then dropped, and kept one user's rows for the next. Idle connections also kept `/health` out. **Today** each run of the query box must
-stand by itself, and the HTTP port is served by Netty. None of this was a question of speed, so there are no timings.
+**Problem.** The web console showed old figures as live, drew edges behind boxes that they did not join, answered "Done" to a transaction
+that it then dropped, and kept one user's rows for the next. Idle connections also kept probes of `/health` out.
+
+**Today.** Each run of the query box must stand by itself, so a script that would leave a transaction or a setting behind is refused before
+it runs. Netty serves the HTTP port. None of this was a question of speed, so there are no timings.
 
 ## Transactions across runs
 
-| option | |
+| option | verdict |
 | --- | --- |
 | A session for each browser tab | `BEGIN` and `COMMIT` would work across runs. An abandoned tab would hold an epoch, and the session's end would need an error of its own. |
 | Run the script, then ask the driver whether a transaction is open | The statements before `BEGIN` have taken effect by then, so the error would not mean "no effect". |

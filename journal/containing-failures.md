@@ -1,10 +1,10 @@
 # Keeping one input from stopping the cluster
 
-## The problem, and today's choice
-All views share one epoch, so whatever one view, row or statement does to an epoch, it does to all. Five small events could kill every
-node, a `DELETE` that matched nothing held commits for 27 s, and one overflowing join stopped them for good.
+**Problem.** All views share one epoch, so whatever one view, row or statement does to an epoch, it does to all. Five small events could
+kill every node, a `DELETE` that matched nothing held commits for 27 s, and one overflowing join stopped them for good.
 
-Today there are four lines of defence, from the smallest unit to the largest:
+**Today.** A row, a write, a view and a session each have a limit of their own, and only the one that passes its limit fails or waits. The
+table lists these four lines of defence, from the smallest unit to the largest.
 
 | unit | rule | where |
 | --- | --- | --- |

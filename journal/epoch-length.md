@@ -1,11 +1,11 @@
 # How long an epoch is
 
-## Problem
-A longer epoch writes a key that changes often only once, and spreads its barriers and fsyncs over more events. A
-shorter one shows events sooner. The main job should keep its freshness p99 within 200 ms, on as little CPU as it can.
+**Problem.** A longer epoch writes a key that changes often only once, and spreads its barriers and fsyncs over more events. A shorter one
+shows events sooner. The main job should keep its freshness p99 within 200 ms, on as little CPU as it can.
 
-**Today:** 80 ms while the cluster keeps up, up to 200 ms while commits are slow, 200 ms when sources trail, and 400 ms in a deep backlog.
-[At rest](idle-epochs.md) it is up to 5 s. At the full load, [55 and 160 ms](main-job-cpu.md#at-the-full-load) both gave a worse p99 than the better of two runs at 80 ms, and neither took less CPU.
+**Today.** An epoch lasts 80 ms while the cluster keeps up, and up to 200 ms while commits are slow. It lasts 200 ms when sources trail,
+400 ms in a deep backlog, and up to 5 s [at rest](idle-epochs.md). At the full load, [55 and 160 ms](main-job-cpu.md#at-the-full-load) both
+gave a worse p99 than the better of two runs at 80 ms, and neither took less CPU. Those runs also missed the goal of 200 ms.
 
 ## How it was measured
 One run of the main job at full size on 8 cores, shortly before 8a5088d. A throwaway patch changed the length every 10
@@ -66,6 +66,8 @@ The runs disagree, so they show no gain. Applying first stays, because the other
 that the copy does not hold yet. A slow disk is where it could still pay.
 
 ## Timing the last fetch
+This was measured while each lane had its own reader. [The shared reader](sharing-readers.md#waiting) still aims its last fetch at the barrier.
+
 A fetch that has caught up waits in the broker until it is worth its cost, for up to 50 ms. Whatever lies there when the
 barrier comes shows a whole epoch later. A lane knows when its next barrier is due, so it now lets no fetch wait past
 14 ms before that. This takes about 20 ms off the median and 40 ms off the p99, for one more fetch an epoch.

@@ -1,7 +1,11 @@
 # Eviction
 
-The first store held every row in memory, at about 70 bytes for 26 of data, and a pin added as much again. Passing the budget
-only logged a warning. State must be able to reach ten times the budget, at no cost while it fits.
+**Problem.** The first store held every row in memory, at about 70 bytes for 26 of data, and a pin added as much again. Passing the memory
+budget only logged a warning. State must be able to reach ten times the budget, at no cost while it fits.
+
+**Today.** A replica that fits stays wholly in memory. One that does not *spills*: it keeps its most recently changed rows in memory, and
+finds the others in a stack of sorted segments with Bloom filters, as an LSM tree does. Leaders send cold rows as whole values, so that the
+other replicas need not read their disks.
 
 All figures are from a shared 32-core AMD EPYC virtual machine with a load of 100 to 260. Variants ran at the same time and are
 compared by CPU time and bytes. Each ran once, and I would not trust a difference under 10%.
@@ -54,7 +58,7 @@ I did not try filters with a cache line for each key, which are more exact for t
 ## The store alone at ten times the budget
 
 `LargeStateBenchmark FOLDER 200 510 20` runs a leader and a replica in one process, each with 200 million rows (5.18 GB) and a budget of
-510 MB. The files were cached. [Whole clusters](../docs/storage.md#ten-times-the-budget) take 12.5 µs of CPU for an insert on nodes of
+510 MB. The files were cached. [Whole clusters](release-0.1.0-storage.md#ten-times-the-budget) take 12.5 µs of CPU for an insert on nodes of
 512m, whose stores get a fifth of this budget.
 
 | | Inserts | Updates, Zipf 0.99 | Updates, uniform |
@@ -87,7 +91,7 @@ and I did not separate its own preemption from waiting behind a preempted scan.
 
 ## A floor for the log
 
-Holding files to twice the live data rewrites a small store every few seconds. The log may now always hold what the last 15 s
+Holding files to twice the live data rewrites a small store every few seconds. So the log was allowed always to hold what the last 15 s
 logged. With 216 MB of live data (`-Dshrink=5`), bytes written for each row fell from 39.7 to 28.8, and CPU for the log and
 compaction from 105 to 68 ns. The files were 2.6 times the live data instead of 2.0. A fixed floor would have kept that ratio high
 for ever on a quiet node. With 1.08 GB of live data the floor did not matter at this benchmark's rate.
@@ -95,7 +99,7 @@ for ever on a quiet node. With 1.08 GB of live data the floor did not matter at 
 The floor is now [20 s](write-path.md#the-logs-size). The allowance first aimed right at the limits: 1.96 times the live data in simulated time, and 2.79 with a pin. A real cluster with
 small tables then reached 2.20 and 3.13. My guess is the seconds by which the horizon and the compactor trail, so the allowance now
 leaves room for them. In simulated time that gives 1.85 and 2.69, for 40.4 bytes written a row instead of 38.3. A cluster at the
-standard load then had [1.82 and 2.71](../docs/storage.md#pins-at-the-standard-load).
+standard load then had [1.82 and 2.71](release-0.1.0-storage.md#pins-at-the-standard-load).
 
 ## Reads of one batch overlap
 

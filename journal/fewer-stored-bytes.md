@@ -1,9 +1,11 @@
 # Operators that store fewer keys and bytes
 
-## The problem
+**Problem.** On Nexmark's joins and rankings, Tidemark was barely ahead of Flink, at [1.03 to 2.52 times](flink-peer.md) its events per CPU
+second. Whatever an operator stores is put, logged and compacted by three replicas, and an ordered key costs several times as much as a
+hashed one.
 
-Against Flink, Nexmark's joins and rankings were barely ahead ([1.03 to 2.52](flink-peer.md)). Whatever an operator stores is put,
-logged and compacted by three copies, and an ordered key costs several times a hashed one.
+**Today.** Where its input only grows, an operator keeps only the rows that can still matter, and packs many of them into one value.
+[Cheaper joins](cheaper-joins.md) and [ranking in place](ranking-in-place.md) later did the same for input that can be retracted.
 
 ## The choices
 
@@ -21,7 +23,7 @@ logged and compacted by three copies, and an ordered key costs several times a h
 
 ## What was measured
 
-Thousands of events per CPU second over 5 million Nexmark events, one run each. The changes' separate timings were not kept, apart from the first:
+The figures are thousands of events per CPU second over 5 million Nexmark events, one run each. The changes' separate timings were not kept, apart from the first:
 keeping only the leaders took q7 from 142 to 301, q9 from 53 to 91, q18 from 117 to 209 and q19 from 114 to 122.
 
 | commit | q4 | q5 | q6 | q7 | q8 | q9 | q11 | q15 | q16 | q17 | q18 | q19 |

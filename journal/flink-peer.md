@@ -1,11 +1,11 @@
 # Giving Flink its best chance
 
-## The problem
+**Problem.** A speed claim against Flink means something only if Flink's own experts would accept the setup.
 
-A speed claim against Flink means something only if Flink's own experts would accept the setup.
-`bin/tidemark bench flink` and `bench nexmark --flink` fill Kafka first, and then let each engine
-work through that backlog on the same CPUs. Each first runs the job for 10 to 30 seconds and throws
-it away. The figure is events per CPU second of the engine's processes.
+**Today.** Flink runs SQL that is rewritten in its favour, with the best settings that we found: state on the heap, and no mini-batches for
+the main job. `bin/tidemark bench flink` and `bench nexmark --flink` fill Kafka first, and then let each engine work through that backlog on
+the same CPUs. Each engine first runs the job for 10 to 30 seconds and throws it away. The figure is events per CPU second of the engine's
+processes. [Performance](../docs/performance.md) has the current ratios, and this page has the tuning and the earlier runs.
 
 Flink 2.2.1 checkpoints every second to local files and discards its output, so **its answers are not
 checked**. Tidemark stores three fsynced copies of every table, which are then checked. Neither
@@ -32,7 +32,7 @@ differences under a tenth mean nothing.
 | ZGC | lost its heartbeat while the machine was out of memory | |
 
 The SQL as written was run only over 300,000 events with no warm-up, where it took 2.5 times the CPU
-time of the rewritten SQL. The RocksDB result is far worse than the starting design's 43,000, and its
+time of the rewritten SQL. The RocksDB result is far worse than the 43,000 events per CPU second of an earlier, shorter trial, and its
 cause was not found, so it should not be quoted as RocksDB's best.
 
 The two leading setups then ran in turn at 4517b0c, over 30 million events on 8 cores. That machine
@@ -47,8 +47,8 @@ was of the same kind, and ran only the Nexmark comparison below, on other cores.
 | 5 | 304,700 | 90,800 | 4,000 | 3.36 |
 | 6 | 385,100 | 92,600 | none | 4.16 |
 
-No mini-batches is the default, by a narrow margin. [performance.md](../docs/performance.md#against-flink) has today's
-figures. Its first run gave 3.96 and the others 5.89 and 5.64. The back office beside it was slowest in that run too. We suspect the first
+No mini-batches is the default, by a narrow margin. Of three later runs, the first gave 3.96 and the others 5.89 and 5.64. The back office
+beside it was slowest in that run too. We suspect the first
 touch of a new virtual machine's memory, but took no profile there.
 
 ## Nexmark
@@ -57,7 +57,7 @@ Flink runs with two phases and mini-batches of 50,000. One phase with batches of
 
 ### The first comparison: 1.67
 
-Single runs of 5 million events on 8 cores at 4517b0c. Each figure is the ratio to Flink's better run.
+These are single runs of 5 million events on 8 cores at 4517b0c. Each figure is the ratio to Flink's better run.
 
 | q4 | q5 | q6 | q7 | q8 | q9 | q11 | q15 | q16 | q17 | q18 | q19 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -65,7 +65,7 @@ Single runs of 5 million events on 8 cores at 4517b0c. Each figure is the ratio 
 
 ### After [storing fewer bytes](fewer-stored-bytes.md), with 15 seconds of warm-up
 
-Commit c11ff42, 10 million events on 4 cores, five runs at a time on a 32-core AMD EPYC. Each run has a new cluster and
+Commit c11ff42 ran 10 million events on 4 cores, five runs at a time on a 32-core AMD EPYC. Each run has a new cluster and
 a new seed. Figures are thousands of events per CPU second, Tidemark's and then Flink's.
 
 | query | beside Flink with the changelog | beside Flink on the heap alone | the lower ratio |
@@ -109,8 +109,8 @@ Profiles of warm-up and run together, on 4 or 6 cores with 8 or 15 seconds of wa
 
 ### With a warm-up of the nodes, panes and cheaper ordered keys
 
-One run of each at the commit "Widen a shortlist short of a tie that it does not need", with 10 million events, 4 engine cores and 30 seconds of warm-up. Four ran at a time on a
-32-core AMD EPYC (family 25). q8 had 50 million events, and Flink's state on the heap. Each table was right. The time ran out before q6, q11, q15 and q17.
+Each query ran once at commit e1498f2e, with 10 million events, 4 engine cores and 30 seconds of warm-up. Four ran at a time on a
+32-core AMD EPYC (family 25). q8 had 50 million events, and Flink's state on the heap. Each table was right. q6, q11, q15 and q17 were not run.
 
 | thousand events per CPU second | q4 | q5 | q7 | q8 | q9 | q16 | q18 | q19 | geometric mean |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -148,7 +148,7 @@ machine, and swapped cores between pairs. Each had 4 million events of the main 
 | CPU seconds for 4.93 million events | pair 1 | pair 2 | pair 3 |
 | --- | --- | --- | --- |
 | release 0.1.0 | 106.1 | 89.8 | 107.2 |
-| the commit "Copy a table's kept rows with their slots fetched together" | 71.0 | 64.5 | 61.4 |
+| commit 5528e135 | 71.0 | 64.5 | 61.4 |
 | ratio | 0.67 | 0.72 | 0.57 |
 
 A profile from before the cheaper ordered keys is flat: the leader's operators and puts take 31%, replicas 17%, the collector 13% in heaps of 1 GiB, the compiler 9% and reading Kafka 8%.

@@ -1,7 +1,11 @@
 # Reading fsync and rename against the manual
 
-A simulated disk tests only the rules that its author knew, and several commands write files without it. So I read every write that
-must last against `fsync(2)`, `rename(2)` and `close(2)` of Linux man-pages 6.03, and checked the fixes to `backup` and `credentials` with `strace`.
+**Problem.** Confirmed data must survive a power cut. A simulated disk tests only the rules that its author knew, and several commands write
+files without going through it.
+
+**Today.** Every write that must last follows the manual pages: a new or renamed file counts only once its folder is synced, and a failed
+fsync is never repeated. To establish that, I read each such write against `fsync(2)`, `rename(2)` and `close(2)` of Linux man-pages 6.03.
+The store held, and five mistakes outside it were fixed. I checked the fixes to `backup` and `credentials` with `strace`.
 
 ## What held
 

@@ -1,7 +1,10 @@
 # Fuzzing the parsers
 
-**Problem.** We wrote the readers of SQL, values, JSON, Avro, COPY and the protocol ourselves. Their tests held only inputs
-that we had thought of, or random damage to those.
+**Problem.** We wrote the readers of SQL, values, JSON, Avro, COPY and the wire protocol ourselves. Their tests held only inputs that we had
+thought of, or random damage to those.
+
+**Today.** Jazzer fuzzes each reader. A finding is a crash, or a result that differs from that of a reference such as PostgreSQL. Findings
+are kept as text files, which an ordinary test replays in every build.
 
 ## Design
 

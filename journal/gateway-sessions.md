@@ -1,19 +1,24 @@
 # How a gateway runs sessions
 
-**Problem.** 50,000 prepared point queries a second over 8,000 connections must cost little, and each must wait for a
-confirmed epoch. The same event loops also serve scans, slow readers and statements that take long to plan.
+**Problem.** 50,000 prepared point queries a second over 8,000 connections must cost little, and each must wait for a confirmed epoch. The
+same event loops also serve scans, slow readers and statements that take long to plan.
 
-**Chosen.** A connection is a state machine on one Netty loop. Input, room for output and the end of a wait all lead to one
-method that does what can be done. The read runs in the confirmation's callback. Parsing, binding and writes run on a pool,
-and their futures are cached per loop, so a cached query never leaves its loop. One confirmation covers the messages that
-had arrived when it was asked for, so Parse and Execute, or a pipeline, wait once.
+**Today.** A connection is a state machine on one Netty event loop, and only slow steps go to a pool of threads. Two later decisions add to
+this page. Short queries now take [a shorter path](short-path.md) past that state machine, and [a transaction's DDL commits
+atomically](atomic-ddl.md).
+
+## The state machine
+
+Input, room for output and the end of a wait all lead to one method that does what can be done. The read runs in the confirmation's
+callback. Parsing, binding and writes run on the pool, and their futures are cached per loop, so a cached query never leaves its loop. One
+confirmation covers the messages that had arrived when it was asked for, so Parse and Execute, or a pipeline, wait once.
 
 **Not built, and so not measured.** A virtual thread for each connection would read more simply, but adds a hand-over
 between poller and carrier to each query. Reading before the confirmation arrives would hide the read's few microseconds
 behind a wait that is far longer, and repeat the read whenever the epoch has moved.
 
-**Measured** with pgbench against one gateway (5 loops) of three nodes, on point reads of a 200,000-row view, with no ingest.
-The 32-core machine was busy, at a load of 29 to 55, so rates and latencies say little. One run each; CPU is user and system
+**What was measured.** pgbench ran against one gateway (5 loops) of three nodes, on point reads of a 200,000-row view, with no ingest.
+The 32-core machine was busy, at a load of 29 to 55, so rates and latencies say little. Each row is one run, and CPU is user and system
 time for each query.
 
 | load | queries a second | CPU, gateway loops | CPU, whole node | mean latency |
@@ -29,15 +34,15 @@ time for each query.
 - 8,000 connections with one prepared statement each added 19 MB of live heap, or 2.4 kB each.
 - I expected plain text to cost clearly more than prepared statements. With constants lifted, the difference is lost in the noise.
 - The paced latencies include pgbench's own lag behind its schedule. I have not separated that from the server's share.
-- The design budgets 10 µs for a query's round trip. The loops alone take two to three times that, and a short flight
+- Our goal was 10 µs of CPU for a query's round trip. The loops alone take two to three times that, and a short flight
   recording showed no Java method that stands out. [A later profile](admission.md) includes the kernel.
 
 ## DDL in transactions
 
 A statement that fails with any code but `40003` must have had no effect, drivers send `BEGIN` unasked, and pandas makes a table and
-fills it in one transaction. The cluster takes DDL one statement at a time and cannot undo it. So the gateway puts all DDL off until the
+fills it in one transaction. In release 0.1.0 the cluster took DDL one statement at a time and could not undo it. So the gateway puts all DDL off until the
 commit, and meanwhile binds statements against a provisional catalog, made by the coordinator's own rules. Nearly every mistake is
-found there, before anything is sent. If a step of the commit fails all the same, what it created is dropped, or the error is `40003`.
+found there, before anything is sent. If a step of the commit failed all the same, that release dropped what it had created, or gave the error `40003`.
 
 | option | why not |
 | --- | --- |
@@ -45,8 +50,8 @@ found there, before anything is sent. If a step of the commit fails all the same
 | Run DDL at once, and drop on a rollback. | Others see the table for as long as the client takes, a lost gateway leaves it behind, and a `DROP` cannot be undone. |
 | One log record for all the DDL and the writes. | It is the whole answer, but views build for minutes and writes are sequenced by a worker. Not built. |
 
-What remains is the commit itself: another session can see its steps, and a row that it writes into a new table in that time is lost
-if a later step fails and the table is dropped again.
+That left the commit itself. Another session could see its steps, and a row that it wrote into a new table in that time was lost
+if a later step failed and the table was dropped again. [Committing DDL together with writes](atomic-ddl.md) has closed that gap.
 
 ## COPY without a CSV library
 

@@ -1,9 +1,11 @@
 # History that Kafka no longer has
 
-A replacement builds views again from the log. When retention had removed events, a dependent whose stored text said
-`history = 'available'` was rebuilt from what was left, and its lifetime revenue fell from 1000 to 50 with no error.
-Today each view records the offsets from which it counts, its next version starts exactly there, and anything less
-needs `history = 'discard'` in the statement itself. `BackfillStarts` makes the decision.
+**Problem.** Replacing a view builds it and its dependents again from Kafka. When retention had removed events, a dependent whose stored
+text said `history = 'available'` was rebuilt from what was left. Its lifetime revenue fell from 1000 to 50, with no error.
+
+**Today.** Each view records the offsets from which it counts, and its next version starts exactly there. A replacement that would count
+less fails, unless the statement itself says `history = 'discard'`. `BuildStarts` makes the decision. Many replacements now [keep the old
+state](keeping-state.md), and need no history at all.
 
 ## Where the starts are kept
 

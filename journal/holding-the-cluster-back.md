@@ -1,15 +1,17 @@
 # A deaf gateway, many pins and a full disk
 
-**Problem.** Three things outside any view could stop all ingest or all commits. **Today** each has a bound: the floor leaves a gateway
-behind after 4 s, 128 epochs can be pinned, and a node keeps a reserve on its disk. `BoundsTest` holds each fault for minutes of
-simulated time.
+**Problem.** Three things outside any view could stop all ingest or all commits: a gateway that can send but not receive, a client that
+takes pins without end, and a full disk.
+
+**Today.** Each has a bound. Workers stop keeping recent epochs for a deaf gateway after 4 s, at most 128 epochs can be pinned, and each
+node keeps a reserve on its disk. `BoundsTest` holds each fault for minutes of simulated time.
 
 ## A gateway that sends but does not receive
 
 Its heartbeats kept naming its last epoch as its floor, and the leader obeyed the lowest floor. Changes since the floor cannot leave
 memory, so after two minutes ingest had fallen from 40,000 events a second to 314.
 
-| option | |
+| option | verdict |
 | --- | --- |
 | Treat it as silent | A silent gateway may know epochs that it never reported, so the leader holds a dozen for it. A deaf one has said exactly which it knows. |
 | Let the gateway notice that it hears nothing | That trusts the node that is in trouble, and misses a gateway that is merely stuck. |
@@ -30,7 +32,7 @@ from before the cap has to replay with all the pins that it granted.
 
 `DROP` frees space only after it commits, and a commit writes. Sources did slow down as the disk filled, but never to zero.
 
-| option | |
+| option | verdict |
 | --- | --- |
 | Stop sources at some free space | Enough when a view fills the disk. No use when another program does. |
 | Let the store delete something when it reopens after the failure | Every worker on that disk first leaves service for 3 s, and the coordinators' log gets nothing. |
@@ -41,5 +43,6 @@ A failed fsync is still never repeated. Compaction was the second way to fill th
 Three nodes on one 400 MB file system took in 300,000 events a second until a view had filled it. Sources stopped with 9 MB free, and
 epochs went on. Another program then took the rest. `DROP` returned in 0.14 s, and 10 s later the other view had caught up.
 
-**Not met:** while the disk is full, all sources stop, also those of views that are small. Stopping only the view that grows would need
-the disk's growth by relation, and the log is shared.
+**Not met:** while the disk is full, all sources stop, also those of views that are small. Stopping only the view that grows needs the
+disk's growth by relation, and the log is shared. A view that is about to fill the disk now [has its sources held
+early](containing-failures.md#views-that-are-slow-or-fill-the-disk), but a disk that is really full still stops them all.

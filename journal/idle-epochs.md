@@ -1,10 +1,10 @@
 # What an epoch costs when little changes
 
-Three idle nodes with 200 views used 0.98 cores and wrote 40 GB a day, and each new view added to the cost of every epoch. That
+**Problem.** Three idle nodes with 200 views used 0.98 cores and wrote 40 GB a day, and each new view added to the cost of every epoch. That
 also stood in the way of [shorter epochs](epoch-length.md).
 
-**Today:** a stage runs only the tasks that have work, unchanged copies share one frame of the log, and after a quiet second the
-cluster rests. Epochs then last up to 5 s, and an event, a write or a query ends one at once.
+**Today.** A stage runs only the operators that have work, and all unchanged replicas share one frame of the write-ahead log. After a quiet
+second the cluster rests. Epochs then last up to 5 s, and an event, a write or a query ends the open one at once.
 
 ## How we knew
 
@@ -14,7 +14,7 @@ three or eleven CPUs of a virtual machine that was **heavily overloaded by other
 
 | three nodes, as root | cores | of that, compilers | wake-ups a second | GB a day |
 | --- | --- | --- | --- | --- |
-| d2c1bdf, 200 views | 0.98 | 0.06 | 4,493 | 40 |
+| Release 0.1.0, 200 views | 0.98 | 0.06 | 4,493 | 40 |
 | Resting, 36 views, but a 4 ms poll, Raft's 50 ms heartbeat and a storage report every 2 s | 0.35 | 0.03 | 1,792 | 0.71 |
 | With those three slowed, 200 views | 0.21 | 0.05 | 895 | 0.54 |
 | The same, 1,000 views, in a window that held a storage report | 0.23 | 0.03 | 834 | 0.74 |
@@ -26,8 +26,9 @@ three or eleven CPUs of a virtual machine that was **heavily overloaded by other
 The coordinators' loop, the control network and workers' heartbeats took 0.05 to 0.06 cores in those three, and ZGC's director 0.01. The next step is one
 heartbeat for each pair of nodes, in place of four kinds.
 
-Half of d2c1bdf's cost was lanes: every task of every view was looked at in every shard, and every copy walked all its tables
-three times an epoch. What is left is heartbeats, and 0.02 cores for `RightOfWay`, which runs only with privilege.
+Half of the release's cost was in the lanes: every task of every view was looked at in every shard, and every copy walked all its tables
+three times an epoch. What was left was heartbeats, and 0.02 cores for managing Linux's idle scheduling class. That ran only with privilege,
+and has been [removed](tail-latency.md#without-privilege).
 
 ## Options
 

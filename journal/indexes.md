@@ -1,9 +1,10 @@
 # An index is a hidden view
 
-Queries need look-ups and ranges by other columns than a view's key, at the same epochs. An index is
-a view of all of one relation's rows, stored with the chosen columns first. Building, replication,
-pins, cancelling and replacing then work as for any view. It has the same columns as its relation, so
-the planner only swaps the scanned id.
+**Problem.** Queries need look-ups and ranges by other columns than a view's key, and must see them at the same epochs as the view.
+
+**Today.** An index is a hidden view of all of one relation's rows, stored with the chosen columns first. Backfill, replication, pins,
+cancelling and replacing then work as for any view. It has the same columns as its relation, so the planner only swaps the id that it scans.
+Where its rows lie has [changed since](small-reads.md#where-indexes-lie) the measurements on this page.
 
 ## Choices
 
@@ -22,7 +23,7 @@ that 0.1.0 created. A new one lies in [a band of 16 shards](small-reads.md#where
 
 ## Measurements
 
-`seller_revenue` with 500,000 sellers in 256 shards on three nodes, taking 450,000 orders a second,
+`seller_revenue` had 500,000 sellers in 256 shards on three nodes, and took 450,000 orders a second,
 at d65d60a. **The machine's load average from other work was 180 to 200 on 32 cores.** Medians of 12
 queries from one client, in one run:
 
@@ -35,7 +36,7 @@ queries from one client, in one run:
 
 I expected the last two to gain as much as the first two. They read a few rows from each shard instead
 of 2,000, but still send 256 requests, 12 at a time, through the scans' queue. On this busy machine
-that seems to be all of their time. One request for all of a node's shards is the next thing to try.
+that seems to be all of their time. One request for all of a node's shards was [built later](small-reads.md).
 
 | indexes | time to build the last | freshness p50 / p99, ms |
 | --- | --- | --- |

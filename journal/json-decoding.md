@@ -1,16 +1,18 @@
 # Decoding JSON
 
-## Problem
+**Problem.** The main job has about 3 µs of CPU for each event, and decoding touches every byte of every one. A second demand shapes the
+design as much: a bad event must never swallow or change its neighbours. Whether it is rejected may depend on nothing but its own bytes, or
+a replay would differ.
 
-The main job has about 3 µs of CPU for each event, and decoding touches every byte of every one.
-A second demand shapes the design as much: a bad event must never swallow or change its neighbours,
-and whether it is rejected may depend on nothing but its own bytes, or a replay would differ.
+**Today.** Three decoders stand behind each other. The first learns the order of the fields and reads up to 128 events [a field at a
+time](#a-field-at-a-time), in about 55 ns each. What it declines goes to a hand-written scanner, and what that declines goes to Jackson,
+which alone may reject an event's syntax.
 
 ## Options
 
 `bin/tidemark bench sources` decodes Marrowgate's mix from memory into vectors, on one thread. The
 figures are its CPU nanoseconds per event, as the range of the three rounds after the first. The
-machine (AMD EPYC, 32 cores) was shared with other builds, with a load average of about 8.
+machine (AMD EPYC, 32 cores) was shared with other work, with a load average of about 8.
 
 | decoder, at 6e9329d | ns |
 | --- | --- |
@@ -24,11 +26,11 @@ machine (AMD EPYC, 32 cores) was shared with other builds, with a load average o
 The first row is `JacksonPerBatch` in that commit. It is the best case for the library and is not
 safe as it stands: `{"n":` followed by `2}` would be read as one event.
 
-## Choice
+## The scanner, with Jackson behind it
 
 The scanner runs first, and a Jackson parser of the event's own takes whatever it declines. The
-scanner never rejects, so Jackson alone defines what is wrong and words the reason. It remembers the
-bytes that led up to each value, such as `,"item_id":`, and which lead came next; a right guess costs
+scanner never rejects, so Jackson alone defines what is wrong and words the reason. It remembers the bytes that led up to each value, such
+as `,"item_id":`, which this page calls a *lead*, and which lead came next. A right guess costs
 two word comparisons. Strings and digits are crossed eight bytes at a time. Text columns that no
 view reads are checked but not copied. Both paths hand their values to the same conversion.
 
@@ -57,7 +59,7 @@ In the main job's profile the scanner and its conversions were 7.1% of all CPU. 
 waits for the end of the one before, and passes two dispatches on its column's type. Generating code for
 each order of fields would remove the dispatch but not the waiting, and each lane would compile it anew.
 
-So the loops are turned inside out. A `Shape` is an order of fields, learned from an event that was
+So the loops are turned inside out. A *shape* (`Shape`) is an order of fields, learned from an event that was
 accepted. It takes up to 128 events of a Kafka batch, and reads the first field of them all, then the
 second. A loop then has one lead and one type, and its turns do not depend on each other. A lead that
 is not there means NULL. An event whose cursor does not end at its closing brace goes to the scanner,

@@ -1,18 +1,19 @@
 # Reading Kafka
 
-## Problem
+**Problem.** A reader must never skip or repeat an event, never block its thread, and cost little. `KafkaConsumer` fits badly. Its API names
+a topic only by name, so nothing ties a record to the log that our offset belongs to. A monitor can notice a recreated topic, but only after
+events of the new one may have been committed. It also makes several objects for each record.
 
-A reader must never skip or repeat an event, never block its thread, and cost little.
-`KafkaConsumer` fits badly. Its API names a topic only by name, so nothing ties a record to the log
-that our offset belongs to. A monitor can notice a recreated topic, but only after events of the new
-one may have been committed. It also makes several objects for each record.
+**Today.** Tidemark sends its own fetch requests through the network layer of kafka-clients, and walks the records in place. Each fetch
+names the topic's id and the last leader epoch, so a recreated or truncated log is caught. The figures here are from when each lane had its
+own reader; now [a worker's lanes share one](sharing-readers.md).
 
 ## Options
 
 `bin/tidemark bench sources` reads 8 of 64 partitions of the three topics on one thread and decodes
 them with the same decoder, which takes about 130 ns of each figure. These are the thread's CPU
 nanoseconds per event, as the range of the three rounds after the first. The machine (AMD EPYC, 32
-cores) was shared with other builds, with a load average of about 8.
+cores) was shared with other work, with a load average of about 8.
 
 | reader, at 6e9329d, on a backlog | ns |
 | --- | --- |
@@ -24,7 +25,7 @@ consumer for each topic.
 
 ## Choice
 
-Our own fetches, for correctness first and for half the fetch cost second.
+We chose our own fetches, first for correctness and second because they halve the cost of fetching.
 
 - A fetch names the topic by id, so a broker cannot answer from a recreated topic.
 - It names the last leader epoch seen, so a log that was truncated and has grown again is caught.
@@ -41,10 +42,10 @@ filter aborted transactions ourselves. `KafkaRulesTest` holds each rule against 
 At 2.5 million events a second the same thread, sleeping 2 ms when idle, took 416 to 432 ns an event.
 A profile put 30% of that in the network layer, against 9% on a backlog, and decoding was slower too.
 
-I guessed that fewer fetches would close the gap. A caught-up fetch now waits 40 ms and not 20, and
-the sockets are looked at every 5 ms and not on every poll. Side by side, at a load average of 33,
-that gave 486 to 541 ns against 509 to 561: at most a few percent, and within the noise. It stays
-because it bounds the system calls of a thread that polls far more often than this benchmark does.
+I guessed that fewer fetches would close the gap. So a caught-up fetch waited 40 ms and not 20, and
+the sockets were looked at every 5 ms and not on every poll. Side by side, at a load average of 33,
+that gave 486 to 541 ns against 509 to 561: at most a few percent, and within the noise. It stayed, until [the shared reader](sharing-readers.md#waiting) replaced polling,
+because it bounded the system calls of a thread that polled far more often than this benchmark does.
 Cold caches after each sleep are the next suspect, which I have not tested.
 
 A fetch never waits while one of its partitions is behind or was just sought. Otherwise a hot
@@ -70,7 +71,7 @@ and a sweep in the dataflow, and is not built. The rule above can stop a source 
 
 It first had two allowances for very short retentions: a reader that was at the log's end within 2 s, and a first read's first minute. Both could
 lose a delete in silence, and are gone. What made them seem needed was the first fetch of a partition, which is always safe: a delete that is gone by
-then has taken its key's values with it. The clock of a first read starts with that fetch. Two siblings turned up on the way. Raising the setting
+then has taken its key's values with it. The clock of a first read starts with that fetch. Two related faults turned up on the way. Raising the setting
 after a stop let a plain `RESUME` pass, and a partition that gave up its fetched batches still counted as having seen their deletes.
 
 ## Whose end offsets count

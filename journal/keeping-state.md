@@ -1,9 +1,11 @@
 # Replacing a view without its history
 
-Kafka keeps hours of events, and a view counts for years. A replacement read its sources again, so after those hours no formula could be corrected.
+**Problem.** Kafka keeps hours of events, and a view counts for years. Replacing a view read its sources again, so after those hours no
+formula could be corrected.
 
-**Today:** a new version names the old version's tables for every operator that it leaves unchanged. While it is built, the old operators do the work and
-it only listens. At the switch it runs them itself. `Succession` decides what is kept, and the view's `KeptState` records it.
+**Today.** A new version of a view takes over the old version's tables for every operator that it leaves unchanged. During its backfill the
+old operators do the work, and it only listens to them. At the switch it runs them itself. `Succession` decides what is kept, and the view's
+`Inheritance` records it.
 
 ## How state passes on
 

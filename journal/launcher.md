@@ -1,7 +1,13 @@
 # The launcher's builds and JVM options
 
-**Problem.** `bin/tidemark` builds what is stale, while nodes from an earlier call may still be loading classes from their
-jars, and while Maven may be testing in the same checkout.
+**Problem.** `bin/tidemark` rebuilds the program when its sources have changed. Meanwhile nodes from an earlier call may still be loading
+classes from their jars, and Maven may be testing in the same checkout. The launcher must also choose JVM options that suit both tiny and
+large nodes.
+
+**Today.** Each version of the sources is built in a copy of its own. Nodes of 4 GiB or more use ZGC, and smaller ones G1. Tiny nodes run
+without the optimising compiler. The other nodes' compiler options come from [a later comparison](main-job-cpu.md#options-of-the-jvm).
+
+## Builds
 
 | option | drawback |
 | --- | --- |
@@ -9,7 +15,7 @@ jars, and while Maven may be testing in the same checkout.
 | Build in place, then copy the jars | Protects the nodes, but still races with Maven's own run. |
 | Build each version of the sources in its own copy (chosen) | Always a full build. |
 
-Only the last was built. With about half of today's sources, its build took 5 s on a busy 32-core machine (31 s of CPU)
+Only the last was built. On an early and much smaller source tree, its build took 5 s on a busy 32-core machine (31 s of CPU)
 and 7 MB. `cluster down` on three idle processes took 0.5 s in all, the checksum of the sources included. Three calls at
 once made one build. Tests set `TIDEMARK_BUILD` to the checkout, and so build nothing.
 
@@ -20,7 +26,7 @@ on 32 cores:
 
 | collector | longest pause | node's CPU for each query |
 | --- | --- | --- |
-| G1 with a goal of 10 ms (chosen) | 12 ms, in the one young collection logged during the run | 44 µs |
+| G1 with a goal of 10 ms (chosen at first) | 12 ms, in the one young collection logged during the run | 44 µs |
 | ZGC | 0.05 ms | 47 µs |
 
 G1's pauses are too rare here to reach the 99th percentile, and CPU is the scarcer thing. The gap in CPU is within this

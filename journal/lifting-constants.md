@@ -1,10 +1,13 @@
 # Which constants of a text become parameters
 
-**Problem.** Plain-text queries share a plan only if the constants in which they differ are lifted out. Only a constant right after a comparison was, so
-`= 'store-' || 17` and `substr(…, 17, 2)` were parsed and planned for each query, and ran at 0.06 to 0.14 of PostgreSQL's rate.
+**Problem.** Queries that arrive as plain text share a cached plan only if the constants in which they differ are *lifted* out as
+parameters. At first only a constant right after a comparison was. So `= 'store-' || 17` and `substr(…, 17, 2)` were parsed and planned for
+each query, and ran at 0.06 to 0.14 of PostgreSQL's rate.
 
-**Chosen.** The lexer finds every constant that a parameter can stand for. Texts that are equal without those form a family. A constant becomes a parameter if it is
-compared with, or once two of the family's texts have differed in it.
+**Today.** The lexer finds every constant that a parameter can stand for. Texts that are equal without those constants form a family. A
+constant becomes a parameter if it is compared with, or once two of the family's texts have differed in it.
+
+## Options
 
 | option | verdict |
 | --- | --- |

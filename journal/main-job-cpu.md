@@ -1,10 +1,11 @@
 # Where the main job's CPU goes
 
-**Problem.** The aim was half of the first release's CPU for each event. After the work on [the write path](write-path.md) and
-[short queries](short-path.md) it stood at about 0.84, and nobody had profiled the result.
+**Problem.** The aim was half of release 0.1.0's CPU time for each event. After the work on [the write path](write-path.md) and [short
+queries](short-path.md) the ratio stood at about 0.84, and the result had not been profiled.
 
-**Choice.** The profile is flat, and no design that we could find removes a tenth of it. So the costs that do not depend on the events went
-first: fetches, saves of the manifest, reports, and the compiler. **The aim is missed**; see [the full load](#at-the-full-load).
+**Today.** The profile is flat, and no design that we could find removes a tenth of it. So we cut the costs that do not depend on the
+events: fetches from Kafka, saves of the store's manifest, workers' reports, and the JIT compiler. **The aim is missed**; see [the full
+load](#at-the-full-load).
 
 ## How it was measured
 
@@ -72,7 +73,7 @@ Each pair is two nodes of one run. The compiler's time is that of its optimising
 
 ## At the full load
 
-One run each on an idle machine (EPYC family 25): 2.5 million events and 50,000 queries a second on 8 cores, 20 s measured after 30 s of load.
+Each variant ran once on an idle machine (EPYC family 25), at 2.5 million events and 50,000 queries a second on 8 cores, for 20 s after 30 s of load.
 The build had the changes above and a warm-up of 22 s, but not the later ones to the gateway's beat, the lanes' niceness and the indexes' growth.
 All answers were right. Three runs of 0da04814 on such a machine had taken 2.90 to 3.05 CPU s, and were fresh after 19 to 54 s.
 
@@ -86,7 +87,7 @@ All answers were right. Three runs of 0da04814 on such a machine had taken 2.90 
 | **As chosen** | 2.53 | 150, 391 | 6.3 | 27.3 | 8 |
 
 The last run's 6.3 cores were: lanes 3.28, gateways and their network 1.59, checkpoints 0.31, scans 0.24, fetching 0.17, rows' network 0.16,
-control loops 0.19, the optimising compiler 0.10 and the log 0.09. The first release takes about 3.6 CPU s on such machines, so half of it would be 4.5 cores.
+control loops 0.19, the optimising compiler 0.10 and the log 0.09. Release 0.1.0 takes about 3.6 CPU s on such machines, so half of it would be 4.5 cores.
 Lanes and gateways alone are more than that. Epochs twice as long showed no saving, so 80 ms stay. The warm-up was then cut to 20 s, for the first run's sake.
 
 **The freshness p99 of 200 ms is missed.** In the last run the median epoch was sealed 35 ms after its barrier and on all disks 25 ms later, which is

@@ -1,7 +1,11 @@
 # Keeping a node within `--memory`
 
-The budget had been checked only inside the store. `bench large-state --memory 512m`, the first run through SQL on small nodes,
-lost a node to heap exhaustion after 18 s, and a second one half a minute later. The stores held up to 186 MiB of their 128.
+**Problem.** A node must stay within its `--memory`, but that budget had been checked only inside the store.
+`bench large-state --memory 512m`, the first run through SQL on small nodes, lost a node to heap exhaustion after 18 s, and a second one
+half a minute later. The stores held up to 186 MiB of their 128.
+
+**Today.** A quarter of the budget is the heap, and 256 MiB and 1/32 of the budget are reserved for the JVM itself. The store gets the rest,
+and at least an eighth. An epoch's input is at most 1/128 of the store's share, and less while the store is short of memory.
 
 ## What a process takes
 
@@ -15,7 +19,7 @@ Native memory tracking, beside the heap and the store:
 | All that is tracked | 203 | 337 |
 | Not tracked: mapped libraries; what `malloc` keeps | 26; 30 | 29; not measured |
 
-The fixed 320 MiB were too little for a large node. For a small one, the store's floor of a quarter made the parts add up to
+The first reserve for the JVM, a fixed 320 MiB, was too little for a large node. For a small one, the store's floor of a quarter made the parts add up to
 576 MiB of 512. The reserve is now 256 MiB and 1/32 of the budget, and the floor is an eighth.
 
 ## Epochs were sized by time alone

@@ -1,10 +1,12 @@
 # Model checking
 
-## The problem
+**Problem.** The simulation draws its faults at random, and random faults miss narrow interleavings. A planted bug in the [restart
+rule](restart-rule.md), a leader that admits a voter without committing the record, passed 1,000 seeds. An exhaustive search finds that one
+after 4,364 states, but it has to be small enough to run in every build.
 
-The simulation draws its faults at random, and random faults miss narrow interleavings: a leader that
-admits a voter without committing the record passed 1,000 seeds ([restart rule](restart-rule.md)).
-An exhaustive search finds that one after 4,364 states. But it has to be small enough for every build.
+**Today.** Spin searches several small models rather than one large one. Each guard of the protocol has a switch that turns it off, which
+must produce a counterexample. This page is about the first three models: commits, rising epochs and restarts. Those of
+[eras](changing-coordinators.md) and [moving partitions](moving-work.md) came later.
 
 ## Getting the models small
 
@@ -30,7 +32,7 @@ We expected each guard to be needed by itself. Some back each other up.
 
 - With the generation fence on deltas off, 3.5 million states held no counterexample before we stopped
   the search: the predecessor's stamp rejects the same deltas. The switch removes both.
-- Without the lineage, no answer went wrong with one epoch and three generations, because reads and
+- Without the list of where each generation was cut off, no answer went wrong with one epoch and three generations, because reads and
   deltas check stamps. What breaks is that a rolled-back copy counts as in sync. That became a third promise.
 
 ## What the models did not find

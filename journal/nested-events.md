@@ -1,11 +1,11 @@
 # Nested events
 
-**Problem.** A marketplace's events have objects inside them, and orders have lines. Views must read them with PostgreSQL's results, and
-the main job may cost at most a quarter more than with flat events.
+**Problem.** A marketplace's events have objects inside them, and orders have lines. Views must read them with PostgreSQL's results, and the
+main job may cost at most a quarter more than with flat events.
 
-**Today.** A `jsonb` is an object that holds the text which PostgreSQL would print. Constant paths into a source's column are decoded by
-the loops that read flat fields, and the document is then never built. A function that returns rows is an expression that gives an array,
-under one operator that unnests arrays.
+**Today.** A `jsonb` value is an object that holds the text which PostgreSQL would print. Constant paths into a source's column are decoded
+by the same loops as flat fields, and the document is then never built. A function that returns rows is planned as an expression that gives
+an array, under one operator that unnests arrays.
 
 ## How a jsonb is held
 
@@ -30,11 +30,12 @@ That choice is what keeps the fast way simple. It declines whatever is unusual: 
 then computes the value, or the error, as it would have anyway. The first plan had a column of errors beside each path and a reader that
 evaluated every case itself. It was dropped unbuilt, since it would have held the rules of each operator twice.
 
-A learned shape already matches the bytes before each value, such as `,"price":`. For nested fields those bytes take in the braces, as
+[A learned order of fields](json-decoding.md#a-field-at-a-time), or shape, already matches the bytes before each value, such as `,"price":`.
+For nested fields those bytes take in the braces, as
 in `},"item":{"id":`. Such a lead may not be missing, or the leads after it would match at another depth. So an event that lacks an object
 which its shape has takes the slow way. `PathsTest` damages events at random, and compares both ways.
 
-Nanoseconds an event, decoded from memory by a throwaway program on a busy machine, as the best and worst of nine rounds:
+The figures are nanoseconds for an event, decoded from memory by a throwaway program on a busy machine, as the best and worst of nine rounds:
 
 | event | ns |
 | --- | --- |

@@ -1,11 +1,12 @@
 # Who writes to a socket
 
-## The problem
+**Problem.** Each batch of queries needs one round trip between nodes. In the first version (commit b872d7c) a sender queued its message and
+woke the connection's Netty loop, which wrote it. A round trip between two of our loops took 210 µs, but only 76 µs when the receivers ran
+on Netty's threads. The four extra wake-ups cost about 33 µs each. We had guessed 10.
 
-Each batch of queries needs one round trip between nodes. In the first version (commit b872d7c) a
-sender queued its message and woke the connection's Netty loop, which wrote it. A round trip between
-two of our loops took 210 µs, but only 76 µs when the receivers ran on Netty's threads. The four extra
-wake-ups cost about 33 µs each. We had guessed 10.
+**Today.** A sender writes a small message to the socket itself when the socket is idle, unless the connection [uses
+TLS](security.md#whose-tls). Bulk data stays on Netty's loops. Messages are encoded by position, without field names, and a node tries each
+of a peer's last four addresses.
 
 ## The options
 

@@ -3,8 +3,9 @@
 **Problem.** PostgreSQL tables mark an open end with `infinity`, and exports hold `NaN`. An event with either was rejected, and a `COPY`
 failed. The values must pass through keys, aggregates and time filters without slowing ordinary ones.
 
-**Today.** An infinite date or timestamp is a long near the end of the range. A numeric that is not finite is a wide numeric with a
-scale that no real one has, and a size beyond them all. Comparisons, minima, maxima and ranges then need no special case.
+**Today.** Each such value has a stand-in. An infinite date or timestamp is a long near the end of the range. A numeric that is not finite
+is a `BigDecimal` with a scale that no real one has, and a size beyond them all. Comparisons, minima, maxima and ranges then need no special
+case.
 
 ## Options
 

@@ -1,11 +1,11 @@
 # Exact numerics at the speed of longs
 
-## The problem
+**Problem.** Revenue is `sum(quantity * unit_price)` and must equal PostgreSQL's answer in every digit, trailing zeros included.
+PostgreSQL's numeric has no fixed width, and each value has a scale of its own: `1.0` and `1.00` are equal and print differently, and the
+scale of a quotient depends on the operands' values. Each order's price is parsed, multiplied and stored, so this must also be fast.
 
-Revenue is `sum(quantity * unit_price)` and must equal PostgreSQL's answer in every digit, trailing
-zeros included. PostgreSQL's numeric has no fixed width, and each value has a scale of its own:
-`1.0` and `1.00` are equal and print differently, and the scale of a quotient depends on the
-operands' values. Each order's price is parsed, multiplied and stored.
+**Today.** Each value is a long with a scale of its own, and becomes a `BigDecimal` only where that overflows. [`NaN` and the
+infinities](non-finite-values.md) were added later.
 
 ## Options
 
@@ -16,7 +16,7 @@ operands' values. Each order's price is parsed, multiplied and stored.
 | A `BigDecimal` for each value | Right, but an object for each value of each event. |
 | A long and a scale for each value, and a `BigDecimal` where that overflows | Chosen. |
 
-Nanoseconds a row over 4,096 rows, the best of 15 runs of a throwaway program, on a busy 32-core AMD
+The figures are nanoseconds a row over 4,096 rows, the best of 15 runs of a throwaway program, on a busy 32-core AMD
 EPYC (load about 45):
 
 | Operation | Long and scale | `BigDecimal` |

@@ -1,10 +1,11 @@
 # Keeping joins, top-N and expiry out of ordered tables
 
-## The problem
+**Problem.** Joins and partitioned top-Ns kept each row under a key of its own in an ordered table. Adding or removing such a key costs
+several times what a put into a hashed table does. All three replicas pay that, and each probe of a join was a scan.
 
-Joins and partitioned top-Ns kept each row under a key of its own in an ordered table. Adding or
-removing such a key costs several times what a put into a hashed table does, all three copies pay
-it, and each probe of a join was a scan.
+**Today.** These operators pack a key's rows, or a partition's leading rows, into one value of a hashed table. Only large keys go to an
+ordered table. Later steps [stored less again](fewer-stored-bytes.md) for input that only grows, and [ranked groups in
+place](ranking-in-place.md).
 
 ## What was measured
 

@@ -1,6 +1,13 @@
 # Runs under overload
 
-These are the runs behind the rules in [the manual](../docs/overload.md), which describes the scenarios.
+**Problem.** The rules for overload have to hold on real processes: through a long backlog, hot keys, a slow node, a spike of queries, a
+flood of events, a replacement and an hour of faults.
+
+**Today.** `bench overload` runs each of these scenarios and checks its answers; [the manual](../docs/overload.md) describes them. Most runs
+on this page are of release 0.1.0, whose [throttle](admission.md) and [rules for balancing](moving-work.md) have since been replaced.
+
+The runs show that no checked answer was wrong, and that hot keys and shards needed no moves. On unequal, unsteady machines the replay, the flood,
+the replacement and the combined scenario missed their targets for speed or freshness. On one even machine the replacement met them.
 
     bin/tidemark bench overload SCENARIO --rate 1500000 --nodes 6 --engine-cores 12 --kafka-dir /dev/shm
 
@@ -23,16 +30,16 @@ that was changed within a minute, and a network tunnel took up to a quarter of a
 | `hot-shard` | b9f7708 | The lag was at most 0.8 s. | fresh within 30 s | 2.9 GiB |
 | `slow-node` ([plot](slow-node.svg)) | b9f7708 | Fresh for good after 18 s, with a lag of at most 2.9 s. It hit the slowest machine, whose weight was 20 already. A worse run, beside other troubles and before several fixes, did not recover in 90 s. | 30 s | 3.0 GiB |
 | `spike` ([one gateway's plot](spike.svg)) | 9933440 | The lag was at most 1.5 s. 186,000 of 300,000 queries a second were answered, with a p99 of 38 to 46 ms by gateway. The rest, and 11 of the 20 scans, got `53000`. | 2 s; 50 ms; 30,000 | 2.9 GiB |
-| `all-at-once` | 9933440 | One disk took 10 MiB and 100 operations a second. Commits went on, at most 3.6 s apart, and the tables were fresh 17 s after the spike. **They did not stay so**: that disk got work back. It no longer does (4f5b471), but the whole scenario has not been run since. | fresh within 30 s | 3.6 GiB |
+| `all-at-once` | 9933440 | One disk took 10 MiB and 100 operations a second. Commits went on, at most 3.6 s apart, and the tables were fresh 17 s after the spike. **They did not stay so**: that disk got work back. Commit 4f5b471 ended that, and the whole scenario was not run again. | fresh within 30 s | 3.6 GiB |
 | `all-at-once` with no slow disk | b9f7708 | It began 9 s behind from its cold start, and had caught up before the spike ended. The lag then rose twice more, to 3.1 s, so it was fresh for good after **38 s**; one of three gateways saw it stale at the very end. | 30 s | 3.8 GiB |
 | `flood` | 46f3b43 | Offered 9 million events a second after 15 s, it took in 3.54 million, falling from 3.75 to 3.29 by the minute. No node died and no query failed. The best rate was not measured apart. Gaps between commits passed 1 s in 41 of the 300 seconds, and reached **2.3 s**. | within 10% of the best; 1 s | 4.1 GiB |
 | `reprocess` | 4f5b471 | One replacement over 205 million orders, after 445 s of load, took 357 s. A worker and the leading coordinator were killed together halfway, and again at the switch. All 8,429 reads were of one version, none failed, and an earlier pin read the old version. Freshness had a p99 of **4.5 s**, and the lag was up to **3.9 s** before any kill. | 2 s | 4.9 GiB |
 
 All answers were right, with one gap. The `reprocess` run ended before it had restored the definition, so only the three tables
-that it does not replace passed the final check. For `pins`, see [storage](../docs/storage.md#pins-at-the-standard-load).
+that it does not replace passed the final check. The scenario `pins` is among [the store's figures](release-0.1.0-storage.md#pins-at-the-standard-load).
 
 The command above, for `replay` on 39c005e, **misses by more**: 1.52 million events a second on top, and 1.52 s between commits. There
-the six nodes had all three roles on 12 cores in all, which were full, and the test suite ran on the machine's other cores.
+the six nodes had all three roles on 12 cores in all, which were full, and other work kept the machine's other cores busy.
 
 In `spike` and `all-at-once` each gateway has four CPUs, and its queries come from four more on the same machine, with `--beside`.
 Otherwise the gateways' machines have two or three CPUs. At 9933440, those with two refused some queries at the normal load.

@@ -1,11 +1,12 @@
 # Placing copies, and moving them under load
 
-## The problem
+**Problem.** The first placement compared every worker for every replica, three times a second, which is 12 million comparisons at 1,000
+workers and 4,096 shards. It gave nearly every shard three workers of its own, so there were as many fatal triples of workers as shards.
+Each change sent the whole placement to every node. And a lead moved by a rollback, which stalled commits for 0.8 to 1.0 s under load.
 
-The first placement compared every worker for every copy, three times a second: 12 million comparisons
-at 1,000 workers and 4,096 shards. It gave nearly every shard three workers of its own, so there were as
-many fatal triples as shards. Each change sent the whole placement to every node. And a lead moved by a
-rollback, which stalled commits for 0.8 to 1.0 s under load.
+**Today.** Runs of shards share their three workers, and each run goes to the emptiest ones. The plan is made only when the workers change,
+and nodes are sent only the difference. The sections from [Handing over](#handing-over) on describe release 0.1.0. [Moves at a
+barrier](moving-work.md) have since replaced its handovers, its rules for weights and its treatment of hot shards.
 
 ## Where copies go
 
@@ -17,9 +18,9 @@ rollback, which stalled commits for 0.8 to 1.0 s under load.
 | **The emptiest worker, for runs of shards that share their homes** | The least: doubling and halving each move exactly half | 12 or 13 | Under 1,500 | Yes |
 
 A run is a sixth of a worker's copies at most, so that its failure spreads over several others. Always
-taking from the fullest worker is what keeps a copy from moving twice. The plan is made only when the
-workers or their weights change. Forming 1,000 workers, choosing their leaders and then losing ten takes
-0.15 s in a cold JVM (`ReplicaPlacerTest`). The check that runs between plans compares one bit set for each worker.
+taking from the fullest worker is what keeps a copy from moving twice. In release 0.1.0 the plan was also made again when weights changed.
+Forming 1,000 workers, choosing their leaders and then losing ten takes
+0.15 s in a cold JVM (`HomesTest`). The check that runs between plans compares one bit set for each worker.
 
 Nodes get what has changed since their version, deflated once for all of them. The log holds the same.
 
@@ -41,7 +42,7 @@ nothing to undo. In 6 restarts of a local node by SIGTERM, new events reached th
 
 ## Doubling and halving
 
-[The method and current figures](cluster-0.1.0.md#growing-and-shrinking) are in the manual. The worst lag of each
+[Another page](cluster-0.1.0.md#growing-and-shrinking) has the method and the release's figures. The worst lag of each
 earlier run, in milliseconds:
 
 | Build | Workers | Doubling | Halving | Removed |

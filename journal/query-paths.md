@@ -1,9 +1,12 @@
 # How queries reach their rows
 
-## The problem
-Marrowgate sends 50,000 queries a second to the same 8 cores that ingest. 98% read a few keys, so
-each must cost a few microseconds. The audit sums 40 million rows within 2 s, and must not delay the
-others. A gateway thread serves many sessions, so nothing may block it or keep it for long.
+**Problem.** Marrowgate sends 50,000 queries a second to the same 8 cores that ingest. 98% of them read a few keys, so each must cost a few
+microseconds. The audit must sum 40 million rows within 2 s, and must not delay the others. A gateway thread serves many sessions, so
+nothing may block it or keep it for long.
+
+**Today.** One kind of operator tree, which never blocks, serves every query. It looks rows up by key where it can, and otherwise sends a
+plan to the shards and reads pages of results. Later pages add [cheap reads of small tables and key prefixes](small-reads.md), and [batches
+of point queries](short-path.md).
 
 ## The design
 One kind of operator tree serves every query. Operators pull column batches, and return a future
@@ -25,7 +28,7 @@ Sorts, join tables and groups count against 256 MB for a query (54000) and a thi
 all queries (53000).
 
 ## Measurements
-`QueryCosts`, in the module's tests, with 20 million items, 20 million buyers and 24 hours for each
+`QueryCosts`, in the module's tests, ran with 20 million items, 20 million buyers and 24 hours for each
 of 100,000 sellers, on the real store. Times include the store and the decoding of rows. "By
 request" adds encoding and serving the request on the same thread, but no network. Each query cycles
 through 4,096 random keys, so the cache is warmer than in production. The machine was busy (load 36
@@ -42,7 +45,7 @@ on 32 cores). These are the last of three rounds.
 
 At Marrowgate's mix, in place, that is 2.6 µs a query, or 0.13 cores, and 0.4 cores for the audit.
 
-The starting design suggests that point reads go around the planner. No such path was built, because a
+Our first plan had point reads go around the planner. No such path was built, because a
 profile shows how little it could save: of the time of all look-ups in place, 41% is decoding a
 view's stored aggregates and 20% the store's get, and it would need both.
 
@@ -66,7 +69,7 @@ stream through it within a memory limit, and neither operator can pause within i
 therefore have a hash join of their own, and number the rows that their sort yields. They share the
 views' aggregates, expressions, codecs and ordering.
 
-## Limits
+## Limits of the first version
 - A `LIMIT` does not pass through a join, so seller_dashboard gets slower as a seller's hours add up.
 - Row counts are guessed from the form of a plan, and joins run in the order in which they come.
 - Nothing spills to disk.

@@ -1,12 +1,11 @@
 # The Raft library: MicroRaft, not Ratis
 
-## The problem
+**Problem.** One log record commits each epoch, so the log sets a floor under freshness and under the time that a failover takes. We need 10
+to 20 records a second of a few kB, a new leader within about 0.7 s, the [restart rule](restart-rule.md), and production code that runs in
+the seeded simulation.
 
-One log record commits each epoch, so the log sets a floor under freshness and under the time that a
-failover takes. We need 10 to 20 records a second of a few kB, a new leader within about 0.7 s, the
-[restart rule](restart-rule.md), and production code that runs in the seeded simulation.
-
-The starting design preferred Ratis, because MicroRaft's timeouts are whole seconds.
+**Today.** The commit log runs on MicroRaft, behind an adapter that supplies its clock, threads, network and files. Our first plan preferred
+Ratis, because MicroRaft's timeouts are whole seconds. A trial of both decided otherwise.
 
 ## The trial
 
@@ -82,8 +81,8 @@ factors are judgement; we compared no others.
 | Limit | Normal | Longer when | Normal again |
 | --- | --- | --- | --- |
 | Leader's silence (`Backoff`) | 0.4 s | doubles for each leader lost within 10 s, up to 4.8 s | halves with each 5 s of one leader |
-| Overdue epoch (`Patience`) | 2 s | 6 s in a generation's first five epochs, if a node is still at work; four times the usual epoch, up to 8 s | after a few quick epochs |
-| Worker's silence (`WorkerHeartbeats`) | 1 s | 2.5 s for a node that was heard again after 1 to 4 s | after 20 s |
+| Overdue epoch, in release 0.1.0; [since replaced](moving-work.md#what-is-left-of-the-controllers) | 2 s | 6 s in a generation's first five epochs, if a node is still at work; four times the usual epoch, up to 8 s | after a few quick epochs |
+| Worker's silence (`Workers`) | 1 s | 2.5 s for a node that was heard again after 1 to 4 s | after 20 s |
 
 MicroRaft's timeout is fixed at its start, so `Backoff` slows its clock. Heartbeats keep their
 period. In `ElectionTest`, 30 stalls of the leader of 1 s each cause under 15 elections, and 15 s

@@ -1,9 +1,13 @@
 # Ranking groups where they are stored, and adding up hops by pane
 
-## The problem and the choice
+**Problem.** Profiles of everyday pipelines are flat: no operator's own code takes a tenth. What a pipeline costs follows the number of keys
+that it writes, since three replicas store each key and every one is a cache miss. Rankings of groups and hopping windows wrote or sent far
+more than they need.
 
-Profiles of everyday pipelines are flat: no operator's own code takes a tenth. What a pipeline costs follows the number of keys that it
-writes, since three copies store each and every one is a cache miss. Three patterns wrote or sent far more than they need.
+**Today.** A ranking reads its groups from the aggregate below it, and does not store them again. A hopping window adds up events once for
+each step, or *pane*, and copies only those sums into its windows.
+
+## The three patterns
 
 | pattern | before | now |
 | --- | --- | --- |

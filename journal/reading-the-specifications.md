@@ -1,17 +1,21 @@
 # Reading our code against what it relies on
 
-**Problem.** The tests of the protocol, of Kafka and of Raft came from the same understanding as the code. Whatever both had
-wrong would pass.
+**Problem.** The tests of the wire protocol, of Kafka and of Raft came from the same understanding as the code. Whatever both had wrong
+would pass.
+
+**Today.** Each of those parts has been read beside the source or the behaviour that it relies on: Kafka's broker, MicroRaft 0.9 and
+PostgreSQL 15. The defaults were reviewed too. This page lists each mismatch, what was done about it, and the differences that remain.
+[Another](fsync.md) does the same for the file system.
 
 ## Kafka
 
-`connectors/kafka` was read beside the broker's `FetchParams` and `Partition.readRecords`.
+The Kafka reader was read beside the broker's own `FetchParams` and `Partition.readRecords`.
 
 | What Kafka does | What we did | Now |
 | --- | --- | --- |
 | Followers answer consumers' fetches. Only `currentLeaderEpoch` makes a deposed leader refuse. | Left that field empty, so a reader stayed with the old leader. If it lagged, the source fell behind with no error. | The field is sent. `KafkaLeaderTest`, on two brokers, waited 60 s in vain before. |
 | A broker may have old metadata, and answers "out of range" to a leader epoch that it has not heard of. | Believed any metadata, and stopped the source for good. | Older leader epochs are ignored, and such a broker is asked 200 times while others are consulted. |
-| A leader that is cut off from its cluster gives no error. | Refreshed metadata only after an error. | Another broker is asked every 30 s. |
+| A leader that is cut off from its cluster gives no error. | Refreshed metadata only after an error. | Another broker was asked every 30 s. Now [all replicas are asked who leads](kafka-reading.md#whose-end-offsets-count). |
 | A batch's base timestamp may be the producer's although the broker's counts, or a cleaner's deadline. | Took it for the age of a backlog. | The batch's greatest timestamp is used there. |
 | A fetch may be refused for good, as by an ACL. | Retried in silence. | It is logged. Stopping the source would need an operator after a passing mistake. |
 
@@ -43,7 +47,7 @@ message by message. 27 were equal at first, and 35 after the fixes. Both methods
 | --- | --- |
 | A portal outlived `COMMIT; BEGIN`. | The new block could read rows of the old one's epoch. |
 | `RELEASE` of an unknown savepoint succeeded. | A block committed that PostgreSQL aborts. `ROLLBACK TO` always failed the block, so it was never silently wrong. |
-| DDL that failed had committed the writes before it, and did not say so. | A client would repeat them. They still commit, and the error's detail says it. |
+| DDL that failed had committed the writes before it, and did not say so. | A client would repeat them. The first fix said so in the error's detail. Now [both commit together or not at all](atomic-ddl.md). |
 | `RESET ALL` ended `READ ONLY`. `READ WRITE` and `SHOW` ignored the default mode. | Writes where none were meant. |
 | A query during `COPY FROM` got no answer of its own. | Later answers were out of step. The connection now ends. |
 | `options` had no escapes, and an empty database was not the user's. | Refused logins. |

@@ -1,7 +1,16 @@
 # Recovery times
 
-The simulation shows that recovery is right, not that it is fast. `bench failover` measures it at the
-standard load on separate machines. This page is about [release 0.1.0](cluster-0.1.0.md#failures), and [another](losing-a-machine.md) about later runs.
+**Problem.** The simulation shows that recovery is right, but not that it is fast. Commits should resume within 2 s of a kill and within 4 s
+of a silent failure, and queries should go on meanwhile.
+
+**Today.** A refused connection marks a worker as dead without waiting for a timeout. A restarted worker runs the pipelines on real events
+before it rejoins, and then takes its share in steps. The rules for balancing and for refusing queries that appear below have been replaced
+by [moves at a barrier](moving-work.md) and [a queue](admission.md).
+
+These runs of `bench failover`, at the standard load on separate machines, led up to [release 0.1.0](cluster-0.1.0.md#failures). They show
+that a worker's return did more harm than its loss, because its code was not yet compiled. They also show a kill's stall falling from about
+1.9 s to 0.5 to 1.3 s, and defects that only long runs or separate machines revealed. [Losing a machine under
+load](losing-a-machine.md) has later runs.
 
 ## What to measure
 
@@ -34,9 +43,9 @@ keeps a timeline and is told nothing about faults, so any tool can inject them.
   were refused. With more patient shedding, the worst of ten kills refused 9,942 (20fd7f1) and 28,853
   (704d2bc, same machines), and waits stayed under 1.5 s.
 
-Before the present figures, ten tries of each fault stalled commits for 0.56 to 1.26 s (worker killed, 9246a55), 1.37 to 1.81 s (worker
+Before the release's figures, ten tries of each fault stalled commits for 0.56 to 1.26 s (worker killed, 9246a55), 1.37 to 1.81 s (worker
 paused, 704d2bc), 0.94 to 1.36 s (leader killed, 20fd7f1) and 0.87 to 1.18 s (leader paused, 704d2bc). In 20 kills, the tables twice trailed by
-2.7 s while a returned worker got its share back. The leader's worst is now 1.55 s; its successor shares CPUs with a gateway in that run.
+2.7 s while a returned worker got its share back. The leader's worst in the release was 1.55 s; its successor shares CPUs with a gateway in that run.
 
 ## Losing a gateway
 
@@ -85,7 +94,7 @@ Two runs (28 and 2 faults) kept every promise. The other two did not recover:
   next run.
 - In that next run, replaced machines were given a later build by mistake, with another layout of join
   state. The cluster admitted them. One failed on the same rows in every generation, about once a second,
-  and commits all but stopped. Nothing checks that nodes run the same build. That run also had two
+  and commits all but stopped. Nothing checked that nodes ran the same build; they now refuse a peer with another protocol version. That run also had two
   answers 2.01 and 2.02 s old under a `max_staleness` of 2 s.
 
 ## What the long runs found

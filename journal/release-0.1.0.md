@@ -1,7 +1,13 @@
 # The main job and queries in release 0.1.0
 
-These figures were the manual's for release 0.1.0. Its benchmark did not send a refused query again, and ran the nodes as root, so
-they cannot be set beside [today's](../docs/performance.md) directly.
+**Problem.** Later work is measured against release 0.1.0, so that release's figures for the main job and for queries must stay on record
+with their method.
+
+**Today.** [Performance](../docs/performance.md) has the current figures. Those below were the manual's for the release. Its benchmark did
+not send a refused query again, and ran the nodes as root, so they cannot be set beside today's directly.
+
+They show that the release held the full load for 15 minutes on one machine, at 2.16 CPU seconds per million events, and did not keep up on
+a second. Its weak points were a new pin, a cold start, running without privilege, and few clients on three nodes.
 
 ## The main job
 
@@ -68,14 +74,14 @@ bin/tidemark bench marrowgate --rate 2500000 --engine-cores 8 --connections 8000
 | memory / disk at most, GiB | 15.6 / 4.2 | 21.1 / 7.4 | 17.4 / 5.3 |
 | rows checked | 34.6M | 77.3M | 37.3M |
 
-- **A new pin** costs 1.3 cores or more and about 5 GiB, until it is [archived](../docs/storage.md#pins) 30 to 40 s later. The misses of the
+- **A new pin** costs 1.3 cores or more and about 5 GiB, until it is [archived](archives.md) 30 to 40 s later. The misses of the
   second column fall in that time. In the other 5-second windows the latency p99 was 2.6 to 4.1 ms, and memory was level.
 - **Without the right to [leave the idle class](tail-latency.md)**, the latency p99 is **8 to 17 ms** in 5-second windows, against
   3 to 5 ms with it. Nodes that do not run as root need `ulimit -e 20`.
 - **A cold start** into the full load takes 20 to 45 s to catch up, and refuses queries for the first 10 to 15.
 - **Six cores** match the rate, but never work off the cold start's backlog.
 
-The [journal](tail-latency.md) has the other runs.
+[The slowest queries and events](tail-latency.md) has the other runs.
 
 ### TLS
 

@@ -1,7 +1,11 @@
 # Reprocessing inside live epochs
 
-A replaced view must be computed again from all of history while the old one stays fresh, and then
-switch with its dependents in one commit.
+**Problem.** A replaced view must be computed again from all of its history while the old version stays fresh. It must then switch, together
+with its dependents, in one commit.
+
+**Today.** The new version is a hidden view whose backfill runs inside the live epochs, in the time that live events leave. This page calls
+that a *build*. Two later decisions add to it: a replacement [keeps the state of unchanged operators](keeping-state.md), and it [fails
+rather than lose history](history-that-is-gone.md).
 
 ## Where the history runs
 
@@ -46,7 +50,7 @@ before the build gave the same `top_sellers` afterwards both times.
 
 In the second, two of the same machines had become much slower, and the lanes were 25 to 40% busy before the build rather than
 15 to 25%. Every lane gets the same budget of history, so the slowest set the pace, and live events trailed
-by about a second throughout. That held the build back, and had workers [relieved and their copies moved](balancing.md#when-several-workers-are-slow).
+by about a second throughout. That held the build back, and had workers [relieved of work and their copies moved](balancing.md#when-several-workers-are-slow).
 The lag passed 2 s during those moves. A budget for each worker, from its own spare time, is what I would try next.
 
 A build yields for as long as live events gain ground, unless they trail by a minute (55ce8f3). It used to stop yielding after

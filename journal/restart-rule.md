@@ -1,10 +1,12 @@
 # The restart rule
 
-## The problem
+**Problem.** Raft assumes that a voter keeps what it has synced. A voter that returns with an old copy of its disk has forgotten votes and
+acknowledgements, and nothing on that disk shows it. In the [trial of Raft libraries](raft-library.md), one old disk made Ratis lose 39
+committed records, three times out of three.
 
-Raft assumes that a voter keeps what it synced. A voter that returns with an old copy of its disk has
-forgotten votes and acknowledgements, and nothing on that disk shows it. In the
-[trial](raft-library.md), one old disk made Ratis lose 39 committed records, three times out of three.
+**Today.** No coordinator trusts its own disk when it starts. It stays out of Raft until all other voters have reported their logs, or until
+a leader has committed a record that admits it. The price is that a cluster with one of three coordinators down stops committing if a second
+one restarts.
 
 ## The rule
 
@@ -39,7 +41,7 @@ It then writes what it collected to a new file, and only then starts Raft from i
 | Proof 1 alone | Five voters could not restart one while another is down |
 | Reports from a majority instead of from all | Planted as a bug, it failed 228 of 1,000 seeds with three voters and 63 with five |
 
-The starting design uses proof 1 only where no quorum exists. We let it run first: when the others
+Our first plan used proof 1 only where no quorum exists. We let it run first: when the others
 are all active it is as strong as proof 2, and it needs no leader and no record. The voter asks for
 proof 2 after 200 ms.
 

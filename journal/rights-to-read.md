@@ -1,9 +1,10 @@
 # Rights to read
 
-A seller's dashboard must see a view of its own rows and nothing else. Plans, results and subscription feeds are shared among all users of a gateway, and old epochs
-stay readable, so there are many ways around a check that is made only when a statement is bound.
+**Problem.** A seller's dashboard must see a view of its own rows and nothing else. Plans, results and subscription feeds are shared among
+all users of a gateway, and old epochs stay readable. So there are many ways around a check that is made only when a statement is bound.
 
-Today a plan carries the relations that its text names, and every run checks them against the newest catalog. Nothing that is cached knows a user.
+**Today.** A new user reads nothing until it is granted. A plan carries the relations that its text names, and every run checks them against
+the newest catalog. Nothing that is cached knows a user.
 
 ## What a new user may read
 

@@ -1,10 +1,11 @@
 # Keeping epochs rising across gateways
 
-## The problem
+**Problem.** A query that starts after another has finished must read the same epoch or a later one, on any gateway, with no token from the
+client and no trust in clocks. At 50,000 queries a second that check is on the hottest path. Queries must also go on while a leader is
+elected.
 
-A query that starts after another has finished must read the same epoch or a later one, on any
-gateway, with no token and no trust in clocks. At 50,000 queries a second that check is on the
-hottest path. Queries must also go on while a leader is elected.
+**Today.** For each batch of queries, a gateway tells a majority of the coordinators its newest epoch and asks for theirs. This page calls
+that exchange a *round*, and the coordinators *witnesses*. It takes one round trip and needs no leader.
 
 ## Options
 
@@ -25,8 +26,8 @@ caught a planted stale read 127 times.
 ## What it costs
 
 At 1.5 million events and 30,000 queries a second on 8 busy cores, the threads that carry the rounds
-(and the heartbeats) took 5.9% of the engine's CPU. Rounds are paced to one in 0.7 ms while queries
-keep arriving; a lone client is never paced. On virtual machines with a 2 ms round trip, this is one
+(and the heartbeats) took 5.9% of the engine's CPU. Rounds were then paced to one in 0.7 ms while queries
+kept arriving, and we believed that a lone client was never paced. On virtual machines with a 2 ms round trip, this is one
 of a query's three round trips.
 
 ## Few clients
@@ -48,7 +49,8 @@ With pgbench on prepared point reads, three nodes and PostgreSQL took turns on t
 | 192 | 80,119; 78,832; 83,629 | 86,689; 76,517; 90,612 |
 
 One client takes 2.2 to 2.5 times as long, which is the second round trip. With many clients, three loops stand against eight cores. Two loops for each node
-would raise that, but split a crowd's rounds and so cost the main job more. That was not tried.
+would raise that, but split a crowd's rounds and so cost the main job more. [Later
+runs](short-path.md#joint-runs-and-the-length-of-the-beat) showed that cost, and found more loops slower with 64 clients too.
 
 ## What went wrong
 

@@ -1,10 +1,13 @@
 # From 4 workers to 1,000
 
-[The figures of release 0.1.0](cluster-0.1.0.md) have the results, the machines and the network's limits. Every figure here is from one run.
+**Problem.** Two costs grow too fast with the number of workers: a barrier between each pair of workers in each stage, and a leading
+coordinator that hears from every worker twenty times a second. At 1,000 workers the first is a million messages a stage.
 
-## Problem
-Two costs grow too fast: a barrier between each pair of workers in each stage, and a leader that hears from every worker twenty times a second.
-At 1,000 workers that is a million messages a stage. The grid (a04b270, 88779c7) replaces both. It costs a second hop for every row.
+**Today.** From 96 workers on, N workers form about √N groups, and rows, barriers and reports travel through a relay in each group. This
+page calls that the *grid* (a04b270, 88779c7). It costs a second hop for every row, so smaller clusters still talk in pairs.
+
+[The figures of release 0.1.0](cluster-0.1.0.md) have the results, the machines and the network's limits. Every figure here is from one run,
+made while moving a lead still paused commits. It [no longer does](moving-work.md).
 
 ## The curve
 
@@ -55,12 +58,14 @@ drain. They did not: run 2 was worse, and refused 139 queries. The samples by ma
 same work, counting what their hosts stole. Their lanes yield to network threads and starved, and the balancer then spent handovers on one of the ten workers of such a machine.
 
 **What worked.** A point read costs a small worker about 0.2 ms, plus the tunnel, and reads were about a quarter of those machines' work. Any of three copies can answer, so
-moving reads costs nothing, where moving a lead costs a pause of 1 to 2 s. Each answer now carries how busy the lanes are. Run 3 changed two things at once, and had the
-commits of ten more minutes, so their shares are not known. All workers together got busier, 114 cores against 96, because epochs got shorter.
+moving reads costs nothing, where moving a lead costs a pause of 1 to 2 s. Each answer now carries how busy the lanes are. Run 3 changed two
+things at once, and had a few unrelated commits too, so their shares are not known. All workers together got busier, 114 cores against 96,
+because epochs got shorter.
 
 ## Ten times the load: a miss
-A quarter of it holds on 32 cores, of which 20.6 are busy, so 128 cores should do. That is not a measurement. The one full-size run had 104 cores and time for only 57 s of
-load. Its cold nodes took in 6 to 14M events a second for the first 30 s and fell 25 s behind, and there was one rollback and two handovers. They then took in 21 to 39M a
+A quarter of it holds on 32 cores, of which 20.6 are busy, so 128 cores should do. That is not a measurement. The one full-size run had 104
+cores and only 57 s of load. Its cold nodes took in 6 to 14M events a second for the first 30 s and fell 25 s behind, and there was one
+rollback and two handovers. They then took in 21 to 39M a
 second over spans of 5 s, with all the queries, on 65 busy cores. At that pace the backlog needs minutes. The run was ended unchecked. The next should warm up for five minutes.
 
 ## 200 nodes on one machine
@@ -69,7 +74,7 @@ second over spans of 5 s, with all the queries, on 65 busy cores. At that pace t
 | --- | --- | --- | --- |
 | 6 | 20,000 | 101 | Fell behind, on 180 of the 196 workers. Why the others did not return was not found. Stopped unchecked. |
 | 8 | 20,000 | 54, 80, 86 | A p99 of 9.6 s in the first. The others fell behind, starting from the 100 s of events that came while the job was being defined. |
-| 8 | 2,000 and 10,000 | 55 to 85 | The six runs in the manual. One had a p99 within 2 s. |
+| 8 | 2,000 and 10,000 | 55 to 85 | [Six runs](cluster-0.1.0.md#200-nodes-on-one-machine). One had a p99 within 2 s. |
 | 18, of which other work left 6 to 8 | 20,000 | 51 | Fell behind. Stopped unchecked. |
 | 20 | 10,000 | 30 | A p99 of 762 ms on 15 busy cores, all answers right (9d4e37b). The machine's other 12 CPUs were overloaded. |
 
@@ -93,8 +98,8 @@ hot spot to remove. By the 0.09 cores a worker that the grid took above, 200 nod
 ## What would break at 10,000
 Estimates, from the figures above.
 
-1. **The slowest machine.** Each stage waits for the worst of 1,000 machines, and failures become routine. Every failure or handover restarts the epoch everywhere, which
-   now costs half a minute of stale results. Recovery would have to be confined to the shards that lost a leader.
+1. **The slowest machine.** Each stage waits for the worst of 1,000 machines, and failures become routine. Every failure restarts the epoch everywhere, which
+   in these runs cost half a minute of stale results. Recovery would have to be confined to the shards that lost a leader.
 2. **Messages of one row.** A worker that has rows for all groups sends √N messages a stage, 100 instead of 32, each with less in it. A third hop would bring that to 22.
 3. **The placement.** It lists every shard, each node holds all of it, and the leader computes it on the loop that also runs Raft. At 40,000 shards that would take seconds.
 4. **Reports.** In simulation a coordinator gets 192 kB a second at 1,000 workers and 656 kB at 2,000, so more than in proportion. The leader still decodes every worker's report: at 0.18 cores for 1,000 it would need a second level of relays that sum them up.

@@ -1,7 +1,10 @@
 # Credentials, users and TLS
 
-**Problem.** Anybody who could reach a port could read, change or join the cluster. A team has to be able to close that
-with one command, and the main job should not pay much for it.
+**Problem.** Anybody who could reach a port could read, change or join the cluster. An operator has to be able to close that with one
+command, and the main job should not pay much for it.
+
+**Today.** All nodes show and trust one self-signed certificate, and clients see a second one. Users live in the catalog and log in with
+passwords. TLS runs on BoringSSL. [Rights to read single relations](rights-to-read.md) came later.
 
 ## How nodes know each other
 
@@ -26,8 +29,8 @@ kind of statement does not compile until somebody has said who may run it.
 
 ## Whose TLS
 
-The main job at 500,000 events and 20,000 queries a second on 5 cores, 8,000 connections, 2 million keys, 15 s after 30 s of
-warm-up. One run each, on a machine whose other cores were busy. Commit 056bb7c has only the JDK's.
+The main job ran at 500,000 events and 20,000 queries a second on 5 cores, with 8,000 connections and 2 million keys, for 15 s after 30 s of
+warm-up. Each row is one run, on a machine whose other cores were busy. Commit 056bb7c has only the JDK's.
 
 | | CPU s per million events | latency p50 / p99, ms | memory at the end, GiB |
 | --- | --- | --- | --- |

@@ -1,6 +1,12 @@
 # The shard store
 
-Every changed row passes through three copies, and a copy must give reads at an epoch, undo, pins and key ranges.
+**Problem.** Every changed row passes through three replicas. Each of them must offer reads at an epoch, rollback, pins and key ranges, and
+be able to take over as leader at once. The aim was 50 ns for each changed row.
+
+**Today.** Leaders and the other replicas have the same structure: rows off the heap that change in place, a hash index, and an undo log for
+recent epochs. On disk there are a write-ahead log and whole checkpoints. The aim is missed. Later pages add [smaller rows](write-path.md),
+[state larger than memory](eviction.md) and [archives for long pins](archives.md).
+
 All figures are from a shared 32-core AMD EPYC virtual machine.
 
 ## Indexed replicas or segment-only replicas
@@ -20,7 +26,7 @@ and not written, so the kernel's share is missing. Two runs, on a nearly idle ma
 I expected merging to cost more CPU than indexing. It costs a third, and over three copies B uses about 40% less. The prototype
 flatters B: rows have a fixed width, and its merges keep no versions for the floor or for pins.
 
-A is the choice all the same:
+We chose A all the same, for three reasons:
 
 - Three copies share a 450 MB/s disk, and B writes half as much again. A replica with an index also has the old value at hand, so
   a delta can hold only the changed bytes. That made the real deltas 15 bytes for rows of 26.
@@ -34,7 +40,7 @@ If CPU turns out scarcer than the disk, a third copy in form B is the next thing
 Rows change in place, and the old row goes to a sequential undo log. A row's version is the position of that entry, and an epoch
 is the log's length at its seal. So the open epoch needs no number, and moving the floor frees whole blocks without visiting a
 row. Only when a pin exists, or keys were deleted, are the expiring entries read. Versions that pins see move to a second map,
-which is freed whole with the last pin. I did not build version chains with free lists: they cost one more cache miss for each
+which is freed whole with the last pin, or [to an archive](archives.md). I did not build version chains with free lists: they cost one more cache miss for each
 change, to free the old version.
 
 ## What the real store costs
@@ -97,5 +103,4 @@ The test of that limit first measured 2.7 times. Checkpoints of copies whose hor
 nothing, and segments that were still empty made the log's allowance too large. Another test showed that a few surviving rows
 could hold a large slab, depending on what addresses `malloc` returned. The allocator now prefers the oldest slab.
 
-A third pass, with smaller rows, is in [write-path.md](write-path.md). State larger than memory is in [eviction.md](eviction.md), long pins in [archives.md](archives.md), and shared compaction in
-[who-compacts.md](who-compacts.md).
+[The write path](write-path.md) has a third pass, and [another page](who-compacts.md) has the trial of shared compaction.

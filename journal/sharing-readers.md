@@ -1,8 +1,12 @@
 # One reader for all of a worker's lanes, within one budget
 
-## Problem
+**Problem.** Each lane had Kafka readers of its own for a fixed share of the partitions, and polled their sockets every 4 ms. Their memory
+had no bound, a hot partition could use only one lane, and an idle worker kept waking.
 
-Each lane had readers of its own for a fixed share of the partitions, and polled their sockets every 4 ms. That had four faults.
+**Today.** A worker has one reader for each source, with a thread that fetches and a budget for all its memory. Any lane may decode the next
+slice of any partition.
+
+## The four faults of a reader for each lane
 
 - Every partition kept one whole unpacked batch, outside any budget. 64 partitions of zstd batches that unpack to 23 MB killed all nodes.
 - A partition belonged to one lane. With half of a topic in one partition, that lane decoded its live events and its history, and ran its share of the stages too.
@@ -49,7 +53,8 @@ A record over 16 MiB is rejected. A limit that followed the node's memory would 
 ### Waiting
 
 A fetch asks for one byte and waits for as long as the topic has been quiet, up to 2 s, so a lone event reaches a lane at once. While events keep
-coming, fetches are 20 ms apart and one is aimed just before the barrier. Metadata has connections of its own. When it shared the fetch's, the
+coming, fetches are 45 ms apart ([20 ms at first](main-job-cpu.md#what-was-changed)) and one is aimed just before the barrier. Metadata has
+connections of its own. When it shared the fetch's, the
 next fetch always took the connection first, and a reader stayed with a deposed leader for ever.
 
 A request times out only when no byte has come for 5 s, and fetches are sized to take a quarter of a second. Before, 8 MiB had to come within
@@ -64,13 +69,15 @@ A profile showed the leader instead. For each partition that it might move, it s
 ## What is left
 
 - At low rates a fetch's fixed cost dominates. `bench sources --rate 400000` on a very busy machine, one run each, gave 1,670 to 3,190 ns an event as they arrive against
-  1,350 to 1,730 at d2c1bdf, and 390 to 440 against 290 to 390 on a backlog. That is one lane, so it fetches every 20 ms where it fetched every 50; a worker with several
-  lanes fetches less often than before. Two fetches an epoch instead of four would save about half of that cost. I have not measured what it does to freshness.
+  1,350 to 1,730 in release 0.1.0, and 390 to 440 against 290 to 390 on a backlog. That is one lane, so it fetched every 20 ms where the release
+  fetched every 50; a worker with several
+  lanes fetches less often than before. Going to two fetches an epoch instead of four has since [saved nearly half of that
+  cost](main-job-cpu.md#what-was-changed). I have not measured what that alone does to freshness.
 - Snappy without Kafka's usual framing is unpacked whole by its library, so its stated length is granted first. A streaming decoder would need a window, and Go's encoders refer back over the whole batch.
 
 ## A worker that cannot reach Kafka
 
-A reading says whether its worker gets no answer for a partition. The leader then takes that source's partitions from the worker, if another
+A worker's report says whether it gets no answer for a partition. The leader then takes that source's partitions from the worker, if another
 member reads new events, the monitor has just had an answer, or some member has not tried yet. When all fail, Kafka is down, and moving would only deal the
 partitions unevenly. A refusal, such as a missing right, moves nothing, or the error would vanish for a second with each move.
 
@@ -81,15 +88,15 @@ A coordinator without a worker does not notice.
 ## Measurements
 
 `bin/tidemark bench replace` builds one aggregate over a history of orders, half of them in one of 64 partitions, and replaces it while 450,000
-more arrive each second. There are no queries and no other views. One quiet machine of 32 cores (AMD EPYC), Kafka in memory, epochs of 200 ms, one run each:
+more arrive each second. There are no queries and no other views. Each row is one run on a quiet 32-core AMD EPYC machine, with Kafka's log in memory and epochs of 200 ms:
 
 | nodes, cores | JSON | first build | replacement | worst lag in it | result |
 | --- | --- | --- | --- | --- | --- |
-| 3, 6 | tidy | 231 million at 4.4 million/s | 255 million at 6.1 million/s | 0.51 s | not checked: my time limit ended the run first |
+| 3, 6 | tidy | 231 million at 4.4 million/s | 255 million at 6.1 million/s | 0.51 s | not checked: the run's time limit ended it first |
 | 6, 12 | untidy | 228 million at 3.4 million/s | cut off by that limit | | not checked |
 | 6, 12 | untidy | 58 million at 2.6 million/s | 68 million at 3.3 million/s | 0.46 s | right |
-| 6, 12, d2c1bdf | untidy | 59 million at 0.8 million/s | cut off by that limit | | not checked |
+| 6, 12, release 0.1.0 | untidy | 59 million at 0.8 million/s | cut off by that limit | | not checked |
 
-The new rows include all other changes since d2c1bdf, such as cheaper aggregation and partitions that are dealt by their cost. On six nodes only 6.5 to 7.8 of
+The first three rows include all other changes since the release, such as cheaper aggregation and partitions that are dealt by their cost. On six nodes only 6.5 to 7.8 of
 the 12 cores worked, since the hot partition's worker has two. Splitting a partition between workers would lift that, but offsets would have to
 commit as ranges, and the goal of a million a second does not need it.

@@ -1,12 +1,13 @@
 # The cost of a point query
 
-**Problem.** Serving 50,000 point queries a second over 8,000 connections was a third of the main job's CPU. The goal was to halve it.
+**Problem.** Serving 50,000 point queries a second over 8,000 connections took a third of the main job's CPU. The goal was to halve that.
 
-**Chosen.** A session at rest has a short path for an exchange that is one short query. The loop reads such sessions' sockets through an
-epoll set of its own, every 2.5 ms when there is a crowd, and reads its confirmations itself. A round's look-ups of one query run together.
-A query went from 49 to about 31 µs, so **the goal was missed**: see the figures below.
+**Today.** When a session is idle and its next exchange is one short query, that query bypasses the general protocol code. The event loop
+reads such sessions' sockets through an epoll set of its own, and reads its confirmations itself. With a crowd of clients it does so only
+every 2.5 ms, which this page calls the *beat*. Look-ups of one query that are confirmed together run as one batch. A query went from 49 to
+about 31 µs, so **the goal was missed**.
 
-## The floor
+## The least that a query can cost
 
 I first wrote a server of 20 lines in C that only receives and sends. It had 8,000 loopback connections and 20,000 queries a second, a
 round each millisecond, and a CPU to itself on a busy shared machine. Microseconds of its CPU for each query, three runs in turn:
@@ -17,33 +18,34 @@ round each millisecond, and a CPU to itself on a busy shared machine. Microsecon
 | edge-triggered epoll | 17.7, 14.2, 11.9 |
 | io_uring: multishot receives, provided buffers, one call for all sends | 19.1, 17.5, 14.9 |
 
-So io_uring was not built into the gateway. Three quarters of the floor is the send, which on loopback also runs the client's half of TCP and
+So io_uring was not built into the gateway. Three quarters of this floor is the send, which on loopback also runs the client's half of TCP and
 wakes the client's CPU. Entering the kernel is about 1%. On that machine the floor alone was about the whole target of 16.5 µs.
 
 ## The short path
 
-A profile of d2c1bdf showed the rest spread thinly over Netty's pipeline, its buffers, and the session's maps and strings. None of it is much code, but
+A profile of release 0.1.0 showed the rest spread thinly over Netty's pipeline, its buffers, and the session's maps and strings. None of it is much code, but
 with 8,000 connections every one of some 30 objects is a cache miss. The short path keeps what a query needs in one object for each
 connection, and shares settings and prepared statements between connections by equality.
 
 | option | verdict |
 | --- | --- |
 | A second implementation of the protocol for point reads. | No. Every rule about errors and pipelines would exist twice. |
-| **Recognise whole exchanges, and hand anything else back as bytes.** | A short query changes nothing, so it can be dropped at any moment and run again by the conversation. Cancels, timeouts, long results and a changed catalog all work so. A test compares the two paths' answers. |
+| **Recognise whole exchanges, and hand anything else back as bytes.** | A short query changes nothing, so it can be dropped at any moment and run again by the general code. Cancels, timeouts, long results and a changed catalog all work so. A test compares the two paths' answers. |
 | Confirm first, and only then read the socket, so that it is warm for the send. | Not built. Bytes that arrive in between would not be covered by the confirmation. |
 | Lanes serve queries between slices of their work. | Not built. See [the slowest queries](tail-latency.md#without-privilege). |
 
-The own epoll set also ended the parking of event loops. A loop that keeps a beat just does not watch that set, and goes on hearing confirmations.
+With an epoll set of its own, an event loop also no longer has to be parked between beats. A loop that keeps a beat just does not watch that
+set, and goes on hearing confirmations.
 My first form switched the watch off with Netty's `NONE`, after which Netty never watched it again, and all gateways fell silent under load.
 
 ## What it gained
 
-Three nodes on 8 cores of a quiet machine (AMD family 25, a random read of 1 GiB in 240 to 390 ns), with 1 million events and 50,000 queries a
-second. Cores over 10 s, three runs each in turn. The beat was still 1 ms, and messages were still CBOR.
+Three nodes ran on 8 cores of a quiet machine (AMD family 25, a random read of 1 GiB in 240 to 390 ns), with 1 million events and 50,000 queries a
+second. The figures are busy cores over 10 s, in three runs each in turn. The beat was still 1 ms, and messages were still CBOR.
 
 | | gateway loops | network threads for control and queries | µs for each query | median latency, ms |
 | --- | --- | --- | --- | --- |
-| d2c1bdf | 2.07, 2.03, 2.03 | 0.33, 0.42, 0.42 | 48, 49, 49 | 2.0 to 8.5 |
+| release 0.1.0 | 2.07, 2.03, 2.03 | 0.33, 0.42, 0.42 | 48, 49, 49 | 2.0 to 8.5 |
 | the short path | 1.88, 1.84, 1.86 | 0.26, 0.27, 0.26 | 43, 42, 42 | 1.3 to 1.5 |
 
 I had expected twice that gain. A profile of the new loops, on the busy machine, says where their time is:
@@ -56,7 +58,8 @@ I had expected twice that gain. A profile of the new loops, on the busy machine,
 | polling and receiving | 6% |
 | reading requests | 7% |
 
-The witnesses' threads add a sixth of that again. So a round costs about a quarter of the whole, whatever its size, and the beat went from 1 to 1.5 ms. That step rests on this
+The coordinators' threads that answer confirmations, or witnesses, add a sixth of that again. So a round costs about a quarter of the whole,
+whatever its size, and the beat went from 1 to 1.5 ms. That step rests on this
 arithmetic: the run that switched between beats was spoilt by other work. The Java code runs several times slower than in `QueryCosts`, presumably because each
 round finds the caches cold.
 
@@ -69,7 +72,8 @@ Look-ups of one query that are confirmed together now run as one batch (`JointLo
 of the chain for all keys before the next (`ScatteredReads`), and one decoder and one projection run over all rows. The store only prefetches, and the ordinary get then
 reads, so there is no second set of rules for versions. A run that fails or needs another node is left to run alone.
 
-The full main job on 8 cores of a quiet machine, from a cold start, unprivileged. Each row is one run of 20 to 40 s, in this order, and answers were not checked in these runs.
+The full main job ran on 8 cores of a quiet machine, from a cold start and without privilege. Each row is one run of 20 to 40 s, in this
+order, and answers were not checked in these runs.
 A script changed the lanes' priority every 10 s; see [the slowest queries](tail-latency.md#a-lower-priority-beside-a-crowd).
 
 | | cores of the loops | of the witnesses | µs for each query | median latency, ms |

@@ -1,12 +1,12 @@
 # Sizing work before it is read
 
-## The problem and the choice
+**Problem.** Ten thousand events `{"stars":8000}` into `repeat('*', stars)` killed nodes of 1 GiB, but only on a machine with many CPUs.
+Each row was within its limit, and each epoch had a budget of 3.75 MB. But that budget was checked between polls of the source, and one poll
+of 4,096 events made 32 MB. Those bytes lay in the function's result, in the encoded rows, in the exchange's buffer and in a message. Eleven
+lanes polled at once, and equal rows all went to one shard.
 
-Ten thousand events `{"stars":8000}` into `repeat('*', stars)` killed nodes of 1 GiB, but only on a machine with many CPUs. Each row was within its
-limit, and each epoch had a budget of 3.75 MB. That budget was checked between polls, though, and one poll of 4,096 events made 32 MB. Those lay in the
-function's result, in the encoded rows, in the exchange's buffer and in a parcel. Eleven lanes polled at once, and equal rows all went to one shard.
-
-Events that have been read must be part of their epoch, so the bound has to come before the read. There are now three lines of defence.
+**Today.** Events that have been read must be part of their epoch, so the bound comes before the read: each batch is sized for the most that
+the views could make of it. Two further lines of defence watch the heap while the batch runs.
 
 | line | rule | where |
 | --- | --- | --- |
@@ -32,7 +32,7 @@ makes much of an aggregate's or another view's rows is only guarded. If a burst 
 
 ## What was measured
 
-An agent collected the heap whenever it grew, and noted what was left. Nodes had 1 GiB, so 256 MB of heap, on a machine that other jobs shared. Each row is one run.
+A Java agent collected the heap whenever it grew, and noted what was left. Nodes had 1 GiB, so 256 MB of heap, on a machine that other jobs shared. Each row is one run.
 
 | test | CPUs seen | most live heap, MB |
 | --- | --- | --- |

@@ -1,10 +1,11 @@
 # What a dashboard's read costs
 
-## The problem, and today's choice
+**Problem.** Only a look-up by a whole key or a leading `bigint` was fast. Anything else asked all 256 shards, page by page, at the lowest
+priority. The top 10 of a 40-row view ran 175 times a second on 8 cores, where PostgreSQL ran it 168,000 times. A read should cost by the
+workers that it asks and the rows that it needs. There are no statistics to help, and a view is placed before it has a row.
 
-Only a look-up by a whole key or a leading `bigint` was fast. Anything else asked all 256 shards, page by page, at the lowest priority:
-the top 10 of a 40-row view ran 175 times a second on 8 cores, where PostgreSQL ran it 168,000 times. A read should cost by the workers
-that it asks and the rows that it needs. There are no statistics, and a view is placed before it has a row.
+**Today.** Rows that are read together lie in a *band* of a few neighbouring shards. A small table is read with at most one request for each
+worker, and a node's queries share small results. The table says how each kind of read works.
 
 | what is read | how |
 | --- | --- |
@@ -28,7 +29,7 @@ One placement must suit `GROUP BY storefront, country`, with 500,000 values in f
 | **A band of 8** | 8 seeks | 8 shards for each value | yes |
 | Spread a prefix once it has grown | one seek | spreads | no: the sender would have to know which keys have moved |
 
-`QueryCosts` with 2 million items on the real store, in place, keys drawn evenly, on a machine with a load of 50 to 75 on 32 cores. One run each.
+`QueryCosts` read 2 million items in place from the real store, with keys drawn evenly, on a machine with a load of 50 to 75 on 32 cores. Each figure is one run.
 
 | µs for each query | band of 16 | band of 8 |
 | --- | --- | --- |
@@ -64,7 +65,7 @@ call: after one, queries would have skipped every shard. The directory is now an
 
 ## Large scans
 
-0.1.0 slowed scans to a sixth while ingest was behind. They then outlasted the floor and became pins, which made ingest slower still.
+Release 0.1.0 slowed scans to a sixth while ingest was behind. They then outlasted the floor and became pins, which made ingest slower still.
 Now two scans of a gateway run at a time, and the others wait for 2 s or are refused. A turn counts only while its scan has pages on their way,
 so two slow exports block nobody. Whether a query is large is known from its last run. One that is new waits with its epoch held.
 
@@ -86,7 +87,8 @@ The sources are paused, so shared results outlive their epochs. Each figure is T
 | seller_page | 1.23 | 2.60 | 3.02 | 0.71 | 0.87 |
 
 The three plain texts that collapse are those in which pgbench must build its value with an expression, such as `'store-' || 17`. They cost
-2 to 4 ms of CPU each, which suggests that they are planned anew every time. That was not profiled, and is the worst gap left.
+2 to 4 ms of CPU each, which suggests that they are planned anew every time. That was not profiled then, and [lifting more
+constants](lifting-constants.md) has since closed the gap.
 
 `bench marrowgate --rate 2500000 --dashboards 8000 --engine-cores 12 --connections 8000 --warmup 50 --seconds 20`, once on the same machine:
 the cluster was still working off its cold start, with 11.6 cores busy and a lag of 8 s. Every shape, point reads included, had a p99 of 14 to 16 ms.

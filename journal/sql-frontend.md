@@ -1,11 +1,13 @@
 # The SQL front end
 
-## Problem
-Answers, types, column names and error codes must be PostgreSQL's, and about 3,500 queries a second
-arrive as plain text, on a budget of 8 cores for everything.
+**Problem.** Answers, types, column names and error codes must be PostgreSQL's. About 3,500 queries a second arrive as plain text, on a
+budget of 8 cores for everything.
+
+**Today.** Tidemark has its own binder and optimiser behind an ANTLR parser, and does not use Calcite. A plain-text query finds its cached
+plan by a fingerprint, which is its text without [the constants that vary](lifting-constants.md).
 
 All figures are for Marrowgate's `seller_dashboard` (a join, a filter, a sort and a limit) on one
-thread of the 32-core development machine. It was busy, with a load average of about 24. They come
+thread of a 32-core virtual machine. It was busy, with a load average of about 24. They come
 from a plain timing loop, not JMH, and ranges cover the last four of six rounds.
 
 ## Own binder or Calcite
@@ -47,7 +49,7 @@ were refused. All the others gave PostgreSQL's answer.
 
 A cache hit also saves preparing the query's operators, which these figures leave out. The lexer is
 hand-written and feeds both ANTLR and the fingerprint, so they cannot disagree about where a string
-or a comment ends. Only constants on the right of a comparison are lifted. Some templates still do
+or a comment ends. At first only constants on the right of a comparison were lifted, and [more are now](lifting-constants.md). Some templates still do
 not bind: `SELECT a = 1 … GROUP BY a = 1` gets two different parameters. The original text runs then.
 
 ## What went wrong

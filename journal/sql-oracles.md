@@ -1,10 +1,10 @@
 # SQL oracles
 
-## The problem
+**Problem.** The planner's tests compare plans with PostgreSQL through an interpreter. They never reach the operators, the store, backfills
+or recovery, so a wrong answer from any of those would pass.
 
-The planner's tests compare plans with PostgreSQL through an interpreter. They never reach the
-operators, the store, backfills or recovery. These tests do: three real nodes with 16 shards, over the
-wire, beside PostgreSQL 15. They are in `system-tests`, package `sql`.
+**Today.** Random views and the sqllogictest suites run over the wire on three real nodes with 16 shards, beside PostgreSQL 15, and every
+answer is compared. The tests are in the package `sql` of the system tests.
 
 ## Random views
 
@@ -58,7 +58,7 @@ gave no wrong answer or refusal in 80,038 cases. The build runs the first 1,000 
 | A correlated subquery divided by zero for keys that no outer row has | Known | One that divides by a column joins the outer keys first |
 | `round` and `trunc` stopped at 2,000 digits | 158,000 random calls on boundary values | PostgreSQL's limits |
 
-Other errors for rows that nobody asks for remain, and [docs/sql.md](../docs/sql.md) lists them. Joining the
+Other errors for rows that nobody asks for remain, and [the SQL reference](../docs/sql.md) lists them. Joining the
 outer keys first for every subquery would compute the outer query twice, and any `+` can overflow.
 
 We expected views to show a deleted row's form of a key, such as `1.0` when only `1.000` is left. They

@@ -1,11 +1,13 @@
 # Writes that are too large for one epoch
 
-## The problem and the choice
+**Problem.** A write ran inside one epoch. So every other view waited for it, for 2.5 to 5.3 s on nodes of 1 GiB, and its size was limited
+by the heap: a `COPY` of 600,000 rows into five indexes got `54000`. A dimension table of several million rows could not be loaded
+atomically at all.
 
-A write ran inside one epoch. So every other view waited for it, for 2.5 to 5.3 s on nodes of 1 GiB, and its size was limited by the heap: a
-`COPY` of 600,000 rows into five indexes got `54000`. A dimension table of several million rows could not be loaded atomically at all.
+**Today.** A large transaction sends its rows ahead to a hidden table. Its commit then locks the tables that it writes, and applies the rows
+over as many epochs as they need. Readers of those tables wait, and all other views stay fresh.
 
-Today a large transaction has three parts.
+## The three parts
 
 1. **Staging.** The gateway sends pieces of up to 16,000 rows or 384 kB ahead, six requests at a time, and reads from its client no faster. They are
    ordinary writes to a hidden table of shard 0, so they are replicated, run exactly once and can be evicted to disk (`Upload`).
@@ -40,7 +42,7 @@ backlog, and the backlog lies in the store and not on the heap.
 
 ## What was measured
 
-`LargeWritesTest`, on three nodes that shared four otherwise idle CPUs of a busy machine. Each figure is one run. The wait is the longest that a write to
+`LargeWritesTest` ran on three nodes that shared four otherwise idle CPUs of a busy machine. Each figure is one run. The wait is the longest that a write to
 another table took to show in its view, and the goal is 2 s.
 
 | write | nodes | the test took | wait |
@@ -50,4 +52,4 @@ another table took to show in its view, and the goal is 2 s.
 | 8,000 rows of which a view makes 64 MB | 1 GiB | 13 s | 0.8 s |
 | `TRUNCATE`, and a `COPY` of a million rows | 8 GiB | 6 s | under 2 s |
 
-The runs at 1 GiB had an agent that forced full collections to measure the heap. The miss was not profiled.
+The runs at 1 GiB had a Java agent that forced full collections to measure the heap. The miss was not profiled.

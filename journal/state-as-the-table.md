@@ -1,9 +1,11 @@
 # An aggregate's state as the view's table
 
-## Problem
-The plain way to run a view is a chain of operators that ends in a table. Each change of a group is then stored three
-times: the state, the old row's removal and the new row. A join of two aggregates, as in `fraud_score`, stores each side
-twice more. Every put is paid for on three copies and on the disk.
+**Problem.** The plain way to run a view is a chain of operators that ends in a table. Each change of a group is then stored three times:
+the state, the old row's removal and the new row. A join of two aggregates, as in `fraud_score`, stores each side twice more. Every put is
+paid for on three replicas and on the disk.
+
+**Today.** A view that ends in an aggregate stores only that aggregate's state, and computes its columns when a row is read. A join of
+aggregates on their keys runs as one aggregate. In the main job each of these about halves the puts.
 
 ## Choices
 - **The state is the table.** If a view ends in an aggregate, its table holds each group's key and accumulators. The
@@ -15,7 +17,7 @@ twice more. Every put is paid for on three copies and on the disk.
 - **A top-N over a stored view sifts each shard first**, and reads that view's table again when it runs short.
 
 ## Measurements
-Method and machine are those of [combining-before-the-exchange.md](combining-before-the-exchange.md), with 24 epochs of
+The method and the machine are those of [combining before the exchange](combining-before-the-exchange.md), with 24 epochs of
 which 12 were timed, at a load average of 42. Each variant switches off one condition in `ViewCompiler` or the rewrite at
 0bd546a; the general paths stay in the code for other plans. Figures are per event.
 

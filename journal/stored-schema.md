@@ -1,10 +1,12 @@
 # A schema for what the coordinators store
 
-The log, snapshots, receipts and backups' manifests were CBOR with whatever names the Java records had. Renaming `Rel.Join`
-or a component would have made a released cluster unreadable, and no test said so before a cluster failed to open.
+**Problem.** The commit log, its snapshots, the receipts of requests and backups' manifests were CBOR with whatever names the Java records
+had. Renaming `Rel.Join` or one of its components would have made a released cluster unreadable, and no test said so before a cluster failed
+to open.
 
-**Today:** the bytes are still CBOR. Their names are listed in `testing/system-tests/stored-format/schema.txt`, and a renamed class,
-component or constant keeps its stored name in an annotation. `StoredFormatTest` compares the code with that file by structure, and writes back the bytes of each release.
+**Today.** The bytes are still CBOR. Their names are listed in `system-tests/stored-format/schema.txt`, and a renamed class, component or
+constant keeps its stored name in an annotation. `StoredFormatTest` compares the code with that file by structure, and writes back the bytes
+of each release.
 
 ## Options
 

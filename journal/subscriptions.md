@@ -1,9 +1,14 @@
 # Where a subscription's changes come from
 
-**Problem.** 8,000 dashboards should not poll. Most want a filtered join of a few rows, some want all of a large view, and
-none may miss or repeat a change through a failover, or slow an epoch down.
+**Problem.** 8,000 dashboards should not have to poll. Most want a filtered join of a few rows, and some want all of a large view. None may
+miss or repeat a change through a failover, or slow an epoch down.
 
-| option | |
+**Today.** The gateway reads a subscription's query at two committed epochs and sends the difference. For a filter of one relation, the
+shards return only the rows that changed. Subscribers of the same query share that work, and workers push nothing.
+
+## Options
+
+| option | verdict |
 | --- | --- |
 | Workers push each epoch's output changes to gateways | Not built. It puts subscribers on the epoch's path, needs its own rollback and resending, and many views are operator state with no stream of rows. Each dashboard's join would need a dataflow. |
 | The gateway reads the query at two committed epochs and subtracts | Built. Exact by construction, for any query: a failed read only makes the next step longer, and a replace is one more difference. It costs the result's size for each epoch. |
@@ -34,7 +39,7 @@ pins for itself, and says so in a row.
 - I first refused `SUBSCRIBE` after a transaction's first query, whose epoch would have stayed held for days. asyncpg runs
   such a query by itself to look up an array type, so now the transaction gives its epoch up.
 
-**Checked** against queries at the stream's own pins while nodes are killed, and in the store against its model through
+**How it is checked.** A stream is compared with queries at its own pins while nodes are killed, and the store's list of changed rows with a model through
 evictions, restarts and transfers. In one further run, six subscribers resumed from their pins through three kills, three pauses
 of 8 s, a kill of all nodes and a replace. All 70 pinned results were right.
 

@@ -1,13 +1,19 @@
 # The slowest queries and events of the main job
 
-**Today's choice.** Heavy threads have a lower priority, [lower still](#a-lower-priority-beside-a-crowd) on a node that serves a crowd, and each gateway loop keeps to CPUs of its own. That needs no privilege. The idle class, which
-the first sections arrive at, has been [removed](#without-privilege).
+**Problem.** The full main job fitted into 5.4 of its 8 cores, but queries had a p99 of 10.2 ms against a target of 5 (9b5f463, one run).
+Some events also took far longer to show than the rest.
 
-## Problem
-The full main job fitted into 5.4 of its 8 cores, but queries had a p99 of 10.2 ms against a target of 5 (9b5f463, one run).
-All runs here used 8 engine cores and 6 for Kafka and the load, while other work kept the rest of a 32-core machine busy. The same build
-cost 2.16 CPU seconds per million events in one run and 2.54 in the next, which was still catching up and had a p99 of 43 ms.
-So options were compared in turns within one run.
+**Today.** Lanes and other heavy threads run at a lower priority than the gateway, and [lower still](#a-lower-priority-beside-a-crowd) on a
+node that serves a crowd of clients. Each gateway loop keeps to CPUs of its own. That needs no privilege. Release 0.1.0 put heavy threads
+into Linux's idle scheduling class, which the first three sections arrive at and which has been [removed](#without-privilege).
+
+The runs show that slow queries came from waiting for a CPU, mostly of one gateway loop behind another. Late events came with the audit's
+scans and with new pins. The sections from [the audit](#the-audit-against-freshness) on describe release 0.1.0;
+[scans](small-reads.md#large-scans), [pins](archives.md) and [the length of an epoch](epoch-length.md) have all changed since.
+
+Unless a section says otherwise, runs used 8 engine cores and 6 for Kafka and the load, while other work kept the rest of a 32-core machine
+busy. The same build cost 2.16 CPU seconds per million events in one run and 2.54 in the next, which was still catching up and had a p99 of
+43 ms. So options were compared in turns within one run.
 
 ## Where the time went
 `perf record` of `sched_switch` and `sched_waking` gave each thread's waits for a CPU. This is from the slower run:
@@ -24,7 +30,7 @@ The second row was an error of measurement. With `--engine-cores`, Kafka and the
 to 0.03. All later figures include that.
 
 ## Options for heavy threads
-One run of six minutes with a pin. A script changed the threads' priorities every 20 s, so each option has 20 windows of 5 s.
+This was one run of six minutes with a pin. A script changed the threads' priorities every 20 s, so each option has 20 windows of 5 s.
 The run's final check was cut off by a time limit.
 
 | option | median p50, ms | p99: best, median, worst window |
@@ -59,7 +65,7 @@ An ordinary user cannot leave the idle class, so most nodes never had it. But th
 user may set an affinity. A script changed the running nodes every 10 s, on 8 cores of a quiet machine with 1 million events and 50,000 queries a second.
 These are the p99s of 5-second windows in ms, two from each of three runs. The order was fixed, so the later rows also had warmer code.
 
-| | d2c1bdf | with the short path |
+| | release 0.1.0 | with the short path |
 | --- | --- | --- |
 | lanes at nice 5 | 75.7, 160.6; 10.1, 20.4; 12.7, 23.3 | 11.0, 20.2; 7.7, 8.4; 10.8, 11.7 |
 | heavy threads at nice 19 | 30.3, 17.4; 10.7, 9.8; 10.3, 16.0 | 9.9, 6.4; 6.4, 7.7; 12.0, 9.3 |
@@ -101,10 +107,11 @@ fell within 2.5 s of an audit's start. Median age of an epoch's oldest event, in
 One thread of several now goes on regardless (cf2062a). Scans also dropped to a sixth of the time from 500 ms of lag, which a healthy cluster seems to
 touch, since the gauge is up to 200 ms old. Audits took either about 1.1 or 2.2 s. The threshold is now 750 ms (75f7818). That change has not been measured.
 
-Epochs of 150 ms took 70 to 80 ms off that median, in turns with 200 ms. They did not help the p99, which comes from episodes on full CPUs, so 200 ms stays.
+Epochs of 150 ms took 70 to 80 ms off that median, in turns with 200 ms. They did not help the p99, which comes from episodes on full CPUs, so the release kept 200 ms.
 
 ## A new pin
-This is the miss that remains. Nothing grows while a pin is held: memory stayed at 18.9 GiB from the 85th second to the 360th, and disk rose from 5.6 to 6.4 GiB.
+This was the miss that remained in the release. Nothing grows while a pin is held: memory stayed at 18.9 GiB from the 85th second to the
+360th, and disk rose from 5.6 to 6.4 GiB.
 But until it is archived, a pin costs 1.3 cores in a profile. Half is in lanes, which save each changed row, and half in checkpoints, which take nearly three
 times as long. In its first 12 s, clearing new pages was a further 11% of the lanes' time.
 
@@ -125,9 +132,10 @@ a held query (cf2062a; 3 s in these runs). Two runs took a pin of 44 s every 50 
 
 Run 1 as a whole had p99s of 801 and 2.8 ms, and run 2 of 1,567 and 6.4 ms. An earlier run with two pins had 918 and 3.2 ms. The rows say more about new
 memory than about the options, so the evidence for those that stayed is weak. Checkpoints that rest while lanes and scans work (7d99b82) showed
-no gain, and were removed. The worst run, in the [manual](release-0.1.0.md#short-runs), still had them.
+no gain, and were removed. The worst of [the release's short runs](release-0.1.0.md#short-runs) still had them.
 
-Not tried: touching the history's pages ahead of need on a bulk thread, or writing the archive straight from the horizon so that no history builds up.
+Two things were not tried then: touching the history's pages ahead of need on a bulk thread, and writing the archive straight from the horizon so that no history
+builds up. The latter was [built later](archives.md#what-a-new-pin-costs).
 
 ## Six cores
 The job needs about 5.2 cores when it is level, but 2.37 CPU seconds per million events while it is behind, which is all of six. So a cold start's backlog of

@@ -1,10 +1,10 @@
 # Time zones
 
-**Problem.** The zone that a client sent was ignored, so a driver in New York wrote 21:00 and read back 16:00.
+**Problem.** The time zone that a client sent was ignored, so a driver in New York wrote 21:00 and read back 16:00.
 
-**Choice.** The binder writes the zone into the plan. `Zoning` turns each cast or call that depends on a zone
-into one that names it, and reads literals into UTC. Nothing after the binder knows a session's zone, except
-the gateway's text formats. In UTC nothing is rewritten, so those plans are the ones from before.
+**Today.** The binder writes the session's zone into the plan. `Zoning` turns each cast or call that depends on a zone into one that names
+it, and reads literals into UTC. Nothing after the binder knows a session's zone, except the gateway's text formats. In UTC nothing is
+rewritten, so those plans are the ones from before.
 
 ## Options
 

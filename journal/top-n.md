@@ -1,11 +1,12 @@
 # Top-N when the leaders are the hottest rows
 
-## The problem
+**Problem.** `top_sellers` keeps the first 100 of 500,000 sellers. Tens of thousands of sellers change in each epoch, every change is a
+retraction and an insertion, and a refund can drop any of the leading rows. A correct top-N must therefore be able to find the next row at
+any time. The usual answer is an ordered table of all rows, and here three replicas pay for each of its changes.
 
-`top_sellers` keeps the first 100 of 500,000 sellers. Tens of thousands of sellers change in each
-epoch, every change is a retraction and an insertion, and a refund can drop any leader. A correct
-top-N must therefore be able to find the next row at any time. The usual answer is an ordered table
-of all rows, and here three copies pay for each of its changes.
+**Today.** Each shard passes on only the changes before a threshold, and reads its input again if too few rows remain. One shard merges
+those candidates, without an ordered table. The shards also [share a threshold](#a-threshold-for-all-shards), which cuts the candidates from
+tens of thousands to a few hundred.
 
 ## What was measured
 
@@ -28,7 +29,7 @@ run agreed within a third on every figure.
 
 ## The choice
 
-D, wherever it applies: no partitions, `ROW_NUMBER` order, at most 1,000 rows, and input that is
+We chose D wherever it applies. That takes a ranking with no partitions, in `ROW_NUMBER` order and of at most 1,000 rows, whose input is
 stored in the same shard or never retracts.
 
 - `CandidateFilter` stores a threshold and the rows before it as one value. Any other change costs
@@ -82,4 +83,4 @@ epoch, so it is now tried only in the 1st, 2nd, 4th and so on of the crowded epo
 ## Input that never retracts
 
 A partitioned top-N over a stream needs only its leaders, since a row that has lost its place cannot
-win it back. `AppendedTopN` stores just those. [fewer-stored-bytes.md](fewer-stored-bytes.md) has the figures.
+win it back. `AppendedTopN` stores just those. [Storing fewer keys and bytes](fewer-stored-bytes.md) has the figures.

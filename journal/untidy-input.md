@@ -1,7 +1,14 @@
 # CSV and JSON as people write them
 
-**Problem.** `COPY` followed PostgreSQL, which trusts the file. Two small CSV samples were written again in 119 ways, such as
-spreadsheets save them, and loaded with `\copy … CSV HEADER`.
+**Problem.** `COPY` followed PostgreSQL, which trusts the file. But files as spreadsheets and people save them have titles, reordered
+headers and byte-order marks, and some of those loaded wrong rows with no error.
+
+**Today.** An untidy file either gives the same rows as a clean one, or fails with an error that names the cause. `COPY` never guesses a
+delimiter, a column order or a date format. The exceptions are valid data that only a person can tell from a mistake.
+
+## What was tried
+
+Two small CSV samples were written again in 119 ways, such as spreadsheets save them, and loaded with `\copy … CSV HEADER`.
 
 | | before | after |
 | --- | --- | --- |

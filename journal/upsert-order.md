@@ -1,11 +1,16 @@
 # Which record of an upsert key wins
 
-## Problem
-Offsets order a key's records only within a partition. After partitions are added, a key has records in two, and
-different workers read them in any order. The first rule stored the winner's partition and time with its row. It forgot
-a deleted key, so an older record that came later from the other partition brought the row back. Reading it again showed
-a second fault: record times need not rise within a partition, and then the result depended on how the partitions
-interleaved, so a replay after a crash could differ.
+**Problem.** Kafka's offsets order a key's records only within a partition. After partitions are added, a key has records in two, and
+different workers read them in any order. The result must not depend on that order, or a replay after a crash could differ.
+
+**Today.** The partition that has the key's greatest record time owns the key, and its last offset wins. A deleted key keeps a tombstone for
+good.
+
+## The first rule
+
+The first rule stored the winner's partition and time with its row. It forgot a deleted key, so an older record that came later from the
+other partition brought the row back. Reading it again showed a second fault: record times need not rise within a partition, and then the
+result depended on how the partitions interleaved.
 
 ## Options
 | rule | state for a deleted key | independent of the order of reading |
@@ -16,7 +21,7 @@ interleaved, so a replay after a crash could differ.
 | **the partition with the key's greatest time owns it, and its last offset wins** | one tombstone | yes |
 
 ## Choice
-The last. A maximum does not depend on order, and it only rises, so a partition that has lost can win again only with a
+We chose the last rule. A maximum does not depend on order, and it only rises, so a partition that has lost can win again only with a
 new record, which is then its last. One partition and one time are all that a key must remember.
 
 Tombstones have a table of their own, which readers of the rows never see. They never expire: producers set record

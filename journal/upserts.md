@@ -1,11 +1,14 @@
 # Where an upsert runs
 
-A dimension table is kept fresh by `INSERT … ON CONFLICT`, mostly as JDBC batches from several sessions. A batch is one transaction, and a
-transaction here reads one epoch and is checked at its commit. Run like an `UPDATE`, every two batches with a key in common would conflict,
-which in PostgreSQL they never do.
+**Problem.** A dimension table is kept fresh by `INSERT … ON CONFLICT`, mostly as JDBC batches from several sessions. A batch is one
+transaction, and a transaction here reads one epoch and is checked at its commit. If upserts ran like an `UPDATE`, any two batches with a
+key in common would conflict, which in PostgreSQL they never do.
 
-Today an upsert runs at the shard, on the rows of the moment, whenever its client cannot tell the difference. That is so for a statement that is its own
-transaction, and for `DO UPDATE` without `WHERE`, whose row count is known beforehand. Any other runs at the transaction's epoch.
+**Today.** An upsert runs at the shard, on the rows of that moment, whenever its client cannot tell the difference. That is so for a
+statement that is its own transaction, and for `DO UPDATE` without `WHERE`, whose row count is known beforehand. Any other upsert runs at
+the transaction's epoch.
+
+## Options
 
 | option | for | against |
 | --- | --- | --- |

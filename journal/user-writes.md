@@ -1,9 +1,12 @@
 # How users' writes run
 
-## The problem
-The interface asks for three things that pull apart. Concurrent `SET n = n + 1` must all count. A
-statement inside a transaction must report its row count at once. And a transaction commits whole in
-one epoch, although its client may think for minutes while epochs go on.
+**Problem.** Writes to users' tables must do three things that pull apart. Concurrent statements that say `SET n = n + 1` must all count. A
+statement inside a transaction must report its row count at once. And a transaction must commit whole in one epoch, although its client may
+think for minutes while epochs go on.
+
+**Today.** One worker runs all writes in order. A lone statement runs there on the latest rows, while a transaction reads one epoch and is
+checked for conflicts at its commit. Later pages add [writes that span several epochs](staging-large-writes.md), [upserts](upserts.md) and
+[DDL in the same commit](atomic-ddl.md).
 
 ## Options
 These were weighed, not built.
@@ -31,8 +34,9 @@ change, so there is nothing to undo.
 - COPY only encodes its rows. They are indexed if another statement on that table follows, so that a
   later DELETE cannot hide a duplicate key.
 
-One transaction may change 64 MB, or an eighth of the heap if that is less. Old and new rows count,
-with 16 bytes more for each. Inside BEGIN it may also keep only one row for each kilobyte of heap.
+In release 0.1.0 one transaction could change 64 MB, or an eighth of the heap if that was less. Old and new rows counted,
+with 16 bytes more for each. Inside BEGIN it could also keep only one row for each kilobyte of heap. A larger one is now
+[staged](staging-large-writes.md), up to 4 GiB.
 
 ## Differences from PostgreSQL
 - Conflicts are found by value. A row that others changed and changed back is no conflict.
@@ -51,7 +55,7 @@ machine was busy (load 37 on 32 cores). COPY ran once, cold; the others are the 
 | a gateway parses, binds and runs each of 10,000 updates by key in one transaction | 51 µs |
 | the leader checks and applies a COPY of a million rows, 37 MB | 1.04 s |
 
-The leader's times are spent inside an epoch, so a write near the size limit delays that epoch by a
+The leader's times are spent inside an epoch, so before staging, a write near the size limit delayed that epoch by a
 second or so for every view. Writes are planned afresh each time; 32 µs allows about 30,000 a second.
 
 `PostgresAgreesTest` sends random writes, transactions and queries to both systems, and compares row

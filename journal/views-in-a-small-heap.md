@@ -1,15 +1,14 @@
 # Views in a small heap
 
-## The problem
+**Problem.** With `--memory 1g` a node has a heap of 256 MB and, on a large machine, 11 lanes with two dataflows each. About ten views with
+subqueries, over tables of a few rows, ended in `OutOfMemoryError`. Every dataflow built every operator at once, a join alone took some 90
+KB of fixed arrays, and nothing ever shrank.
 
-With `--memory 1g` a node has a heap of 256 MB and, on a large machine, 11 lanes with two dataflows
-each. About ten views with subqueries, over tables of a few rows, ended in `OutOfMemoryError`. Every
-dataflow built every operator at once, a join alone took some 90 KB of fixed arrays, and nothing ever
-shrank.
+**Today.** Operators keep their state in the store and hold only scratch memory, so any of them can be dropped between two uses and made
+again. A lane keeps only as many as a budget covers. [Sizing work before it is read](sizing-by-worst-case.md) later added bounds for rows
+that grow.
 
-## The choice
-
-Operators hold only scratch memory, so any of them can be dropped between two uses and made again.
+## The rules
 
 - A lane makes an operator when rows first reach it (`ScratchPool`). All lanes share a budget of a sixth of
   the heap. An operator that it does not cover is dropped after each use.

@@ -1,13 +1,15 @@
 # Compiling before the load comes
 
-**Problem.** Three nodes spend about 100 CPU seconds in the compiler, and until then their code is several times slower. A new cluster that
-met the full load on 8 cores fell 15 to 21 s behind. **Today** each node of a new cluster first runs a scratch cluster of three nodes in its
-own process, for at most 20 s, on events from a stand-in for a Kafka broker. With 22 s of that, the cluster was fresh after 7 to 9 s in four of
-[six runs](main-job-cpu.md#at-the-full-load), and after 16 and 24 s in the others.
+**Problem.** Three new nodes spend about 100 CPU seconds in the JIT compiler, and until then their code is several times slower. A new
+cluster that met the full load on 8 cores fell 15 to 21 s behind.
+
+**Today.** Each node of a new cluster first runs a scratch cluster of three nodes in its own process, for at most 20 s, on events from a
+stand-in for a Kafka broker. With 22 s of that, the real cluster was fresh after 7 to 9 s in four of [six
+runs](main-job-cpu.md#at-the-full-load), and after 16 and 24 s in the others.
 
 ## Options
 
-| option | |
+| option | verdict |
 | --- | --- |
 | The JDK's ahead-of-time cache with method profiles | Saves 10 to 25% of the compiling, and holds no machine code. |
 | Rehearse the real pipelines, as a worker that joins does | A new cluster has no pipelines yet, and that rehearsal touches neither the store nor the gateway. |
@@ -23,8 +25,8 @@ in the second. A warmed node also no longer starts from the smallest epochs. The
 
 ## Figures
 
-72f07fcf without it and the same with it, in turn, on the slower machine (EPYC family 25): 2.5 million events and 50,000 queries a second
-from the moment the cluster was ready, 8 cores, clients that retry, no privilege.
+Commit 72f07fcf ran without and with the warm-up in turn, on 8 cores of an AMD EPYC of family 25, the slower of our two kinds of machine. It got
+2.5 million events and 50,000 queries a second from the moment that the cluster was ready. Clients retried, and the nodes had no privilege.
 
 | | without | with |
 | --- | --- | --- |
@@ -35,7 +37,7 @@ from the moment the cluster was ready, 8 cores, clients that retry, no privilege
 | lag after 30 s | 20.5, 14.4, 13.9 | 2.2, 6.6, 0.2 |
 | the queries' p99 is under 200 ms from second | 35, 30, 30 | 15, 20, 20 |
 
-The goal of being fresh within 10 s is **missed**: the best run was fresh after 27 s.
+That version **missed** the goal of being fresh within 10 s: the best run was fresh after 27 s.
 
 ## Wrong guesses
 
@@ -61,5 +63,5 @@ host was short of CPUs in the first and third:
 | all three | 0.82, 2.07 | 4.9 | 23 | 3.19 |
 
 The two runs without options differ more than any two options do, so this is thin evidence. The chosen pair was fresh after 23, 19 and 54 s in three
-later runs. Turning speculation off did not help, which counts against the guess above. Whether less inlining costs anything once all code is
-compiled has not been measured.
+later runs. Turning speculation off did not help, which counts against the guess above. [A later comparison](main-job-cpu.md#options-of-the-jvm) found that less inlining
+costs nothing once all code is compiled, and chose today's options.

@@ -1,7 +1,10 @@
 # Each copy compacts for itself
 
-All three copies of a shard hold the same rows, and each wrote the same segments from its own memory. With the log that was 7% of
-the main job's CPU. One copy could write them and send them to the others.
+**Problem.** All three replicas of a shard hold the same rows, and each writes the same segments from its own memory. With the write-ahead
+log that was 7% of the main job's CPU. One replica could write the segments and send them to the others.
+
+**Today.** Each replica still compacts for itself. We built the shared design, and it saved a quarter of that CPU time for 2.6 times the
+bytes on the network.
 
 ## Both designs
 

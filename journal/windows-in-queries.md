@@ -1,7 +1,13 @@
 # Windows, percentiles and variances in queries
 
-Charts ask for running totals, moving averages, medians and deviations. Today one operator on the gateway holds and sorts a query's rows, and computes all window functions
-of one `OVER` in a pass. Percentiles are window functions over each group, whose result an ordinary aggregate picks up. Variances are written as counts and exact sums.
+**Problem.** Charts ask for running totals, moving averages, medians and deviations. Queries must compute them as PostgreSQL does, and
+within their limit on memory.
+
+**Today.** One operator on the gateway holds and sorts a query's rows, and computes all window functions of one `OVER` in a pass.
+Percentiles are window functions over each group, whose result an ordinary aggregate picks up. Variances are written as counts and exact
+sums.
+
+## The choices
 
 | problem | other options | chosen, and why |
 | --- | --- | --- |

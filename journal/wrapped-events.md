@@ -1,11 +1,12 @@
 # Events that are not the row, and keys
 
-**Problem.** "Unknown fields are ignored" and "a missing field is NULL" together turned every wrapped event into a row of NULLs, with
-nothing rejected. Keys had two rules, one for upserts and one for `key_column`, and a binary key was parsed as `bytea`'s text.
+**Problem.** Many producers wrap the row in an envelope, as Kafka Connect, Debezium and CloudEvents do. The rules "unknown fields are
+ignored" and "a missing field is NULL" together turned every such event into a row of NULLs, with nothing rejected. Records' keys also had
+two rules, one for upserts and one for `key_column`, and a binary key was parsed as the text of a `bytea`.
 
-**Today.** Each field name carries a few bits, which the readers OR together. Only an event with no column, or with the pair of names that
-a known envelope has, is looked at again. Kafka Connect's wrapper is opened, and other envelopes are rejected with a reason. One class reads
-all keys.
+**Today.** Kafka Connect's wrapper is opened, and an envelope that the source's format does not expect is rejected with a reason. The check
+is cheap: each field name carries a few bits, which the readers OR together. Only an event with no column, or with the pair of names that a
+known envelope has, is looked at again. One class reads all keys.
 
 ## Which events to reject
 

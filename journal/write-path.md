@@ -1,10 +1,11 @@
 # The write path: from a decoded batch to three disks
 
-**Problem.** Half of the main job's CPU, about 1,020 ns an event, lay between the decoder and the disks. The aim was 450.
+**Problem.** Half of the main job's CPU, about 1,020 ns an event, lay between the decoder and the disks. The aim was 450 ns.
 
-**Choice.** States keep their format of short varints, and rows got smaller instead of wider. A usual row takes one aligned cell of
-32 bytes, and runs of such rows go through loops that call nothing. Shipped rows have a fixed width. A top-N's shards share
-[one threshold](top-n.md#a-threshold-for-all-shards). No stored format changed. **The aim is missed**: see the figures.
+**Today.** Aggregates' states keep their format of short varints, and rows got smaller instead of wider. A usual row takes one aligned cell
+of 32 bytes, and runs of such rows go through loops that call nothing. Rows in the exchange have a fixed width, and a top-N's shards share
+[one threshold](top-n.md#a-threshold-for-all-shards). No stored format changed. The path takes 0.54 to 0.63 of its former time, so **the aim
+is missed**.
 
 ## How it was measured
 
@@ -16,10 +17,10 @@ totals agreed with each other. They also agreed between builds.
 The machine, a 32-CPU AMD EPYC, had a load of 40 to 130, and the same code took from two to four times as long as on an idle one. So
 two builds always ran at the same time on the same three CPUs, and only their ratio means anything.
 
-Three pairs, with 8 million items and buyers, 26 million events of warm-up and 25 million measured. The total counts two replicas,
+Three pairs ran, with 8 million items and buyers, 26 million events of warm-up and 25 million measured. The total counts two replicas,
 three copies' files, and 1.4 scanned rows for each event.
 
-| ns for each event, d2c1bdf / 2cb2319e | first | second | third |
+| ns for each event, release 0.1.0 / 2cb2319e | first | second | third |
 | --- | --- | --- | --- |
 | Expressions and shipping | 188 / 130 | 172 / 105 | 189 / 141 |
 | Stages, with the leader's get, put and seal | 917 / 586 | 790 / 458 | 931 / 622 |
@@ -82,4 +83,4 @@ about a tenth more bytes than before. A restart replays that much more, and a sm
 
 - Rows inside the hash index would save one of the two misses, and make scans sequential. Everything that holds a row's address would change.
 - Segments written past the kernel's cache would save perhaps a third of a checkpoint. Restarts and archived pins would then read a cold disk.
-- A third copy that only logs is the one large saving left. See [who-compacts.md](who-compacts.md).
+- A third copy that only logs is the one large saving left. See [who compacts](who-compacts.md#not-built).
