@@ -14,8 +14,8 @@ To begin, read [the starting points](starting-points.md), [committing an epoch](
 - Release 0.1.0 is commit d2c1bdf.
 - The [glossary](../docs/glossary.md) explains the terms, and [Marrowgate](../examples/marrowgate/README.md) the workloads: the main job,
   the full and the standard load, the audit and the back office.
-- Many pages say *copy* for a replica and *build* for a backfill. Where they set *the leader* against *a replica*, they mean a shard's
-  leader and one of its two other replicas. A *parcel* is one message of the exchange.
+- On the pages about the store and the operators, *the leader* is a shard's leader and *a follower* is one of its two other replicas. A
+  view's *build* is its backfill, and a *parcel* is one message of the exchange.
 
 ## Epochs and commits
 

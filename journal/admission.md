@@ -9,11 +9,10 @@ which the last part of this page describes.
 
 ## Why refusing collapsed
 
-The first design, described further down, admitted a share of the statements and refused the rest at once. Its benchmark never
-retried. With clients that retry after 50 ms it had a second stable state. 8,000 connections then send up to 160,000 queries a second,
-and refusing those alone makes every round of the event loop long. Long rounds in turn keep the admitted share at its least. These runs of
-release 0.1.0 were on a shared machine
-that was very busy, where a random read of 1 GiB took 430 to 600 ns. Each is one run.
+The first design, described further down, admitted a share of the statements and refused the rest at once. Its benchmark never retried. With
+clients that retry after 50 ms it had a second stable state. 8,000 connections then send up to 160,000 queries a second, and refusing those
+alone makes every round of the event loop long. Long rounds in turn keep the admitted share at its least. These runs of release 0.1.0 were
+on a shared machine that was very busy, where a random read of 1 GiB took 430 to 600 ns. Each is one run.
 
 | load, and engine cores | answered a second | refused a second | ended |
 | --- | --- | --- | --- |
@@ -105,9 +104,9 @@ CPUs, it refused none. But a swamped loop is idle while it waits for a confirmat
 started the count again. So in a third form the count leaked away instead of being reset. In a spike to 60,000 queries a second, the
 second form refused almost nothing and its answers had a p99 of 7.9 s. The third had 113 ms, on a somewhat quieter machine.
 
-**CPU budgets** hold only while a source that is being read trails by over 1 s. Otherwise they would refuse queries on an
-idle cluster. Workers do not refuse point reads, since the message has cost most of the work by then. They mark their
-answers, and the gateway refuses before it sends. The budgets' shares of the CPU, a third, a fifth and a sixth, are guesses from profiles and were not tuned.
+**CPU budgets** hold only while a source that is being read trails by over 1 s. Otherwise they would refuse queries on an idle cluster.
+Workers do not refuse point reads, since the message has cost most of the work by then. They mark their answers, and the gateway refuses
+before it sends. The budgets' shares of the CPU, a third, a fifth and a sixth, are guesses from profiles and were not tuned.
 
 **A refusal is not far cheaper than an answer.** It skips parameters, the epoch, the plan and all exceptions. But in a profile
 of the main job the send alone was 35% of the gateway's time, and the receive comes on top. So refusing at best about

@@ -14,18 +14,18 @@ versions, and 12% into two rounds of checkpoints that merged them. A scan that o
 
 | option | cost | verdict |
 | --- | --- | --- |
-| Keep the copy's segment and the log up to the pin, and build the archive at the first read | Nothing at first; about 5 CPU s if all is read (estimated) | Not built. The log is shared and as large as the live rows, so one pin takes two copies of disk and breaks the bound of three times. Restarts and transfers would need a second kind of base. |
-| Hold the floor for longer | Memory for every change, on every copy, for as long as any scan runs | This was the rule up to 2.5 s. It is gone, since each copy now decides for itself. |
-| **Hold each copy's horizon at the pin, then checkpoint there** | Undo log up to half of the rows' memory, and one round of checkpoints, about 6 CPU s (estimated) | Chosen. The files keep their format: the manifest names that segment twice. |
+| Keep the replica's segment and the log up to the pin, and build the archive at the first read | Nothing at first; about 5 CPU s if all is read (estimated) | Not built. The log is shared and as large as the live rows, so one pin takes two copies of disk and breaks the bound of three times. Restarts and transfers would need a second kind of base. |
+| Hold the floor for longer | Memory for every change, on every replica, for as long as any scan runs | This was the rule up to 2.5 s. It is gone, since each replica now decides for itself. |
+| **Hold each replica's horizon at the pin, then checkpoint there** | Undo log up to half of the rows' memory, and one round of checkpoints, about 6 CPU s (estimated) | Chosen. The files keep their format: the manifest names that segment twice. |
 
 The wait ends when keeping the undo log has cost about as much as the checkpoint will, so pins and scans need not be told apart.
 
-- The first version let small copies wait for a share of the node's budget. The log cannot be trimmed past a horizon, so a small store's
-  files grew to 4.3 times its rows, and `SpaceTest` failed. Small copies now begin to save versions at the same limit as large ones.
-- I measured the undo log by the difference of two positions. Positions skip 64 KiB with each small block, so small copies never waited.
-- **It is not free.** On the slower of our two kinds of machine, with its 8 cores already full, all copies reach their limit about 10 s after the pin and write
+- The first version let small replicas wait for a share of the node's budget. The log cannot be trimmed past a horizon, so a small store's
+  files grew to 4.3 times its rows, and `SpaceTest` failed. Small replicas now begin to save versions at the same limit as large ones.
+- I measured the undo log by the difference of two positions. Positions skip 64 KiB with each small block, so small replicas never waited.
+- **It is not free.** On the slower of our two kinds of machine, with its 8 cores already full, all replicas reach their limit about 10 s after the pin and write
   together. In six runs, the rate in those five seconds was 1.7 to 2.6 million events a second, against 2.3 to 3.4 in the five before.
-  The old design was not timed beside it with a pin. The limits now differ from copy to copy, between 3/8 and 7/8, to spread that work.
+  The old design was not timed beside it with a pin. The limits now differ from replica to replica, between 3/8 and 7/8, to spread that work.
 
 ## Versions in memory, or a file for the pin
 
@@ -36,7 +36,7 @@ before 73f0746. The three ran at the same time on five CPUs of an AMD EPYC virtu
 | --- | --- | --- | --- |
 | Memory at the end, GB | 2.99 | 5.91 | 3.36 |
 | Leader's seal, ns for each changed row | 4 | 34 | 19 |
-| Replica's apply | 62 | 95 | 79 |
+| Follower's apply | 62 | 95 | 79 |
 | Log and compaction | 55 | 91 | 76 |
 | Bytes written for each changed row | 41.6 | 53.6 | 46.5 |
 | Segments at the end, GB | 1.17 | 2.10 | 2.35 |
@@ -74,8 +74,8 @@ I did not profile it, or measure it again at this load.
 ## Small stores
 
 At the time of these runs the log could always hold 15 s of changes, and [it may now hold 20 s](write-path.md#the-logs-size). At the
-standard load, 15 s are about 0.7 of the live rows. With fewer rows for the rate it is
-more, and the limits of two and three times do not hold. An early run with 1 million keys at 50,000 events a second reached 2.2 and 3.1, and
-the run at a tenth of the standard size 2.08 and 3.23. I expected the latter to scale with the standard load and pass. My guess is that
-its epochs combine fewer events into one changed row, so that 15 s of log weigh more; I did not check. A shorter floor would meet the limits there, for
-[more writing](eviction.md#a-floor-for-the-log) in every small store.
+standard load, 15 s are about 0.7 of the live rows. With fewer rows for the rate it is more, and the limits of two and three times do not
+hold. An early run with 1 million keys at 50,000 events a second reached 2.2 and 3.1, and the run at a tenth of the standard size 2.08 and
+3.23. I expected the latter to scale with the standard load and pass. My guess is that its epochs combine fewer events into one changed row,
+so that 15 s of log weigh more; I did not check. A shorter floor would meet the limits there, for [more
+writing](eviction.md#a-floor-for-the-log) in every small store.

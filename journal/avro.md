@@ -16,9 +16,9 @@ microsecond more for each event. A partition waits while its schema cannot be fe
 | Walk the schema, write JSON, decode that | 576 to 770 | The first form. |
 | **The same, with encoded names and cheaper timestamps** | 449 to 711 | Chosen. |
 
-The figures are from three passes over 200,000 events after a warm-up, on one thread of a busy machine. I had guessed 300 ns. So Avro costs about half a microsecond
-an event more than JSON, which is the price of one set of rules. Reading numbers and timestamps straight into the columns should
-bring it near JSON's cost, with the text path kept for all other pairs of types. That is not built.
+The figures are from three passes over 200,000 events after a warm-up, on one thread of a busy machine. I had guessed 300 ns. So Avro costs
+about half a microsecond an event more than JSON, which is the price of one set of rules. Reading numbers and timestamps straight into the
+columns should bring it near JSON's cost, with the text path kept for all other pairs of types. That is not built.
 
 ## When the registry does not answer
 

@@ -9,10 +9,9 @@ page calls that time the *horizon*; it has nothing to do with a replica's horizo
 
 ## Size
 
-Our first plan was flow control by credits between each pair of workers, which bounds queues but not epochs. Here rows wait at their receiver
-until the barrier anyway, so one bound does for both: each lane's events in an epoch, times the three
-epochs in flight. The leader lowers that budget when an epoch's work takes over 400 ms, and raises it
-by half when it was used up quickly.
+Our first plan was flow control by credits between each pair of workers, which bounds queues but not epochs. Here rows wait at their
+receiver until the barrier anyway, so one bound does for both: each lane's events in an epoch, times the three epochs in flight. The leader
+lowers that budget when an epoch's work takes over 400 ms, and raises it by half when it was used up quickly.
 
 It measures until the seal and not until the commit. Otherwise a slow fsync, which smaller epochs do
 not cure, would shrink the budget to nothing. It leaves out the wait behind earlier epochs too. With

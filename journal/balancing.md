@@ -13,7 +13,7 @@ here are at the standard load, on virtual machines whose speeds differ by up to 
 
 | Rule | A worker at a quarter of its speed |
 | --- | --- |
-| Half as much again, whenever its lanes are under 60% busy (7eb8d8c) | Relieved in 7 s, and fresh. 30 s later it was 29% busy at weight 21, got 39 and all its copies back, and fell 9 s behind. |
+| Half as much again, whenever its lanes are under 60% busy (7eb8d8c) | Relieved in 7 s, and fresh. 30 s later it was 29% busy at weight 21, got 39 and all its replicas back, and fell 9 s behind. |
 | **The weight at which it would be as busy as the others** (bb3895e) | Relieved once, raised once to 33, and stayed fresh. |
 
 Room is no evidence that a node has recovered, since relieving it is what made the room. Being less busy
@@ -48,7 +48,7 @@ watches twice as long after each change.
 | **With levelling**, and epochs a tenth shorter (9933440) | 92 s | 2.22M/s | 1.22 s | 3 |
 
 I had predicted 45% more in all from the loads, and got 7%. The loads were level for a while, at 65 to 90%, but the
-slowest machine was another one 15 s later. Copies and point reads do not follow a weight either.
+slowest machine was another one 15 s later. Replicas and point reads do not follow a weight either.
 It stops at 16 members, beyond which a worker has too few partitions for its load to show its speed.
 
 ## A slow disk
@@ -58,12 +58,12 @@ One worker's disk is capped at 10 MiB and 100 operations a second.
 | Rule | Result |
 | --- | --- |
 | Only the lanes' load counts (f0154f2) | Never relieved, since all lanes idled. The cluster took in 0.3 to 1.1 million of 1.5 million events a second, until Kafka deleted what it had not read. |
-| The time spent in fsync counts as load (b0f0b78) | Relieved in about 12 s, and twice more, down to 7 copies. It then looked idle, got its work back, and stalled commits for 3 s. |
+| The time spent in fsync counts as load (b0f0b78) | Relieved in about 12 s, and twice more, down to 7 replicas. It then looked idle, got its work back, and stalled commits for 3 s. |
 | **One step to a token share, kept for 10 minutes and then twice as long** (4f5b471) | Relieved within 8 s, and left there. |
 
-I had assumed that a disk's load is proportional to its copies. A throttled disk is instant below its cap, so nothing
+I had assumed that a disk's load is proportional to its replicas. A throttled disk is instant below its cap, so nothing
 but a new trial shows whether it has recovered. The worker is also left out of commits for 15 s, or they would
-wait for it until its copies had moved. Its shards have two copies meanwhile.
+wait for it until its replicas had moved. Its shards have two replicas meanwhile.
 
 ## When several workers are slow
 
@@ -73,17 +73,17 @@ worker at a quarter of its speed. The lag stayed above 2 s for 150 s, and reache
 | What went wrong | Change |
 | --- | --- |
 | Relieved workers idle, which lowered the others' mean load, so each healthy worker was relieved in turn. | The mean is by weight (213db07). |
-| A weight below 20 gave up nearly all copies, and three workers ended up with 230 each. | Only a slow disk does (213db07). |
+| A weight below 20 gave up nearly all replicas, and three workers ended up with 230 each. | Only a slow disk does (213db07). |
 | Of several workers that an overdue epoch waited for, the first by name was dropped. | The busiest is (213db07). |
-| Relief waited 20 s for another worker's copies to stop moving. | It no longer waits (46f3b43). |
+| Relief waited 20 s for another worker's replicas to stop moving. | It no longer waits (46f3b43). |
 | All six weights ended below 40. | The highest is scaled back to 100 (46f3b43). |
-| Later, during one build, a machine got its copies back and lost them three times. | The wait doubles with each relapse (e721950). |
-| In a flood, levelling took a worker with few copies for a fast one, and gave it all back. | No copies come back during a backlog (b9f7708). |
+| Later, during one build, a machine got its replicas back and lost them three times. | The wait doubles with each relapse (e721950). |
+| In a flood, levelling took a worker with few replicas for a fast one, and gave it all back. | No replicas come back during a backlog (b9f7708). |
 
 With all of these, a worker at a quarter of its speed was borne within 18 s. But unsteady machines are not solved. A spike
-with a hot shard saw ten handovers in 160 s, and its last stale spell, 38 s after the spike, followed copies going back to a machine that
-then slowed down again. A flood of five minutes had 13 handovers, and gaps of up to 2.3 s between commits. Moving copies
-costs CPU on the very machines that lack it. I would next let a slow CPU keep its copies and lose its point reads instead.
+with a hot shard saw ten handovers in 160 s, and its last stale spell, 38 s after the spike, followed replicas going back to a machine that
+then slowed down again. A flood of five minutes had 13 handovers, and gaps of up to 2.3 s between commits. Moving replicas
+costs CPU on the very machines that lack it. I would next let a slow CPU keep its replicas and lose its point reads instead.
 
 ## Hot keys and shards
 
@@ -91,8 +91,8 @@ I expected these to need moves, and they need none at this load. Events are comb
 so a hot key is one row for each lane and epoch. With half of all events on 50,000 items of one shard, its
 leader's lanes were 32% busy and the others' 17 to 26%.
 
-## Copies on their way
+## Replicas on their way
 
-While a returning worker fetched its copies, a stage on the senders took 900 ms for 200 ms of CPU time, and
-commits stalled for 2.3 s. The thread that sends copies ran above the lanes, with two CPUs for all of them.
+While a returning worker fetched its replicas, a stage on the senders took 900 ms for 200 ms of CPU time, and
+commits stalled for 2.3 s. The thread that sends replicas ran above the lanes, with two CPUs for all of them.
 It now runs below them (6e8b518).

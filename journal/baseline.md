@@ -92,7 +92,7 @@ A CPU profile from the time of d646874, at 1.5M events and 30,000 queries a seco
 
 | work | share |
 | --- | --- |
-| Lanes | 48.5%: stages 17.6, reading and combining 16.0, applying replicas' deltas 13.9 |
+| Lanes | 48.5%: stages 17.6, reading and combining 16.0, applying followers' deltas 13.9 |
 | Gateway threads | 19.2%, a third of it in the send system call |
 | Compaction | 9.7% |
 | Epoch confirmation and heartbeats | 5.9% |
@@ -110,8 +110,8 @@ at the median, with all queries answered.
 
 The next goal was half of release 0.1.0's CPU time for each event. Commit 0da04814 and the release ran three times each with clients that
 retry. The release answered almost no queries there, so its CPU time covers less work. For a fairer pair, each ran once more at the full
-load on 8 cores of an otherwise idle EPYC
-of family 26, where a random read of 1 GiB took 445 to 598 ns. The release had its own best conditions: root, no retries, and 55 s of warm-up instead of 40.
+load on 8 cores of an otherwise idle EPYC of family 26, where a random read of 1 GiB took 445 to 598 ns. The release had its own best
+conditions: root, no retries, and 55 s of warm-up instead of 40.
 
 | | CPU s per million events | fresh after | freshness p99 | latency p99 | slowest audit |
 | --- | --- | --- | --- | --- | --- |

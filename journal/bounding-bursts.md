@@ -50,7 +50,7 @@ at a load of 30 to 80, and a profiler. Its hop reads a table. Each figure is the
 
 We had guessed that the expiry was slow in memory, on one large shard.
 
-The time limit ends only loops that can stop anywhere. A join that fits its bytes still runs at once, because on a slow machine its view would otherwise
+That time limit ends only loops that can stop anywhere. A join that fits its bytes still runs at once, because on a slow machine its view would otherwise
 refuse reads in every epoch. A deadline on the wall clock was not built: under load it would pass before the last shards had their turn.
 
 ## Options that were not built
@@ -78,5 +78,5 @@ None of these was timed.
 
 - A long list that shows `row_number()` reads each segment that an epoch's changes touch, at once.
 - A table's writers [wait at most 5 s](staging-large-writes.md#what-a-write-costs) for a view's backlog, and then add to it.
-- The allowance times only the operator's own turn, and not what its rows cost in later stages and on replicas.
+- The allowance times only the operator's own turn, and not what its rows cost in later stages and on followers.
 - The store's copy of a table, when it evicts.

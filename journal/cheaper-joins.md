@@ -21,7 +21,7 @@ Deduplication also got an operator without objects (`SingleLeader`), for all lay
 ## What was measured
 
 We wrote the pipelines of `examples/fleet` before tuning. A throwaway program ran each on one thread over two real stores with 256 shards,
-in epochs of 20,000 events of each stream. The figures are microseconds of CPU time for each event, the leader's plus twice the replica's,
+in epochs of 20,000 events of each stream. The figures are microseconds of CPU time for each event, the leader's plus twice the follower's,
 over epochs 21 to 40. They leave out Kafka, the network and the stores' background work. Both layouts ran in turn on one build.
 
 The machine had a load near 100 on 32 CPUs. The last three rows have the same plan in both layouts, so they show the noise: over a third.

@@ -16,9 +16,8 @@ query. Ten times the full load was not shown.
 ### Machines and method
 
 All figures are single runs of the [main job](../examples/marrowgate/README.md) on new seeds, and, but for the one marked, every answer that
-it checks was right: all five tables at
-the end, the audits, and about 100 queries a second from each sender. Events come from the built-in generator unless Kafka is named.
-"Cores busy" counts whole machines, with the kernel and the tunnels.
+it checks was right: all five tables at the end, the audits, and about 100 queries a second from each sender. Events come from the built-in
+generator unless Kafka is named. "Cores busy" counts whole machines, with the kernel and the tunnels.
 
 The machines are virtual, with AMD EPYC cores, 4 GiB a core and 8 GiB of data space. The slowest need about twice the CPU time of the
 median for the same work. Nodes and clients on different machines use TLS, except towards Kafka. **The network** runs through tunnels
@@ -159,10 +158,9 @@ worker in that run showed nothing like it.
 
 ### Size of the state
 
-The stall does not grow with the state, because the copies that take over are in memory already. Five
-kills of a worker with 3.1 million rows (`--keys 1500000`, 193fd67) stalled commits for 0.62 to 1.26 s,
-and ten with 41 million rows (9246a55) for 0.56 to 1.26 s. A restarted worker loads its copies in 4 to 5 s with that state, and in 8 to 15 s with
-the full one (67bd51b).
+The stall does not grow with the state, because the replicas that take over are in memory already. Five kills of a worker with 3.1 million
+rows (`--keys 1500000`, 193fd67) stalled commits for 0.62 to 1.26 s, and ten with 41 million rows (9246a55) for 0.56 to 1.26 s. A restarted
+worker loads its replicas in 4 to 5 s with that state, and in 8 to 15 s with the full one (67bd51b).
 
 ### Method
 
@@ -206,7 +204,7 @@ Lag is the age of the oldest event that the tables lack. Each build is the named
       --remove-old --brokers KAFKA:9092 --gateways G1:5440,G2:5440,G3:5440
 
 Six workers join when the benchmark asks for them, and then the first six are removed. A change is over when every
-worker has all its copies, a weight of 100 and three quarters of the mean number of leads. The target is a lag
+worker has all its replicas, a weight of 100 and three quarters of the mean number of leads. The target is a lag
 within 2 s and no failed query. Without `--gateways`, the benchmark starts all nodes itself.
 
 | Commit | Doubling took | Its worst lag | Halving took | Worst lag from then on | Longest query | Failed queries |

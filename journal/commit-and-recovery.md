@@ -13,18 +13,18 @@ The alternatives below were reasoned through, not built. [Recovery times](recove
 
 | Question | Chosen | Not chosen, and why |
 | --- | --- | --- |
-| Who collects acknowledgements? | Every worker tells the coordinators what its disk holds, in its heartbeat. Each heartbeat says everything, so none needs repeating. | Replicas acknowledge to the shard's leader, which reports: one more hop, and the coordinator cannot see who is late. |
-| Who may be promoted? | A copy whose reported head covers the last commit, judged by the list of where each generation was cut off. | Any member of the logged in-sync set: that believes an old disk. |
+| Who collects acknowledgements? | Every worker tells the coordinators what its disk holds, in its heartbeat. Each heartbeat says everything, so none needs repeating. | Followers acknowledge to the shard's leader, which reports: one more hop, and the coordinator cannot see who is late. |
+| Who may be promoted? | A replica whose reported head covers the last commit, judged by the list of where each generation was cut off. | Any member of the logged in-sync set: that believes an old disk. |
 | How does a lead move? | [At a barrier](moving-work.md), within the generation. | By a new generation, which we did first: every move paused all commits. |
 | What does a new coordinator do? | It starts a generation. | Going on with the old one: two leaders could then send different plans for one epoch. |
-| How does a copy catch up? | It pulls, and keeps the deltas that arrive meanwhile. The coordinator only sees its head move. | A transfer that the coordinator directs: more state in the log. |
+| How does a replica catch up? | It pulls, and keeps the deltas that arrive meanwhile. The coordinator only sees its head move. | A transfer that the coordinator directs: more state in the log. |
 | What if a message is lost? | The barrier counts the messages before it, so the epoch stalls and is rolled back. | Retransmission: buffers, and a second way to fail. |
 | What if a view throws? | The generation ends and the process lives. A view that fails again is [suspended](containing-failures.md#suspending-a-view). | Halting, which we did first: one unsupported view stopped all three nodes. |
 
 ## Wrong guesses
 
 - **Monotonic time is positive.** A timer started at 0. The simulation gives each process a random
-  origin, and 14 of its first 24 seeds never readmitted a copy.
+  origin, and 14 of its first 24 seeds never readmitted a replica.
 - **Partitions can be spread by position.** A weighted share that depended on the partition count moved
   partitions between lanes when one was added, and events were counted twice. The simulation
   caught it at once, before it was committed. Partitions are now dealt out in order.

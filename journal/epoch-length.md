@@ -23,7 +23,7 @@ which are the first for 200 ms in both rows.
 
 When the last node ends each step, in ms after the barrier, as median and 95th percentile:
 
-| epoch, ms | rows sent | stage 1 | stage 2 and seal | replicas applied | committed |
+| epoch, ms | rows sent | stage 1 | stage 2 and seal | followers applied | committed |
 | --- | --- | --- | --- | --- | --- |
 | 100 | 3, 6 | 22, 50 | 28, 60 | 42, 87 | 50, 98 |
 | 200 | 6, 9 | 44, 67 | 54, 88 | 77, 130 | 87, 143 |
@@ -48,11 +48,11 @@ On 16 machines, 139 of 160 samples showed that step. Reading the code gave two c
 
 - **The label was wrong.** A worker showed it from its seal until the commit, also when its disk had long held the epoch and it was running
   the next. With epochs in flight that is nearly always. It now says whether it applies, syncs or only waits.
-- **Deltas queued behind the next epoch.** Each copy was tied to one lane, and a stage was one long task on every lane. Now any lane takes the
+- **Deltas queued behind the next epoch.** Each replica was tied to one lane, and a stage was one long task on every lane. Now any lane takes the
   oldest delta, and does so between the shards of a later stage. A stage also no longer waits for a lane that took no shard.
 
 ## Syncing a delta before it is applied
-The commit "Try syncing a delta before it is applied" (23d9bea6) logs a replica's delta as it arrives, so that the sync overlaps the apply. The two orders
+The commit "Try syncing a delta before it is applied" (23d9bea6) logs a follower's delta as it arrives, so that the sync overlaps the apply. The two orders
 alternated every 3 s. Both runs were in a backlog on overloaded machines, with epochs of 400 ms.
 
 | run | order | epochs | last seal to commit, median and p95, ms |
@@ -63,7 +63,7 @@ alternated every 3 s. Both runs were in a backlog on overloaded machines, with e
 | 2 | apply first | 19 | 63, 361 |
 
 The runs disagree, so they show no gain. Applying first stays, because the other order gives rollbacks and checkpoints a record to mind
-that the copy does not hold yet. A slow disk is where it could still pay.
+that the replica does not hold yet. A slow disk is where it could still pay.
 
 ## Timing the last fetch
 This was measured while each lane had its own reader. [The shared reader](sharing-readers.md#waiting) still aims its last fetch at the barrier.

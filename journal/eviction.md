@@ -12,11 +12,11 @@ compared by CPU time and bytes. Each ran once, and I would not trust a differenc
 
 ## A layer over a stack of segments
 
-A copy that fits works as before. One that spills keeps its changes in memory and finds the rest in sorted segments, which hold
+A replica that fits works as before. One that spills keeps its changes in memory and finds the rest in sorted segments, which hold
 each key's versions for the horizon and the pins. A row's version already says when it last changed, so it doubles as the dirty
 bit and as the clock for eviction, and the write path got no new work for each row.
 
-| `StoreBenchmark`, CPU ns for each row | Get | Put | Replica | Log and compaction | Scan |
+| `StoreBenchmark`, CPU ns for each row | Get | Put | Follower | Log and compaction | Scan |
 | --- | --- | --- | --- | --- | --- |
 | Before (b7b6996) | 61 | 84 | 111 | 62 | 33 |
 | After | 58 | 77 | 103 | 65 | 29 |
@@ -31,12 +31,12 @@ reading the state.
 ## What to evict, and what to send
 
 Both switches are system properties in commit ecbd3e5, removed in 70443c6. The load is `LargeStateBenchmark` with 30 million rows
-(763 MB) in 500 MB. CPU covers a leader, a replica and the driver. Bytes are written by each copy.
+(763 MB) in 500 MB. CPU covers a leader, a follower and the driver. Bytes are written by each replica.
 
 | CPU µs and bytes for each row | Inserts | Zipf updates | Uniform updates |
 | --- | --- | --- | --- |
 | Evict all of a shard's clean rows | 1.7, 68 | 3.0, 83 | 4.0, 81 |
-| Keep the latest, up to half of the average copy (chosen; run with a profiler) | 1.9, 81 | 2.8, 62 | 4.1, 107 |
+| Keep the latest, up to half of the average replica (chosen; run with a profiler) | 1.9, 81 | 2.8, 62 | 4.1, 107 |
 | Keep up to 0.8 | 2.5, 87 | 3.5, 111 | 4.6, 120 |
 | Keep half, and send patches for cold rows | 2.3, 79 | 4.3, 72 | 6.0, 93 |
 
@@ -44,8 +44,8 @@ I expected keeping hot rows to win clearly under skew. It barely does: the rows 
 and they are the hottest. Keeping half stays because it is no worse where there is skew, and leaves more rows for readers that must
 not block. Keeping more means smaller, more frequent segments, and loses everywhere.
 
-A patch makes each replica read the old row. A whole value costs a few more bytes of log and saves a third of the CPU with one
-replica. The replica then has no old row for its undo log, so it notes "ask the disk" there.
+A patch makes each follower read the old row. A whole value costs a few more bytes of log and saves a third of the CPU with one
+follower. The follower then has no old row for its undo log, so it notes "ask the disk" there.
 
 I did not build eviction of whole shards that are loaded again on a miss. Every epoch touches every shard.
 
@@ -57,14 +57,14 @@ I did not try filters with a cache line for each key, which are more exact for t
 
 ## The store alone at ten times the budget
 
-`LargeStateBenchmark FOLDER 200 510 20` runs a leader and a replica in one process, each with 200 million rows (5.18 GB) and a budget of
+`LargeStateBenchmark FOLDER 200 510 20` runs a leader and a follower in one process, each with 200 million rows (5.18 GB) and a budget of
 510 MB. The files were cached. [Whole clusters](release-0.1.0-storage.md#ten-times-the-budget) take 12.5 µs of CPU for an insert on nodes of
 512m, whose stores get a fifth of this budget.
 
 | | Inserts | Updates, Zipf 0.99 | Updates, uniform |
 | --- | --- | --- | --- |
-| CPU for each row, both copies and the driver | 2.2 µs | 3.7 µs | 6.1 µs |
-| Written for each row by each copy | 140 bytes | 90 bytes | 126 bytes |
+| CPU for each row, both replicas and the driver | 2.2 µs | 3.7 µs | 6.1 µs |
+| Written for each row by each replica | 140 bytes | 90 bytes | 126 bytes |
 | Most memory off the heap | 499 MB | 448 MB | 457 MB |
 
 A cold point read had a p99 of 105 µs with the files cached, and 1.07 ms without. So most of a client's wait is not the store's.
@@ -86,7 +86,7 @@ the lock holds up a reader for a whole time slice, and a gateway thread holds up
 | Waits for the lock | 86 µs | 31 ms | 266 ms | 24% | none |
 | Spins about 50 µs, then throws `NotInMemory` (chosen) | 57 µs | 0.33 ms | 79 ms | 5% | 0.8% |
 
-A refused read goes to another thread or copy. What remains is the reader itself being preempted. The longest `put` took 180 ms,
+A refused read goes to another thread or replica. What remains is the reader itself being preempted. The longest `put` took 180 ms,
 and I did not separate its own preemption from waiting behind a preempted scan.
 
 ## A floor for the log
@@ -96,10 +96,10 @@ logged. With 216 MB of live data (`-Dshrink=5`), bytes written for each row fell
 compaction from 105 to 68 ns. The files were 2.6 times the live data instead of 2.0. A fixed floor would have kept that ratio high
 for ever on a quiet node. With 1.08 GB of live data the floor did not matter at this benchmark's rate.
 
-The floor is now [20 s](write-path.md#the-logs-size). The allowance first aimed right at the limits: 1.96 times the live data in simulated time, and 2.79 with a pin. A real cluster with
-small tables then reached 2.20 and 3.13. My guess is the seconds by which the horizon and the compactor trail, so the allowance now
-leaves room for them. In simulated time that gives 1.85 and 2.69, for 40.4 bytes written a row instead of 38.3. A cluster at the
-standard load then had [1.82 and 2.71](release-0.1.0-storage.md#pins-at-the-standard-load).
+The floor is now [20 s](write-path.md#the-logs-size). The allowance first aimed right at the limits: 1.96 times the live data in simulated
+time, and 2.79 with a pin. A real cluster with small tables then reached 2.20 and 3.13. My guess is the seconds by which the horizon and the
+compactor trail, so the allowance now leaves room for them. In simulated time that gives 1.85 and 2.69, for 40.4 bytes written a row instead
+of 38.3. A cluster at the standard load then had [1.82 and 2.71](release-0.1.0-storage.md#pins-at-the-standard-load).
 
 ## Reads of one batch overlap
 

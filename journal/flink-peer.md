@@ -8,7 +8,7 @@ the same CPUs. Each engine first runs the job for 10 to 30 seconds and throws it
 processes. [Performance](../docs/performance.md) has the current ratios, and this page has the tuning and the earlier runs.
 
 Flink 2.2.1 checkpoints every second to local files and discards its output, so **its answers are not
-checked**. Tidemark stores three fsynced copies of every table, which are then checked. Neither
+checked**. Tidemark stores three fsynced replicas of every table, which are then checked. Neither
 answers queries, and neither pays for compaction that is still owed at the end.
 
 ## The main job
@@ -48,8 +48,7 @@ was of the same kind, and ran only the Nexmark comparison below, on other cores.
 | 6 | 385,100 | 92,600 | none | 4.16 |
 
 No mini-batches is the default, by a narrow margin. Of three later runs, the first gave 3.96 and the others 5.89 and 5.64. The back office
-beside it was slowest in that run too. We suspect the first
-touch of a new virtual machine's memory, but took no profile there.
+beside it was slowest in that run too. We suspect the first touch of a new virtual machine's memory, but took no profile there.
 
 ## Nexmark
 
@@ -89,7 +88,7 @@ The geometric mean is 2.27. With 30 seconds of warm-up, four runs at a time, and
 
 Profiles of warm-up and run together, on 4 or 6 cores with 8 or 15 seconds of warm-up, in percent of all nodes' CPU time:
 
-| query | compiler | reading Kafka, and all before the exchange | the leader's operators and puts | replicas' puts | log and compaction |
+| query | compiler | reading Kafka, and all before the exchange | the leader's operators and puts | followers' puts | log and compaction |
 | --- | --- | --- | --- | --- | --- |
 | q4 | 35 | 21 | 14 | 6 | 5 |
 | q5 | 39 | 23 | 7 | 6 | 6 |
@@ -119,8 +118,8 @@ Each query ran once at commit e1498f2e, with 10 million events, 4 engine cores a
 | ratio | 4.78 | 4.45 | 10.19 | 3.20 | 2.29 | 2.36 | 2.12 | 2.12 | 3.38 |
 | ratio of release 0.1.0, on another machine | 4.24 | 2.37 | 8.40 | 1.87 | 1.90 | 2.19 | 2.34 | 2.27 | 2.77 |
 
-The goal of 5 is **missed**. q9, q18 and q19 store 60 to 160 bytes of each event in three copies and their logs, while Flink keeps one copy on its heap and discards its output.
-q16 adds each event to up to four distinct sets. In profiles of q5, q6 and q11, operators and replicas took 25 to 36% of what the compiler left, and reading Kafka a fifth.
+The goal of 5 is **missed**. q9, q18 and q19 store 60 to 160 bytes of each event in three replicas and their logs, while Flink keeps one copy on its heap and discards its output.
+q16 adds each event to up to four distinct sets. In profiles of q5, q6 and q11, operators and followers took 25 to 36% of what the compiler left, and reading Kafka a fifth.
 Faster operators alone therefore cannot close the gap.
 
 ## The back office
@@ -151,7 +150,7 @@ machine, and swapped cores between pairs. Each had 4 million events of the main 
 | commit 5528e135 | 71.0 | 64.5 | 61.4 |
 | ratio | 0.67 | 0.72 | 0.57 |
 
-A profile from before the cheaper ordered keys is flat: the leader's operators and puts take 31%, replicas 17%, the collector 13% in heaps of 1 GiB, the compiler 9% and reading Kafka 8%.
+A profile from before the cheaper ordered keys is flat: the leader's operators and puts take 31%, followers 17%, the collector 13% in heaps of 1 GiB, the compiler 9% and reading Kafka 8%.
 The catalog is stored four times: as the source, in each of two joins, and as the ranking's losers. Sharing the joins' copy is the next saving, and was not built.
 
 ## Wrong guesses

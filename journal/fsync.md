@@ -14,7 +14,7 @@ The store held, and five mistakes outside it were fixed. I checked the fixes to 
 | `fdatasync` saves a file's size, but not its name. | The log syncs its folder after each new file. The manifest syncs it before and after its rename. |
 | A write-back error is reported once, and the pages may then count as clean. | A failure lasts until the store is reopened, which copies the last log file. The coordinators' log is rewritten. |
 | Errors go to the descriptors that were open when they happened. | A segment is synced through a second descriptor, which is opened before the first is closed. |
-| Deletions may be undone by a power cut. | Segments that no manifest names are deleted at the next start, and old log records lie before each copy's position. |
+| Deletions may be undone by a power cut. | Segments that no manifest names are deleted at the next start, and old log records lie before each replica's position. |
 | Closing any descriptor of a file drops the process's lock on it. | A data folder's lock file is opened only once. |
 
 ## What did not

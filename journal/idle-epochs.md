@@ -26,7 +26,7 @@ three or eleven CPUs of a virtual machine that was **heavily overloaded by other
 The coordinators' loop, the control network and workers' heartbeats took 0.05 to 0.06 cores in those three, and ZGC's director 0.01. The next step is one
 heartbeat for each pair of nodes, in place of four kinds.
 
-Half of the release's cost was in the lanes: every task of every view was looked at in every shard, and every copy walked all its tables
+Half of the release's cost was in the lanes: every task of every view was looked at in every shard, and every replica walked all its tables
 three times an epoch. What was left was heartbeats, and 0.02 cores for managing Linux's idle scheduling class. That ran only with privilege,
 and has been [removed](tail-latency.md#without-privilege).
 
@@ -34,10 +34,10 @@ and has been [removed](tail-latency.md#without-privilege).
 
 | question | chosen | not chosen, and why |
 | --- | --- | --- |
-| How to write less than 1 GB a day? | Fewer epochs. One syncs six files, each by at least a page, so even 1 s would write 2 GB. | Not syncing empty epochs: recovery would have to trust a copy whose disk lacks the last commit, for a saving of only half. Epochs that the coordinators commit alone: workers' and users' epoch numbers would part, in pins, floors and subscriptions. |
+| How to write less than 1 GB a day? | Fewer epochs. One syncs six files, each by at least a page, so even 1 s would write 2 GB. | Not syncing empty epochs: recovery would have to trust a replica whose disk lacks the last commit, for a saving of only half. Epochs that the coordinators commit alone: workers' and users' epoch numbers would part, in pins, floors and subscriptions. |
 | How does a query get a recent `now()` and pass `max_staleness`? | It asks for an epoch, and waits for it if the newest is over 300 ms old. | A notice that the sources are still empty: it mends staleness but not `now()` or time filters. Staying awake after a query: a probe every few seconds would end all rest. |
 | How does a stage know of a join's backlog without asking the store? | It remembers each shard's last run, and looks at every task unless that was the epoch before. So a new leader, catalog or generation needs no code of its own. | A stored list of tasks with work: a new format. |
-| How are unchanged copies logged? | One frame, which the reader turns back into a record for each copy. Restart and export did not change. | No record, and a range of epochs as a delta's predecessor: pins inside the range would need another way to be found. |
+| How are unchanged replicas logged? | One frame, which the reader turns back into a record for each replica. Restart and export did not change. | No record, and a range of epochs as a delta's predecessor: pins inside the range would need another way to be found. |
 | How are a shard's sizes kept? | The walk over its tables is spaced by the rows that changed. | Running totals: eviction, pins and repacking all change them, and one missed place drifts for ever. |
 
 The price is that a lone query on a resting cluster waits for one commit, and that a failure at rest is noticed about 0.3 s later. The first

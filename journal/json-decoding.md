@@ -28,11 +28,10 @@ safe as it stands: `{"n":` followed by `2}` would be read as one event.
 
 ## The scanner, with Jackson behind it
 
-The scanner runs first, and a Jackson parser of the event's own takes whatever it declines. The
-scanner never rejects, so Jackson alone defines what is wrong and words the reason. It remembers the bytes that led up to each value, such
-as `,"item_id":`, which this page calls a *lead*, and which lead came next. A right guess costs
-two word comparisons. Strings and digits are crossed eight bytes at a time. Text columns that no
-view reads are checked but not copied. Both paths hand their values to the same conversion.
+The scanner runs first, and a Jackson parser of the event's own takes whatever it declines. The scanner never rejects, so Jackson alone
+defines what is wrong and words the reason. It remembers the bytes that led up to each value, such as `,"item_id":`, which this page calls a
+*lead*, and which lead came next. A right guess costs two word comparisons. Strings and digits are crossed eight bytes at a time. Text
+columns that no view reads are checked but not copied. Both paths hand their values to the same conversion.
 
 A seeded test damages 100,000 events, and requires that whatever the scanner accepts Jackson reads
 alike, and that a scanner with a history decides as a new one does.

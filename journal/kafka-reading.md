@@ -42,11 +42,10 @@ filter aborted transactions ourselves. `KafkaRulesTest` holds each rule against 
 At 2.5 million events a second the same thread, sleeping 2 ms when idle, took 416 to 432 ns an event.
 A profile put 30% of that in the network layer, against 9% on a backlog, and decoding was slower too.
 
-I guessed that fewer fetches would close the gap. So a caught-up fetch waited 40 ms and not 20, and
-the sockets were looked at every 5 ms and not on every poll. Side by side, at a load average of 33,
-that gave 486 to 541 ns against 509 to 561: at most a few percent, and within the noise. It stayed, until [the shared reader](sharing-readers.md#waiting) replaced polling,
-because it bounded the system calls of a thread that polled far more often than this benchmark does.
-Cold caches after each sleep are the next suspect, which I have not tested.
+I guessed that fewer fetches would close the gap. So a caught-up fetch waited 40 ms and not 20, and the sockets were looked at every 5 ms
+and not on every poll. Side by side, at a load average of 33, that gave 486 to 541 ns against 509 to 561: at most a few percent, and within
+the noise. It stayed, until [the shared reader](sharing-readers.md#waiting) replaced polling, because it bounded the system calls of a
+thread that polled far more often than this benchmark does. Cold caches after each sleep are the next suspect, which I have not tested.
 
 A fetch never waits while one of its partitions is behind or was just sought. Otherwise a hot
 partition whose share is below the fetch's minimum size would get one share every 40 ms.

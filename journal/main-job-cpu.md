@@ -25,7 +25,7 @@ and with equal options their lanes' times agree within 1.5%. That found in one r
 | Lanes: lz4, records and JSON | 12.1 | 7.4 |
 | Lanes: expressions and shipping | 6.1 | 5.7 |
 | Lanes: stages and seal | 26.0 | 19.9 |
-| Lanes: two replicas' apply | 14.8 | 13.5 |
+| Lanes: two followers' apply | 14.8 | 13.5 |
 | Checkpoints | 7.3 | 8.2 |
 | The audit's scans | 6.2 | 5.6 |
 | Gateways and confirmation, for 1,000 queries a second | 7.9 | 10.2 |
@@ -50,8 +50,8 @@ in the lanes, and much in everything around them.
 | --- | --- | --- |
 | Fetches are 45 ms apart instead of 20, and the last aims at the epoch's real end. | 0.45 cores | 0.25 |
 | The manifest is saved for every ninth checkpoint or once a second. It was saved after each, with four fsyncs. | 0.45 cores for the compactor | 0.36 |
-| A load that has just begun gets the log that 20 s of it will need. Before, the log's room was what had been logged so far, so all copies were written again whenever that had grown by a factor of e. | 0.34 cores for the compactor in the first 12 s | not measured |
-| Reports and barriers no longer walk all copies for the store's pressure. | 0.21 cores for the control loops | 0.19 |
+| A load that has just begun gets the log that 20 s of it will need. Before, the log's room was what had been logged so far, so all replicas were written again whenever that had grown by a factor of e. | 0.34 cores for the compactor in the first 12 s | not measured |
+| Reports and barriers no longer walk all replicas for the store's pressure. | 0.21 cores for the control loops | 0.19 |
 
 These are one run on each side, in which the unchanged lanes also took 7% less.
 
@@ -92,7 +92,7 @@ Lanes and gateways alone are more than that. Epochs twice as long showed no savi
 
 **The freshness p99 of 200 ms is missed.** In the last run the median epoch was sealed 35 ms after its barrier and on all disks 25 ms later, which is
 quick enough. The tail is a few seconds in which that takes 170 to 300 ms. Some are those of the audit, whose scans take two cores for a second, whatever their niceness.
-Others came near the 37th second in most runs. The likely cause is that all 768 copies double an index at once, so large indexes now grow at different
+Others came near the 37th second in most runs. The likely cause is that all 768 replicas double an index at once, so large indexes now grow at different
 sizes. That gain is **not measured**. The next thing to try is that all of a node's scan threads rest while its lanes work, unless the cluster is behind.
 
 A lane now also reads what has been fetched before it acts on a barrier, for at most 15 ms. In one pair of runs on the overloaded machine the p99 was
@@ -104,8 +104,8 @@ All gains here are estimates from the first column, as a share of the whole job 
 
 | design | gain | why not |
 | --- | --- | --- |
-| A third copy that only logs, or replicas that apply lazily | 6% | On three nodes every gateway reads its own copies. A third of all reads would cross the network, which costs more. |
-| Deltas that name each row's place, so that replicas skip the index | 3% | Deltas and the log grow by a sixth, and places differ between copies after any restart or rebuild. It would help only a new cluster. |
+| A third replica that only logs, or followers that apply lazily | 6% | On three nodes every gateway reads its own replicas. A third of all reads would cross the network, which costs more. |
+| Deltas that name each row's place, so that followers skip the index | 3% | Deltas and the log grow by a sixth, and places differ between replicas after any restart or rebuild. It would help only a new cluster. |
 | Rows inside the hash index | 5% | Everything that holds a row's address changes, and empty slots become four times as large. |
 | A real prefetch instruction, overlapped with the work on earlier rows | 5% | Java has none. Plain loads inside the working loop block retirement, and overlap no more misses than today's separate loops. |
 | A log of 60 s, for a third of the checkpoints | 3% | Three times the log on disk and in every restart. |
@@ -115,5 +115,5 @@ All gains here are estimates from the first column, as a share of the whole job 
 ## Wrong guesses
 
 - I expected the collector's barriers, or the reduced inlining, to cost the lanes several percent. Neither costs one.
-- I expected the fixed cost of an epoch to lie in the 768 copies. Most of it was the Kafka client, at about 0.8 ms a fetch on this machine.
+- I expected the fixed cost of an epoch to lie in the 768 replicas. Most of it was the Kafka client, at about 0.8 ms a fetch on this machine.
 - The first warm-up with a stand-in broker made the job slower. The scratch nodes' readers outlived them and went on calling it.

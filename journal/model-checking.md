@@ -33,7 +33,7 @@ We expected each guard to be needed by itself. Some back each other up.
 - With the generation fence on deltas off, 3.5 million states held no counterexample before we stopped
   the search: the predecessor's stamp rejects the same deltas. The switch removes both.
 - Without the list of where each generation was cut off, no answer went wrong with one epoch and three generations, because reads and
-  deltas check stamps. What breaks is that a rolled-back copy counts as in sync. That became a third promise.
+  deltas check stamps. What breaks is that a rolled-back replica counts as in sync. That became a third promise.
 
 ## What the models did not find
 

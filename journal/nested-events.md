@@ -31,9 +31,9 @@ then computes the value, or the error, as it would have anyway. The first plan h
 evaluated every case itself. It was dropped unbuilt, since it would have held the rules of each operator twice.
 
 [A learned order of fields](json-decoding.md#a-field-at-a-time), or shape, already matches the bytes before each value, such as `,"price":`.
-For nested fields those bytes take in the braces, as
-in `},"item":{"id":`. Such a lead may not be missing, or the leads after it would match at another depth. So an event that lacks an object
-which its shape has takes the slow way. `PathsTest` damages events at random, and compares both ways.
+For nested fields those bytes take in the braces, as in `},"item":{"id":`. Such a lead may not be missing, or the leads after it would match
+at another depth. So an event that lacks an object which its shape has takes the slow way. `PathsTest` damages events at random, and
+compares both ways.
 
 The figures are nanoseconds for an event, decoded from memory by a throwaway program on a busy machine, as the best and worst of nine rounds:
 

@@ -9,12 +9,12 @@ place](ranking-in-place.md).
 
 ## What was measured
 
-A throwaway program ran each view on one thread over two real stores, a leader and a replica, with
+A throwaway program ran each view on one thread over two real stores, a leader and a follower, with
 256 shards. An epoch had 100,000 orders (items by a Zipf law), 100,000 payments (2 million cards) and
 4,000 changes of a catalog of 4 million items in 2,000 skewed categories.
 
 The figures are milliseconds of the thread's CPU time for an epoch, the median of epochs 31 to 60:
-the leader's plus twice the replica's. They leave out decoding, the network and the stores'
+the leader's plus twice the follower's. They leave out decoding, the network and the stores'
 background work. Each is one run, on a 32-core AMD EPYC at a load above 100, so differences under a
 fifth mean little. "Before" is the operators of commit 37e5b8a.
 

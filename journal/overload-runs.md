@@ -88,4 +88,4 @@ and 364,509 queries. No node ended by itself, and the tables were fresh 30 s aft
 | open files and sockets of one node | 1,451 | 2,078 | 2,411 | 2,681 | 2,746 | 2,780 |
 
 The disk grows with the rows: for each live byte, the last third took as much as the middle third. Clients stay where they reconnect, so
-all 2,400 end up on the node that is never killed. Of 54 million queries, 110,486 got `53000`, and 2,919 failed with their gateway or for want of a copy.
+all 2,400 end up on the node that is never killed. Of 54 million queries, 110,486 got `53000`, and 2,919 failed with their gateway or for want of a replica.

@@ -1,4 +1,4 @@
-# Placing copies, and moving them under load
+# Placing replicas, and moving them under load
 
 **Problem.** The first placement compared every worker for every replica, three times a second, which is 12 million comparisons at 1,000
 workers and 4,096 shards. It gave nearly every shard three workers of its own, so there were as many fatal triples of workers as shards.
@@ -8,19 +8,19 @@ Each change sent the whole placement to every node. And a lead moved by a rollba
 and nodes are sent only the difference. The sections from [Handing over](#handing-over) on describe release 0.1.0. [Moves at a
 barrier](moving-work.md) have since replaced its handovers, its rules for weights and its treatment of hot shards.
 
-## Where copies go
+## Where replicas go
 
-| Option | Moves when a node joins | Evenness at 12 copies a worker | Copy sets | Built |
+| Option | Moves when a node joins | Evenness at 12 replicas a worker | Copy sets | Built |
 | --- | --- | --- | --- | --- |
 | Rendezvous or ring hashing | The least, and needs no state | Random: some workers would get 5 and some 20 | One for each shard | No |
 | Fixed groups of three workers | None until three have joined | Exact | One for three workers, so a failed one's load falls on two | No |
 | The emptiest worker, shard by shard | Few | 1 apart | One for each shard | Before 2ca340d |
 | **The emptiest worker, for runs of shards that share their homes** | The least: doubling and halving each move exactly half | 12 or 13 | Under 1,500 | Yes |
 
-A run is a sixth of a worker's copies at most, so that its failure spreads over several others. Always
-taking from the fullest worker is what keeps a copy from moving twice. In release 0.1.0 the plan was also made again when weights changed.
-Forming 1,000 workers, choosing their leaders and then losing ten takes
-0.15 s in a cold JVM (`HomesTest`). The check that runs between plans compares one bit set for each worker.
+A run is a sixth of a worker's replicas at most, so that its failure spreads over several others. Always taking from the fullest worker is
+what keeps a replica from moving twice. In release 0.1.0 the plan was also made again when weights changed. Forming 1,000 workers, choosing
+their leaders and then losing ten takes 0.15 s in a cold JVM (`HomesTest`). The check that runs between plans compares one bit set for each
+worker.
 
 Nodes get what has changed since their version, deflated once for all of them. The log holds the same.
 
@@ -62,7 +62,7 @@ We expected the copying to be the danger. The worst lag came *after* it, in the 
 - A newcomer got a full share at once if the others were under 25% busy, which the standard load no longer
   reaches for sure. The threshold is now 8%.
 - A shard whose three homes were all new had to be led by one of them, whatever their weight. Its old
-  leader now stays on, as a fourth copy.
+  leader now stays on, as a fourth replica.
 
 The four runs since then stayed within 1,139 ms. Their machines were laid out differently, and other work had made
 the engine faster, so not all of that gain is due to these changes.
@@ -94,7 +94,7 @@ twelve nodes.
 
 | | cd749e8 | d7f0e62 |
 | --- | --- | --- |
-| Most copies on a worker, of a fair 128 | 240 | 128 |
+| Most replicas on a worker, of a fair 128 | 240 | 128 |
 | Most leads on a worker, of a fair 43 | 133 | 74 |
 | Clients that got a reset instead of `57P01` | 1,043 | 0 |
 | Queries refused | 2,513 | 0 |
@@ -104,7 +104,7 @@ twelve nodes.
 The first run's replacements overlapped its restart by mistake, which shares in its worst lag.
 
 - **A new leader took newcomers for slow nodes.** The log holds weights but not their reasons, and a slow node gives up
-  copies. Storing the reason would change the log's format. Taking every low weight for a newcomer's would triple a slow node's
+  replicas. Storing the reason would change the log's format. Taking every low weight for a newcomer's would triple a slow node's
   share at each election. Instead a worker now reports whether it has had a full share yet. Its 8 s at each weight
   also count across generations, since the restarts began a new one every few seconds (b45a5fa).
 - **Closing a socket with unread input resets it.** A query that crossed the gateway's last message then failed with `08006`, which

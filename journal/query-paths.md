@@ -16,13 +16,13 @@ refine them.
 
 | path | when | what travels |
 | --- | --- | --- |
-| look-up | `=`, `IN`, `= ANY` or `OR` gives the whole key, or a prefix that picks the shard | Nothing if a copy is local. Otherwise keys go out and stored bytes come back; the worker needs no plan. |
+| look-up | `=`, `IN`, `= ANY` or `OR` gives the whole key, or a prefix that picks the shard | Nothing if a replica is local. Otherwise keys go out and stored bytes come back; the worker needs no plan. |
 | look-up join | the join's keys give such a key; if both sides allow it, the side that is guessed smaller asks | The same, for each batch of the other side. |
-| scan | anything else | A finished plan goes out: filters, projections and a partial aggregate, sort or top-N. One page comes back, with the last key, from which any copy can go on. |
+| scan | anything else | A finished plan goes out: filters, projections and a partial aggregate, sort or top-N. One page comes back, with the last key, from which any replica can go on. |
 
 A page ends after 32,768 rows, 2 MB read or 256 KB of output. A scan starts with one page in flight
 and grows to 32, so `LIMIT 1` costs one page. Pages are taken in the order in which they were asked
-for, which makes a result independent of which copy was fastest.
+for, which makes a result independent of which replica was fastest.
 
 Sorts, join tables and groups count against 256 MB for a query (54000) and a third of the heap for
 all queries (53000).

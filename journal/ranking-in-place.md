@@ -21,7 +21,7 @@ look alike in those, so each step of a search read a row. A leaf now holds the w
 ## What was measured
 
 A throwaway program ran each pipeline of `examples/fleet` on one thread over two real stores with 256 shards: 2 million events in epochs of
-200,000. The figures are nanoseconds of CPU time for each event, the leader's plus twice a replica's, and the better of two rounds. They leave
+200,000. The figures are nanoseconds of CPU time for each event, the leader's plus twice a follower's, and the better of two rounds. They leave
 out Kafka, the network and checkpoints. The machine had a load of 30 to 60 on 32 CPUs. The second run before and the run after were side by side.
 
 | pipeline | before, two runs | after | bytes sent for each event | bytes of delta |

@@ -100,8 +100,8 @@ Two runs (28 and 2 faults) kept every promise. The other two did not recover:
 ## What the long runs found
 
 - **Commits could wait for good** (4 of 2,800 seeds on 20fd7f1: 139, 241, 1324, 1876). Workers heard of a
-  commit only once. One that missed the last notice did not know that its copy was behind, so never
-  fetched, while commits waited for that copy. Since 24f9bf3 the leader repeats the notice while commits
+  commit only once. One that missed the last notice did not know that its replica was behind, so never
+  fetched, while commits waited for that replica. Since 24f9bf3 the leader repeats the notice while commits
   wait. The runs of 24 seeds during development were too short to show it.
 - **`max_staleness` refused everything after the leader's clock jumped ahead and back** (5 of 10 checker
   runs on 20fd7f1). Gateways took the epoch's time, which never falls, for the present, and compared it

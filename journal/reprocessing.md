@@ -48,10 +48,10 @@ before the build gave the same `top_sellers` afterwards both times.
 | f0154f2 | about 45 s, by the workers' loads | at most 1.3 s in samples 5 s apart | A gateway on two CPUs [refused the reader](admission.md#a-spike-at-the-standard-load), which ended the run unchecked. |
 | 4f5b471 | 357 s | 3.9 s before any kill; freshness p99 4.5 s, at most 5.7 s | A worker and the leader were killed together, halfway and at the switch. No error and no mixed read, and the pin was unchanged. |
 
-In the second, two of the same machines had become much slower, and the lanes were 25 to 40% busy before the build rather than
-15 to 25%. Every lane gets the same budget of history, so the slowest set the pace, and live events trailed
-by about a second throughout. That held the build back, and had workers [relieved of work and their copies moved](balancing.md#when-several-workers-are-slow).
-The lag passed 2 s during those moves. A budget for each worker, from its own spare time, is what I would try next.
+In the second, two of the same machines had become much slower, and the lanes were 25 to 40% busy before the build rather than 15 to 25%.
+Every lane gets the same budget of history, so the slowest set the pace, and live events trailed by about a second throughout. That held the
+build back, and had workers [relieved of work and their replicas moved](balancing.md#when-several-workers-are-slow). The lag passed 2 s
+during those moves. A budget for each worker, from its own spare time, is what I would try next.
 
 A build yields for as long as live events gain ground, unless they trail by a minute (55ce8f3). It used to stop yielding after
 10 s, and after all nodes were killed during two builds the tables were fresh only after 63 s.

@@ -48,8 +48,8 @@ With pgbench on prepared point reads, three nodes and PostgreSQL took turns on t
 | 64 | 51,365; 52,234; 56,481 | 135,921; 77,888; 98,288 |
 | 192 | 80,119; 78,832; 83,629 | 86,689; 76,517; 90,612 |
 
-One client takes 2.2 to 2.5 times as long, which is the second round trip. With many clients, three loops stand against eight cores. Two loops for each node
-would raise that, but split a crowd's rounds and so cost the main job more. [Later
+One client takes 2.2 to 2.5 times as long, which is the second round trip. With many clients, three loops stand against eight cores. Two
+loops for each node would raise that, but split a crowd's rounds and so cost the main job more. [Later
 runs](short-path.md#joint-runs-and-the-length-of-the-beat) showed that cost, and found more loops slower with 64 clients too.
 
 ## What went wrong

@@ -57,16 +57,16 @@ Run 1 has no p99, because the benchmark that watched it counted its last events 
 drain. They did not: run 2 was worse, and refused 139 queries. The samples by machine showed why. The median machine used 0.9 cores, and the same few used 1.7 to 1.9 at times for the
 same work, counting what their hosts stole. Their lanes yield to network threads and starved, and the balancer then spent handovers on one of the ten workers of such a machine.
 
-**What worked.** A point read costs a small worker about 0.2 ms, plus the tunnel, and reads were about a quarter of those machines' work. Any of three copies can answer, so
-moving reads costs nothing, where moving a lead costs a pause of 1 to 2 s. Each answer now carries how busy the lanes are. Run 3 changed two
-things at once, and had a few unrelated commits too, so their shares are not known. All workers together got busier, 114 cores against 96,
-because epochs got shorter.
+**What worked.** A point read costs a small worker about 0.2 ms, plus the tunnel, and reads were about a quarter of those machines' work.
+Any of three replicas can answer, so moving reads costs nothing, where moving a lead costs a pause of 1 to 2 s. Each answer now carries how
+busy the lanes are. Run 3 changed two things at once, and had a few unrelated commits too, so their shares are not known. All workers
+together got busier, 114 cores against 96, because epochs got shorter.
 
 ## Ten times the load: a miss
 A quarter of it holds on 32 cores, of which 20.6 are busy, so 128 cores should do. That is not a measurement. The one full-size run had 104
 cores and only 57 s of load. Its cold nodes took in 6 to 14M events a second for the first 30 s and fell 25 s behind, and there was one
-rollback and two handovers. They then took in 21 to 39M a
-second over spans of 5 s, with all the queries, on 65 busy cores. At that pace the backlog needs minutes. The run was ended unchecked. The next should warm up for five minutes.
+rollback and two handovers. They then took in 21 to 39M a second over spans of 5 s, with all the queries, on 65 busy cores. At that pace the
+backlog needs minutes. The run was ended unchecked. The next should warm up for five minutes.
 
 ## 200 nodes on one machine
 

@@ -52,10 +52,10 @@ A record over 16 MiB is rejected. A limit that followed the node's memory would 
 
 ### Waiting
 
-A fetch asks for one byte and waits for as long as the topic has been quiet, up to 2 s, so a lone event reaches a lane at once. While events keep
-coming, fetches are 45 ms apart ([20 ms at first](main-job-cpu.md#what-was-changed)) and one is aimed just before the barrier. Metadata has
-connections of its own. When it shared the fetch's, the
-next fetch always took the connection first, and a reader stayed with a deposed leader for ever.
+A fetch asks for one byte and waits for as long as the topic has been quiet, up to 2 s, so a lone event reaches a lane at once. While events
+keep coming, fetches are 45 ms apart ([20 ms at first](main-job-cpu.md#what-was-changed)) and one is aimed just before the barrier. Metadata
+has connections of its own. When it shared the fetch's, the next fetch always took the connection first, and a reader stayed with a deposed
+leader for ever.
 
 A request times out only when no byte has come for 5 s, and fetches are sized to take a quarter of a second. Before, 8 MiB had to come within
 5 s, so a link of 24 Mbit/s, shared by three nodes, never delivered anything.

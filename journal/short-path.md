@@ -35,8 +35,8 @@ connection, and shares settings and prepared statements between connections by e
 | Lanes serve queries between slices of their work. | Not built. See [the slowest queries](tail-latency.md#without-privilege). |
 
 With an epoll set of its own, an event loop also no longer has to be parked between beats. A loop that keeps a beat just does not watch that
-set, and goes on hearing confirmations.
-My first form switched the watch off with Netty's `NONE`, after which Netty never watched it again, and all gateways fell silent under load.
+set, and goes on hearing confirmations. My first form switched the watch off with Netty's `NONE`, after which Netty never watched it again,
+and all gateways fell silent under load.
 
 ## What it gained
 
@@ -59,9 +59,8 @@ I had expected twice that gain. A profile of the new loops, on the busy machine,
 | reading requests | 7% |
 
 The coordinators' threads that answer confirmations, or witnesses, add a sixth of that again. So a round costs about a quarter of the whole,
-whatever its size, and the beat went from 1 to 1.5 ms. That step rests on this
-arithmetic: the run that switched between beats was spoilt by other work. The Java code runs several times slower than in `QueryCosts`, presumably because each
-round finds the caches cold.
+whatever its size, and the beat went from 1 to 1.5 ms. That step rests on this arithmetic: the run that switched between beats was spoilt by
+other work. The Java code runs several times slower than in `QueryCosts`, presumably because each round finds the caches cold.
 
 ## Joint runs and the length of the beat
 
@@ -73,8 +72,8 @@ of the chain for all keys before the next (`ScatteredReads`), and one decoder an
 reads, so there is no second set of rules for versions. A run that fails or needs another node is left to run alone.
 
 The full main job ran on 8 cores of a quiet machine, from a cold start and without privilege. Each row is one run of 20 to 40 s, in this
-order, and answers were not checked in these runs.
-A script changed the lanes' priority every 10 s; see [the slowest queries](tail-latency.md#a-lower-priority-beside-a-crowd).
+order, and answers were not checked in these runs. A script changed the lanes' priority every 10 s; see [the slowest
+queries](tail-latency.md#a-lower-priority-beside-a-crowd).
 
 | | cores of the loops | of the witnesses | µs for each query | median latency, ms |
 | --- | --- | --- | --- | --- |

@@ -47,10 +47,10 @@ were refused. All the others gave PostgreSQL's answer.
 | parse, bind and optimise | 36 to 51 µs | 13 to 18% |
 | fingerprint and a hash look-up | 1.3 to 1.5 µs | 0.5% |
 
-A cache hit also saves preparing the query's operators, which these figures leave out. The lexer is
-hand-written and feeds both ANTLR and the fingerprint, so they cannot disagree about where a string
-or a comment ends. At first only constants on the right of a comparison were lifted, and [more are now](lifting-constants.md). Some templates still do
-not bind: `SELECT a = 1 … GROUP BY a = 1` gets two different parameters. The original text runs then.
+A cache hit also saves preparing the query's operators, which these figures leave out. The lexer is hand-written and feeds both ANTLR and
+the fingerprint, so they cannot disagree about where a string or a comment ends. At first only constants on the right of a comparison were
+lifted, and [more are now](lifting-constants.md). Some templates still do not bind: `SELECT a = 1 … GROUP BY a = 1` gets two different
+parameters. The original text runs then.
 
 ## What went wrong
 - We guessed that limiting brackets and rule depth would bound the parser. It did not: ANTLR reads

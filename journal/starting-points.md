@@ -25,7 +25,7 @@ the modules stood. They changed nothing in them. The papers behind them were not
 | --- | --- | --- |
 | Barriers travel behind the data, and a fan-in waits for all of them | Flink, RisingWave | One barrier per pair of nodes and stage. It carries the count of messages before it, so a lost message stalls an epoch instead of shortening it. |
 | Source offsets are part of the snapshot | Flink | They are in the epoch's one commit record. |
-| The snapshot is also what queries read | RisingWave | A query names an epoch, and a copy answers at that epoch or not at all. |
+| The snapshot is also what queries read | RisingWave | A query names an epoch, and a replica answers at that epoch or not at all. |
 | One change per key and epoch | Hummock's write batches | A stage runs once per shard on all of the epoch's rows, so there is one read and one write per key. |
 | Several snapshots in flight | Flink | Up to three closed epochs, while sources fill a fourth. |
 | Pins are taken at the SQL front end | RisingWave | A gateway has one lease for all its sessions. |
@@ -37,7 +37,7 @@ the modules stood. They changed nothing in them. The papers behind them were not
 | Unaligned checkpoints | The tables would lack events that the offsets include, so such a snapshot cannot be queried. |
 | Operators that work as rows arrive, and stop an input to align | We buffer an epoch's rows by shard instead. A shard's rows then fit the cache, nothing is ever blocked, and the store needs no changes in place. It costs freshness: the stateful work starts only at the barrier. |
 | Recovery by deploying again and loading a snapshot | Its time grows with the state. Replicas here are warm, and a recovery only drops uncommitted epochs. |
-| A shared object store and versions that list files | The commit would carry file names, and every read could miss to the network. Each copy keeps its own files, and the commit record names none. |
+| A shared object store and versions that list files | The commit would carry file names, and every read could miss to the network. Each replica keeps its own files, and the commit record names none. |
 | A general LSM tree under the operators | See [the shard store](shard-store.md). |
 | Pinning files | A ten-minute pin would keep ten minutes of all writes. A pin holds one epoch's row versions. |
 | Backpressure through bounded channels between operators | A full channel also holds the barrier behind it. We bound each epoch's input and the number of epochs in flight, so the backlog waits in Kafka. |

@@ -111,9 +111,9 @@ Epochs of 150 ms took 70 to 80 ms off that median, in turns with 200 ms. They di
 
 ## A new pin
 This was the miss that remained in the release. Nothing grows while a pin is held: memory stayed at 18.9 GiB from the 85th second to the
-360th, and disk rose from 5.6 to 6.4 GiB.
-But until it is archived, a pin costs 1.3 cores in a profile. Half is in lanes, which save each changed row, and half in checkpoints, which take nearly three
-times as long. In its first 12 s, clearing new pages was a further 11% of the lanes' time.
+360th, and disk rose from 5.6 to 6.4 GiB. But until it is archived, a pin costs 1.3 cores in a profile. Half is in lanes, which save each
+changed row, and half in checkpoints, which take nearly three times as long. In its first 12 s, clearing new pages was a further 11% of the
+lanes' time.
 
 An audit that outlasts the floor becomes a pin too. Every changed row is then saved again for it, which slows it further. The floor now waits 2.5 s for
 a held query (cf2062a; 3 s in these runs). Two runs took a pin of 44 s every 50 s. "Late" is how many seconds' worth of events took over 500 ms. A p99 over 15 minutes allows 9.

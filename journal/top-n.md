@@ -10,17 +10,17 @@ tens of thousands to a few hundred.
 
 ## What was measured
 
-A throwaway program drove the operators over two real stores, a leader and one replica, with 256
+A throwaway program drove the operators over two real stores, a leader and one follower, with 256
 shards. Orders came from 20 million items (Zipf 0.99) spread over 500,000 sellers, one in twenty a
 refund: 5 million to start with, then 170,000 an epoch, which changed 78,000 sellers. Every form's
 final sum of revenues equalled that of a plain sort.
 
 The figures are milliseconds of the calling thread's CPU time for one epoch, the median of epochs
 41 to 80. They leave out the exchange and the stores' background work. The total counts two
-replicas. The machine, a 32-core AMD EPYC, was busy (load about 45), so trust the ratios. An earlier
+followers. The machine, a 32-core AMD EPYC, was busy (load about 45), so trust the ratios. An earlier
 run agreed within a third on every figure.
 
-| Form | Rows to the one global shard | Shards | Global | Sealing | One replica | Total | Deltas |
+| Form | Rows to the one global shard | Shards | Global | Sealing | One follower | Total | Deltas |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | A. One ordered table | 155,000 | 2 | 167 | 54 | 174 | 570 | 2.7 MB |
 | B. An ordered table in each shard, then a global one | 32,000 | 87 | 21 | 36 | 89 | 321 | 3.3 MB |
