@@ -38,6 +38,6 @@ samples were in the hash index or its repacking, and two in merges.
 Pages come in hash order. So memory held a narrow range of hashes, which crowds one corner of an index that is sorted by hash. Tables
 have seeds of their own to prevent just that, but a restore fills a table from itself.
 
-Scan order is also the order of a segment. `Loader` therefore writes each shard as one segment, with no log, index or merge, on several
+Scan order is also the order of a segment. `BulkLoader` therefore writes each shard as one segment, with no log, index or merge, on several
 threads. The same restore then took 51 s in all, with 60 s of CPU in the command. It also keeps the backup's epoch number, and a load
 that is cut off leaves no replica behind. It checks the order, since a lookup would silently miss a row that is out of place.

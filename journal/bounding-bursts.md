@@ -11,7 +11,7 @@ read](sizing-by-worst-case.md) covers functions that inflate single rows.
 
 | input | before | now |
 | --- | --- | --- |
-| Expiries of rows that can be retracted | All at once, because a retraction must find its row as the output has it | The table of pending expiries, or agenda, has its own clock, which stands at the last key taken. A change is scheduled as of that clock (`RowAgenda`). |
+| Expiries of rows that can be retracted | All at once, because a retraction must find its row as the output has it | The table of pending expiries, or agenda, has its own clock, which stands at the last key taken. A change is scheduled as of that clock (`RowTimerTable`). |
 | Over 1,024 leaders in a partition | All were read twice and tallied on the heap in each epoch | Segments of about 256 rows, each with a summary and the ranking as of which it is shown (`LongLists`) |
 | A cross join with over 32 constants | A copy of the pipeline for each, run as events were read | One operator that nets equal rows, with a backlog (`Expansion`). Sums and counts are first added up for each step (`EagerAggregation`). |
 | `x > (SELECT avg(x) …)` | Each new average paired all rows twice | The rows in order, and a scan between the old and the new bound (`BoundFilter`) |

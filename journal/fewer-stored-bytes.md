@@ -15,7 +15,7 @@ hashed one.
 | The same, before the exchange | Every row was encoded and sent | `TopNPrefilter` drops rows that are already beaten, by one word of their sort key. It stands aside while it drops under 15%. | 63e56cf |
 | Top-N over groups that only climb | All groups again, in rank order | Only the leaders, since a group comes again when it changes (`MonotoneRanking`) | 63e56cf |
 | A short top-N as a view's result | Lists, and a table of their rows | The lists are the table | 63e56cf |
-| A join's side that only appends | An ordered key for each row of a large key | `RowLog`: one hashed value for the newest rows, and chunks of 4 KiB | 63e56cf, 94f0e73 |
+| A join's side that only appends | An ordered key for each row of a large key | `AppendOnlySide`: one hashed value for the newest rows, and chunks of 4 KiB | 63e56cf, 94f0e73 |
 | Distinct integers of a large group | A key for each value | A key for each block of 16,384 neighbours, as a list or a bitmap | 63e56cf |
 | Sets of up to four values | A hash table | A search | cd99c6d |
 | A view that only appends | A key for each row | LZ4 chunks of up to 32 rows | c2d0a70, 14da6ed |

@@ -4,7 +4,7 @@
 text said `history = 'available'` was rebuilt from what was left. Its lifetime revenue fell from 1000 to 50, with no error.
 
 **Today.** Each view records the offsets from which it counts, and its next version starts exactly there. A replacement that would count
-less fails, unless the statement itself says `history = 'discard'`. `BuildStarts` makes the decision. Many replacements now [keep the old
+less fails, unless the statement itself says `history = 'discard'`. `BackfillStarts` makes the decision. Many replacements now [keep the old
 state](keeping-state.md), and need no history at all.
 
 ## Where the starts are kept

@@ -58,7 +58,7 @@ In the main job's profile the scanner and its conversions were 7.1% of all CPU. 
 waits for the end of the one before, and passes two dispatches on its column's type. Generating code for
 each order of fields would remove the dispatch but not the waiting, and each lane would compile it anew.
 
-So the loops are turned inside out. A *shape* (`Shape`) is an order of fields, learned from an event that was
+So the loops are turned inside out. A *shape* (`EventShape`) is an order of fields, learned from an event that was
 accepted. It takes up to 128 events of a Kafka batch, and reads the first field of them all, then the
 second. A loop then has one lead and one type, and its turns do not depend on each other. A lead that
 is not there means NULL. An event whose cursor does not end at its closing brace goes to the scanner,

@@ -4,8 +4,8 @@
 formula could be corrected.
 
 **Today.** A new version of a view takes over the old version's tables for every operator that it leaves unchanged. During its backfill the
-old operators do the work, and it only listens to them. At the switch it runs them itself. `Succession` decides what is kept, and the view's
-`Inheritance` records it.
+old operators do the work, and it only listens to them. At the switch it runs them itself. `StateReuse` decides what is kept, and the view's
+`KeptState` records it.
 
 ## How state passes on
 

@@ -1,9 +1,10 @@
 # Losing a machine under load
 
-## The problem and today's choice
+**Problem.** [Moves at a barrier](moving-work.md) had been timed only in simulation and in overloaded runs. On separate machines under load,
+the loss of one worker turned out to cost little. Code that was not yet compiled, and hot partitions, cost much more.
 
-[Moves at a barrier](moving-work.md) had been timed only in simulation and in overloaded runs. On separate machines the loss of one worker turned out to be cheap, and cold code and hot
-partitions to be dear. Today a recovery deals the partitions by their cost, workers rehearse the views while they load their copies, and after a power cut the first to load wait for the last.
+**Today.** A recovery deals the partitions out by their cost. A starting worker warms up by running the views on real events while it loads
+its replicas, which this page calls *rehearsing*. After a power cut, the first workers to load wait for the last.
 
 Unless stated, the runs here had five virtual machines with 4 cores and `--memory 12g`, with TLS, and two more for Kafka and the load. Events were untidy, half of each topic's went to
 one partition, and there were 8,000 queries a second. Every run's answers were right. [Performance](../docs/performance.md) has the final figures.
@@ -21,9 +22,10 @@ All machines lost power for 5 s at 1.2 million events a second. Times count from
 | The same, with no work moved while far behind | 8.0 | 1.4 | 24 |
 | The same, with work moved a third as often | 8.6 | 1.8 | 24 |
 
-Each row is one try. The last three also have ten minutes of other changes, so the rehearsal may not have earned the whole gain.
+Each row is one try. The last three also have a few unrelated changes, so the rehearsal may not have earned the whole gain.
 
-- **A worker missed the first generation by 0.1 s.** It had to fetch every copy from the others, and led nothing for 8 s of the backlog. Cold workers now wait up to 6 s for those that load.
+- **A worker missed the first generation by 0.1 s.** It had to fetch every replica from the others, and led nothing for 8 s of the backlog.
+  Cold workers now wait up to 6 s for those that load.
 - **A healthy worker read no partition for 20 s.** The likely cause is that its cold Kafka client took over a second to make contact, which counted as being cut off. The first contact now gets 1.5 s more.
 - **Small first epochs gain nothing.** Six nodes on 3 CPUs each of one quiet machine were fresh 23 and 21 s after their start with them, and 21, 23 and 19 s without. A third run with them timed out before it reported.
   A lane reads for only as long as an epoch is open, so cold code makes small epochs by itself. They are gone.

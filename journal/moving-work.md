@@ -1,13 +1,11 @@
 # Moving work without a pause
 
-## The problem and today's choice
+**Problem.** In release 0.1.0, every change of shards' leaders was a new generation. Events stood still for 0.3 to 0.6 s, every transfer of
+a replica began again, and every reader took other partitions. Because a move cost so much, four rules with long waits decided when one was
+worth it, and they [set each other off](balancing.md).
 
-Every change of leaders was a new generation. Events stood still for 0.3 to 0.6 s, every transfer of a copy began again, and every
-reader took other partitions. Because a move was dear, four rules with long hold-offs decided when one was worth it, and they
-[set each other off](balancing.md).
-
-Now a barrier names the members and leaders of the next epoch, and each plan names the reader of every partition. A move costs no
-pause, so [one rule](../docs/recovery.md#how-work-moves) can make small moves all the time. A generation ends only with a failure or a new
+**Today.** A barrier names the members and the shards' leaders of the next epoch, and each epoch's plan names the reader of every partition.
+A move costs no pause, so [one rule](../docs/recovery.md) can make small moves all the time. A generation ends only with a failure or a new
 leading coordinator.
 
 The options below were reasoned through unless they have a figure.
@@ -21,7 +19,7 @@ The options below were reasoned through unless they have a figure.
 | The barrier carries a difference from the last placement | Small, but a worker that joins has nothing to apply it to, and would need a barrier of its own. |
 | **The placement goes into the log as before, and the next barrier carries its members and leaders whole** | One barrier for all. It is about 50 kB at 1,000 workers, and only when something has changed. |
 
-Because the log has the move first, a recovery needs nothing new: any copy of the last commit may lead, whoever led last. The only
+Because the log has the move first, a recovery needs nothing new: any replica of the last commit may lead, whoever led last. The only
 new safety rule is that the new leader waits until it has applied the old leader's last delta.
 
 ## How a partition moves
@@ -60,18 +58,18 @@ The deleted controllers were not switched off one by one in new runs. Their wort
 | Relief, and restoring | A worker at a quarter of its speed was borne within 18 s. A flood had 13 handovers. | The rule |
 | Warming up in three steps | A return without it cost 10 to 15 s at a quarter of the rate | The rule, from a weight of 10 |
 | Hot shards as heavier leads | Nothing: no run needed it, and it kept two doublings from ending | Nothing. They are still reported. |
-| Fewer copies for a slow CPU | Less than nothing: it caused the last stale spell of a spike | Nothing |
-| A slow disk's own weight and its wait of 10 minutes | Relief within 8 s | The one probation. Copies move from its fourth term on. |
+| Fewer replicas for a slow CPU | Less than nothing: it caused the last stale spell of a spike | Nothing |
+| A slow disk's own weight and its wait of 10 minutes | Relief within 8 s | The one probation. Replicas move from its fourth term on. |
 | Waiting for calm before a handover | Fewer pauses | There are none |
 | Six seconds for a generation's first five epochs | Fewer rollbacks of cold workers, but a leader that could not receive stalled commits for 7 s | Six seconds for any work, and 0.7 s for a worker that is deaf |
 
 ## Blame
 
-With two of six nodes cut off, some shards have one copy, and commits wait. The old leader went on opening epochs, found them overdue, and
-blamed whichever healthy node was listed as late. The rollback was needed by accident: a copy that is built meanwhile never gets the deltas of epochs that
-were sealed before. Now no epoch opens while a shard lacks copies, and only those shards are rebuilt at first, not everything that the two nodes held.
+With two of six nodes cut off, some shards have one replica, and commits wait. The old leader went on opening epochs, found them overdue, and
+blamed whichever healthy node was listed as late. The rollback was needed by accident: a replica that is built meanwhile never gets the deltas of epochs that
+were sealed before. Now no epoch opens while a shard lacks replicas, and only those shards are rebuilt at first, not everything that the two nodes held.
 
-A worker said nothing until it had loaded its copies, so after a power cut a slow starter looked dead, and its copies were moved after 3 s. It now reports
+A worker said nothing until it had loaded its replicas, so after a power cut a slow starter looked dead, and its replicas were moved after 3 s. It now reports
 that it is loading.
 
 `InterruptionsTest` times these cases in the simulation, on six nodes:
@@ -105,7 +103,7 @@ and stayed behind, so **these runs say nothing about freshness, or about gaps in
 The two builds also differ in the length of epochs and in other speed work. The runs with kills and restarts were stopped before their tables were checked, and the other two
 were exact. One of those left out a healthy node during its cold start. Two things changed afterwards, and [later runs](losing-a-machine.md) have both:
 
-- The second fault came before the first node was back in sync, so commits waited for copies. That node had been fetching one copy at a time, because ingest was
+- The second fault came before the first node was back in sync, so commits waited for replicas. That node had been fetching one replica at a time, because ingest was
   behind. Far behind, a returning worker is the quickest way to catch up, so it now fetches at full speed.
 - After all were killed, the generation began 17 s later, and its first commit took 11 s more. The likely cause is that cold code was given a full epoch of 100,000 events a lane. A
   cluster whose workers are all cold then started with 2,000. [That gained nothing](losing-a-machine.md#after-a-power-cut), and is gone.

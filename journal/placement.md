@@ -19,7 +19,7 @@ barrier](moving-work.md) have since replaced its handovers, its rules for weight
 
 A run is a sixth of a worker's replicas at most, so that its failure spreads over several others. Always taking from the fullest worker is
 what keeps a replica from moving twice. In release 0.1.0 the plan was also made again when weights changed. Forming 1,000 workers, choosing
-their leaders and then losing ten takes 0.15 s in a cold JVM (`HomesTest`). The check that runs between plans compares one bit set for each
+their leaders and then losing ten takes 0.15 s in a cold JVM (`ReplicaPlacerTest`). The check that runs between plans compares one bit set for each
 worker.
 
 Nodes get what has changed since their version, deflated once for all of them. The log holds the same.

@@ -38,7 +38,7 @@ files before its server starts. That was beyond the trial's time.
 MicroRaft. Its clock, executor, transport and store are all ours, so it runs in the simulation, and
 a voter can be started from any log that we hand it. Ratis has its own threads, clock and files.
 
-The price is an adapter (`consensus/raft`) that calls a few public methods of MicroRaft's `impl`
+The price is an adapter (the package `consensus.raft`) that calls a few public methods of MicroRaft's `impl`
 package, all from `RaftEngine`, and recognises four of its task classes, in `LoopExecutor`. An
 upgrade must pass the simulation again, at many seeds.
 
@@ -82,7 +82,7 @@ factors are judgement; we compared no others.
 | --- | --- | --- | --- |
 | Leader's silence (`Backoff`) | 0.4 s | doubles for each leader lost within 10 s, up to 4.8 s | halves with each 5 s of one leader |
 | Overdue epoch, in release 0.1.0; [since replaced](moving-work.md#what-is-left-of-the-controllers) | 2 s | 6 s in a generation's first five epochs, if a node is still at work; four times the usual epoch, up to 8 s | after a few quick epochs |
-| Worker's silence (`Workers`) | 1 s | 2.5 s for a node that was heard again after 1 to 4 s | after 20 s |
+| Worker's silence (`WorkerHeartbeats`) | 1 s | 2.5 s for a node that was heard again after 1 to 4 s | after 20 s |
 
 MicroRaft's timeout is fixed at its start, so `Backoff` slows its clock. Heartbeats keep their
 period. In `ElectionTest`, 30 stalls of the leader of 1 s each cause under 15 elections, and 15 s

@@ -40,7 +40,7 @@ The random tests take a snapshot every 16 entries, which ends the stall within a
 
 ## The PostgreSQL protocol
 
-After a reading of `gateway/wire`, 48 unusual exchanges were sent to PostgreSQL 15 and to a gateway, and the answers compared
+After a reading of the package `gateway.wire`, 48 unusual exchanges were sent to PostgreSQL 15 and to a gateway, and the answers compared
 message by message. 27 were equal at first, and 35 after the fixes. Both methods together found these:
 
 | Mismatch | Harm |

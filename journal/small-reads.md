@@ -61,7 +61,7 @@ A look-up whose parameters seldom repeat stops trying for 8,192 runs, since a mi
 
 `TableDirectory` learns of changes from each epoch's undo runs. A node may reuse a result in a later epoch only if it holds every shard that
 could have the table. Otherwise it shares within the epoch. My first version entered replicas in `NodeStore.register`, which a restart does not
-call: after one, queries would have skipped every shard. The directory is now an argument of `Copy`'s constructor.
+call: after one, queries would have skipped every shard. The directory is now an argument of `StoredReplica`'s constructor.
 
 ## Large scans
 

@@ -27,7 +27,7 @@ we wrote decorrelation ourselves and have no cost-based join order.
 
 ## Column ids, not positions
 `Rel` names columns by position, which suits operators but makes each rewrite renumber everything
-above it. The binder builds a second tree, `Node`, whose columns keep one id. A condition then moves
+above it. The binder builds a second tree, `LogicalNode`, whose columns keep one id. A condition then moves
 unchanged, a correlation is a column that no input supplies, and pruning happens once, when ids
 become positions.
 

@@ -4,7 +4,7 @@
 had. Renaming `Rel.Join` or one of its components would have made a released cluster unreadable, and no test said so before a cluster failed
 to open.
 
-**Today.** The bytes are still CBOR. Their names are listed in `system-tests/stored-format/schema.txt`, and a renamed class, component or
+**Today.** The bytes are still CBOR. Their names are listed in `testing/system-tests/stored-format/schema.txt`, and a renamed class, component or
 constant keeps its stored name in an annotation. `StoredFormatTest` compares the code with that file by structure, and writes back the bytes
 of each release.
 

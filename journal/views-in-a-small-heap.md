@@ -15,7 +15,7 @@ that grow.
 - Sizes are estimates: 8 KB, and 160 bytes for each row of the largest input. So that a wrong
   estimate or a burst cannot last, a lane drops everything after 256 flushes.
 - More than 32,768 records for one node run in passes, split by key.
-- A building view loads 2 MB of a shard's table in an epoch (`Loader`). Users' tables lie in one
+- A building view loads 2 MB of a shard's table in an epoch (`BackfillScan`). Users' tables lie in one
   shard, and used to be loaded whole.
 
 300 views with three subqueries each, on 22 dataflows with a heap of 256 MB, left 17 MB of live heap
