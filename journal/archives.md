@@ -5,7 +5,7 @@ under the main job nearly every row changes within two minutes. A pin therefore 
 checkpoint wrote that copy again.
 
 **Today.** A new pin is served from the undo log. If it lasts, each replica takes one checkpoint at the pinned epoch and keeps that file as
-the pin's archive. Only replicas that change slowly still save old versions of rows in memory.
+the pin's archive. Replicas that are small, change slowly or are short of memory still save old versions of rows instead.
 
 ## What a new pin costs
 

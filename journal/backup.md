@@ -24,7 +24,7 @@ TLS and the check of rights. This works because every replica scans a table in t
 | option | why not |
 | --- | --- |
 | Stream pages into a running, empty cluster as writes | Writes go to one shard's sequencer only. Opening that to all shards, and then swapping in offsets while epochs are in flight, would put a second path into the commit. |
-| Work out the placement beforehand, and load all three replicas | The tool would have to know all nodes, and repeat the leader's choice of homes. |
+| Work out the placement beforehand, and load all three replicas | The tool would have to know all nodes, and repeat the leader's choice of workers. |
 | **Load each shard once, before the node starts** | Chosen. The leader then forms the cluster from whoever holds the epoch, and replicas are made as after a failure. |
 
 The loaded epoch belongs to generation 0, which no running cluster uses. So the first real generation is an ordinary recovery from it.

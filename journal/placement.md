@@ -15,7 +15,7 @@ barrier](moving-work.md) have since replaced its handovers, its rules for weight
 | Rendezvous or ring hashing | The least, and needs no state | Random: some workers would get 5 and some 20 | One for each shard | No |
 | Fixed groups of three workers | None until three have joined | Exact | One for three workers, so a failed one's load falls on two | No |
 | The emptiest worker, shard by shard | Few | 1 apart | One for each shard | Before 2ca340d |
-| **The emptiest worker, for runs of shards that share their homes** | The least: doubling and halving each move exactly half | 12 or 13 | Under 1,500 | Yes |
+| **The emptiest worker, for runs of shards that share their workers** | The least: doubling and halving each move exactly half | 12 or 13 | Under 1,500 | Yes |
 
 A run is a sixth of a worker's replicas at most, so that its failure spreads over several others. Always taking from the fullest worker is
 what keeps a replica from moving twice. In release 0.1.0 the plan was also made again when weights changed. Forming 1,000 workers, choosing
@@ -61,7 +61,7 @@ We expected the copying to be the danger. The worst lag came *after* it, in the 
   fetches one, and rests while commits are slow.
 - A newcomer got a full share at once if the others were under 25% busy, which the standard load no longer
   reaches for sure. The threshold is now 8%.
-- A shard whose three homes were all new had to be led by one of them, whatever their weight. Its old
+- A shard whose three assigned workers were all new had to be led by one of them, whatever their weight. Its old
   leader now stays on, as a fourth replica.
 
 The four runs since then stayed within 1,139 ms. Their machines were laid out differently, and other work had made

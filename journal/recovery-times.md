@@ -3,7 +3,7 @@
 **Problem.** The simulation shows that recovery is right, but not that it is fast. Commits should resume within 2 s of a kill and within 4 s
 of a silent failure, and queries should go on meanwhile.
 
-**Today.** A refused connection marks a worker as dead without waiting for a timeout. A restarted worker runs the pipelines on real events
+**Today.** A refused connection marks a worker as dead without a full second of silence. A restarted worker runs the pipelines on real events
 before it rejoins, and then takes its share in steps. The rules for balancing and for refusing queries that appear below have been replaced
 by [moves at a barrier](moving-work.md) and [a queue](admission.md).
 
