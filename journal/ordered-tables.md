@@ -31,7 +31,7 @@ fifth mean little. "Before" is the operators of commit 37e5b8a.
 
 ## The choices
 
-- **Buckets** (`SideTable`). A key's rows are one hashed value up to 256 bytes, and then move to an
+- **Buckets** (`BucketTable`). A key's rows are one hashed value up to 256 bytes, and then move to an
   ordered table. This also replaced a separate table for unique keys.
 - **Lists** (`ListedTopN`). A partition's leaders are one hashed value.
 - **A reserve.** Rows that can be retracted are stored under their partition and unique key, not in

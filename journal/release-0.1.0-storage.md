@@ -7,20 +7,20 @@ release 0.1.0 met that.
 **Today.** The design is the same: [rows in memory over a write-ahead log and segments](../docs/storage.md), with
 [archives](archives.md) for long pins and [eviction](eviction.md) for large state. The code has changed since, and none of these
 runs has been repeated, so they describe that release only. Two results missed their targets: point queries were refused while pins
-were scanned, and a small store's files exceeded their limits. The manual has [the commands](../docs/storage.md#measuring).
+were scanned, and a small store's files exceeded their limits. The manual has [the commands](../docs/storage.md).
 
 ## The store alone
 
 `io.tidemark.storage.benchmark.StoreBenchmark FOLDER 300 [pin]`, a main class among the module's tests, runs a leader and a
-replica with 42 million rows (1.09 GB of keys and values) and 894,000 changed rows an epoch. Each column is one run of commit
+follower with 42 million rows (1.09 GB of keys and values) and 894,000 changed rows an epoch. Each column is one run of commit
 ad0b215. Three such runs shared five CPUs of an AMD EPYC virtual machine. Times are CPU time.
 
 | | No pin | One pin throughout |
 | --- | --- | --- |
 | Leader, for each changed row: get, put, seal | 40 + 44 + 4 ns | 42 + 44 + 19 ns |
-| Replica: apply | 62 ns | 79 ns |
-| Each copy: log and compaction, kernel included | 55 ns | 76 ns |
-| Delta; written by each copy | 15.4; 41.6 bytes | 15.4; 46.5 bytes |
+| Follower: apply | 62 ns | 79 ns |
+| Each replica: log and compaction, kernel included | 55 ns | 76 ns |
+| Delta; written by each replica | 15.4; 41.6 bytes | 15.4; 46.5 bytes |
 | Point read of one key, in two rounds | 348, 304 ns | 325, 359 ns |
 | Unordered scan, each row, in two rounds | 21, 19 ns | 42, 32 ns, at the pin |
 | Memory at the end | 2.99 GB | 3.36 GB |
@@ -68,7 +68,7 @@ answers were right and no node died.** Each column is one run of commit f0154f2,
 | --- | --- | --- | --- |
 | Machines | One with 4 CPUs and 16 GiB | 6 CPUs, shared at a load of 50 to 180; 125 GiB | Six with 2 CPUs and 8 GiB, and one for coordinators and gateways |
 | Workers | 3 of 512m | 3 of 512m | 6 of 1280m, with TLS |
-| Live rows of all copies, over the workers' `--memory` | 16.1 GiB, 10.7 times | the same | 83.4 GiB, 11.1 times |
+| Live rows of all replicas, over the workers' `--memory` | 16.1 GiB, 10.7 times | the same | 83.4 GiB, 11.1 times |
 | Files at the end | 18.5 GiB | 18.4 GiB | 103.3 GiB |
 | Inserts a second | 208,000 | 172,000 | 2,058,000 |
 | Updates of cold rows a second | 162,000 | 159,000 | 1,200,000 |
