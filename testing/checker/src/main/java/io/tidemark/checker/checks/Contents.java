@@ -76,7 +76,7 @@ final class Contents {
     }
   }
 
-  private static String difference(long[][] right, long[][] actual) {
+  static String difference(long[][] right, long[][] actual) {
     return "expected " + onlyIn(right, actual) + " but read " + onlyIn(actual, right);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.checker.checks;
 
+import io.tidemark.checker.schema.Reload;
 import io.tidemark.checker.history.Call;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.history.Entry;
@@ -46,6 +47,26 @@ final class Errors {
     }
   }
 
+  /** A confirmed GRANT or REVOKE holds from the next statement, on every gateway. */
+  static void rights(History history, Finding finding) {
+    for (Entry.Access access : history.all(Entry.Access.class).toList()) {
+      if (access.call().succeeded() || access.call().failedWith(Call.NO_RIGHT)) {
+        finding.expect(
+            access.call().succeeded() == access.granted(), "the old right still held", access);
+      }
+    }
+  }
+
+  /** A healthy cluster that has the processors for its load refuses nothing as overloaded. */
+  static void refusals(History history, Finding finding) {
+    for (Request request : history.all(Request.class).toList()) {
+      if (history.faultsDuring(request.call()).findAny().isEmpty()
+          && !Progress.isWarmingUp(request.call(), history)) {
+        finding.expect(!request.call().failedWith("53000"), "refused with no fault", request);
+      }
+    }
+  }
+
   /** While an operator changes the nodes, clients of the other gateways meet no failure. */
   static void noneInPlannedChanges(History history, Finding finding) {
     for (Request request : history.all(Request.class).toList()) {
@@ -56,7 +77,7 @@ final class Errors {
               .noneMatch(fault -> fault.gateways().contains(call.gateway()))) {
         boolean askedForFreshness = request instanceof Read read && read.mode() == Mode.FRESH;
         finding.expect(
-            askedForFreshness || !(call.failedWith("57P03") || call.failedWith("40003")),
+            askedForFreshness || tookEpochDuringLargeWrite(request, history) || !(call.failedWith("57P03") || call.failedWith("40003")),
             "a planned change failed a request",
             request);
       }
@@ -81,7 +102,10 @@ final class Errors {
       case "57014" -> request instanceof Replace replace && replace.impatient();
       case "55006" -> meetsAnotherReplacement(request, history);
       case "57P03" ->
-          history.faultsDuring(call).findAny().isPresent() || Progress.isWarmingUp(call, history);
+          history.faultsDuring(call).findAny().isPresent() || Progress.isWarmingUp(call, history)
+              || tookEpochDuringLargeWrite(request, history);
+      case "23505" -> request instanceof Entry.LargeWrite write && write.how() == Reload.DUPLICATE;
+      case Call.NO_RIGHT -> request instanceof Entry.Access;
       case "40003" ->
           !(request instanceof Read) && history.faultsDuring(call).findAny().isPresent();
       case "40001" ->
@@ -104,7 +128,13 @@ final class Errors {
   }
 
   private static boolean meetsAnotherReplacement(Request request, History history) {
-    return request instanceof Replace replace && Replacements.mayMeetAnother(replace, history);
+    return request instanceof Entry.NewVersion version && Versions.mayMeetAnother(version, history);
+  }
+
+  private static boolean tookEpochDuringLargeWrite(Request request, History history) {
+    return request instanceof Read read
+        && read.mode() == Mode.TRANSACTION
+        && LargeWrites.mayHoldUp(read, history);
   }
 
   /** An idle client learns only at its next request that its gateway was killed long ago. */

@@ -29,7 +29,8 @@ final class Subscriptions {
       }
       if (call.succeeded()
           && history.faultsDuring(call).findAny().isEmpty()
-          && !Progress.isWarmingUp(call, history)) {
+          && !Progress.isWarmingUp(call, history)
+ && !LargeWrites.mayHoldUp(read, history)) {
         finding.expect(call.duration() < LONGEST_SILENCE, "the stream fell silent", read);
         history
             .newestBefore(call.end() - FaultCost.FRESH)

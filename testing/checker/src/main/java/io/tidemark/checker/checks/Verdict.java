@@ -29,6 +29,12 @@ public record Verdict(List<Finding> findings) {
                 check("Freshness", history, Progress::freshness),
                 check("Staleness limit", history, Progress::stalenessLimit),
                 check("Recovery", history, Progress::recovery)));
+    if (history.all(Entry.LargeWrite.class).findAny().isPresent()) {
+      findings.add(check("Large writes", history, LargeWrites::atomic));
+      findings.add(check("DDL in transactions", history, Replacements::swaps));
+      findings.add(check("Rights", history, Errors::rights));
+      findings.add(check("Refusals", history, Errors::refusals));
+    }
     if (history.faults().stream().anyMatch(Entry.Fault::planned)) {
       findings.add(
           check(

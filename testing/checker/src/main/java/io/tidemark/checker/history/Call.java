@@ -8,6 +8,7 @@ package io.tidemark.checker.history;
 public record Call(int gateway, long start, long end, String code, String message) {
   public static final String NOT_CONNECTED = "08001";
   public static final String NO_SUCH_TABLE = "42P01";
+  public static final String NO_RIGHT = "42501";
   public static final String NOT_PINNED = "72000";
   public static final String SHUT_DOWN = "57P01";
 

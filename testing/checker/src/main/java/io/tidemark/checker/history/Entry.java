@@ -1,5 +1,6 @@
 package io.tidemark.checker.history;
 
+import io.tidemark.checker.schema.Reload;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.checker.schema.Change;
 import io.tidemark.checker.schema.Query;
@@ -15,6 +16,11 @@ public sealed interface Entry {
   /** Something that a client asked of a gateway. */
   sealed interface Request extends Entry {
     Call call();
+  }
+
+  /** A request that replaces all rows of some relations. Its client counts the versions up. */
+  sealed interface NewVersion extends Request {
+    int version();
   }
 
   /** The tables exist and the load starts. */
@@ -77,7 +83,18 @@ public sealed interface Entry {
   record DropView(Call call, int view) implements Request {}
 
   /** A replacement of the view with versions. An impatient one has a short statement timeout. */
-  record Replace(Call call, int version, boolean impatient) implements Request {}
+  record Replace(Call call, int version, boolean impatient) implements NewVersion {}
+
+  record LargeWrite(Call call, int version, Reload how) implements NewVersion {}
+
+  /** A transaction that swaps a table and its view for new ones. */
+  record Swap(Call call, int version) implements NewVersion {}
+
+  /** Other DDL, which is judged by its effect on other requests. */
+  record Define(Call call, String sql) implements Request {}
+
+  /** A query by a user whose GRANT, or else whose REVOKE, has been confirmed. */
+  record Access(Call call, String view, boolean granted) implements Request {}
 
   record Release(Call call, long epoch) implements Request {}
 

@@ -1,5 +1,6 @@
 package io.tidemark.checker.history;
 
+import java.util.HashMap;
 import io.tidemark.checker.history.Entry.Fault;
 import io.tidemark.checker.history.Entry.Read;
 import io.tidemark.checker.schema.Query;
@@ -20,6 +21,7 @@ public final class History {
   private final List<Read> answers;
   private final List<Fault> faults;
   private final Entry.Start start;
+  private final Map<Class<?>, List<Entry>> byKind = new HashMap<>();
 
   /** The answers that raised the highest epoch seen, by when they arrived. */
   private final NavigableMap<Long, Read> newest = new TreeMap<>();
@@ -53,7 +55,7 @@ public final class History {
   }
 
   public <T extends Entry> Stream<T> all(Class<T> kind) {
-    return entries.stream().filter(kind::isInstance).map(kind::cast);
+    return byKind.computeIfAbsent(kind, _ -> entries.stream().filter(kind::isInstance).toList()).stream().map(kind::cast);
   }
 
   public Entry.Start start() {

@@ -20,7 +20,8 @@ import java.util.function.Function;
 public final class Replay {
   private final NavigableMap<Long, Read> offsets;
   private final NavigableMap<Long, Read> progress;
-  private final Map<Long, Long> versions = new HashMap<>();
+  private final Map<Long, Long> versions;
+  private final Map<Long, Long> swaps;
   private final EventTotals events;
   private final Ledger ledger;
 
@@ -29,11 +30,8 @@ public final class Replay {
     progress = byEpoch(history, Query.WRITERS);
     events = new EventTotals(new KafkaLog(history), history.start().keys());
     ledger = new Ledger(history);
-    for (Read read : history.answersByEpoch(Query.versioned())) {
-      if (read.rows().length > 0) {
-        versions.putIfAbsent(read.knownEpoch(), read.rows()[0][0]);
-      }
-    }
+    versions = versionsByEpoch(history, Query.versioned());
+    swaps = versionsByEpoch(history, Query.swapped());
   }
 
   /** Returns the nearest epoch at or before this one whose offsets were seen. */
@@ -66,22 +64,23 @@ public final class Replay {
               .map(at -> at.writers().stream().filter(row -> row[0] == argument).toList());
       case UPSERTS -> eventsAt(epoch).map(totals -> totals.upserts().rows());
       case UPSERT_GROUPS -> eventsAt(epoch).map(totals -> totals.upserts().groups());
-      case PRICED -> priced(epoch, EventTotals::keys, (key, _) -> key < Schema.ACCOUNTS);
+      case PRICED -> priced(epoch, versions, EventTotals::keys, (key, _) -> key < Schema.ACCOUNTS);
       case PRICED_BY_INDEX ->
           priced(
-              epoch,
+              epoch, versions,
               EventTotals::keys,
               (key, version) -> (key + version) % Schema.BUCKETS == argument);
-      case PRICED_GROUPS -> priced(epoch, EventTotals::groups, (_, _) -> true);
+      case PRICED_GROUPS -> priced(epoch, versions, EventTotals::groups, (_, _) -> true);
+      case CURRENT_GROUPS -> priced(epoch, swaps, EventTotals::groups, (_, _) -> true);
       case NEW_VIEW -> rows(epoch, Schema.twinOfView(argument), 0);
-      case OFFSETS, OFFSETS_OF_VIEW, COUNTER, COUNTERS, PIN -> Optional.empty();
+      case OFFSETS, OFFSETS_OF_VIEW, COUNTER, COUNTERS, PIN, BULK, BULK_BY_KEYS, BULK_BY_INDEX, BULK_GROUPS, BULK_MARK, CURRENT -> Optional.empty();
     };
   }
 
   /** Turns rows of a key, a count and a total into those of the epoch's version. */
   private Optional<List<long[]>> priced(
-      long epoch, Function<EventTotals, List<long[]>> rows, BiPredicate<Long, Long> wanted) {
-    Long version = versions.get(epoch);
+      long epoch, Map<Long, Long> known, Function<EventTotals, List<long[]>> rows, BiPredicate<Long, Long> wanted) {
+    Long version = known.get(epoch);
     if (version == null) {
       return Optional.empty();
     }
@@ -110,6 +109,16 @@ public final class Replay {
   private Optional<Ledger> ledgerAt(long epoch) {
     Read read = progress.get(epoch);
     return read != null && ledger.advanceTo(read.rows()) ? Optional.of(ledger) : Optional.empty();
+  }
+
+  private static Map<Long, Long> versionsByEpoch(History history, Query... queries) {
+    Map<Long, Long> versions = new HashMap<>();
+    for (Read read : history.answersByEpoch(queries)) {
+      if (read.rows().length > 0) {
+        versions.putIfAbsent(read.knownEpoch(), read.rows()[0][0]);
+      }
+    }
+    return versions;
   }
 
   private static NavigableMap<Long, Read> byEpoch(History history, Query query) {

@@ -40,6 +40,15 @@ public enum Query {
   PRICED("version, k, n, total FROM check_priced WHERE k < " + Schema.ACCOUNTS),
   PRICED_BY_INDEX("version, k, n, total FROM check_priced WHERE bucket = ?"),
   PRICED_GROUPS("version, g, n, total FROM check_priced_groups"),
+  BULK("version, count(*), sum(amount) FROM check_bulk GROUP BY version"),
+  BULK_BY_KEYS("version, id, amount FROM check_bulk WHERE id IN (" + Reload.lookedUpKeys() + ")"),
+  BULK_BY_INDEX("version, id, amount FROM check_bulk WHERE amount = 0"),
+  BULK_GROUPS("version, g, n, total FROM check_bulk_groups"),
+  BULK_MARK("b.version, m.version FROM check_bulk b, check_bulk_mark m WHERE id = 0"),
+  CURRENT(
+      "c.version, added, m.version, count(*) FROM check_current c, check_current_mark m"
+          + " GROUP BY c.version, added, m.version"),
+  CURRENT_GROUPS("version, g, n, total FROM check_current_groups"),
   PIN("");
 
   private final String rest;
@@ -67,6 +76,16 @@ public enum Query {
   /** Returns the queries on the view that is replaced, its index and its dependent. */
   public static Query[] versioned() {
     return new Query[] {PRICED, PRICED_BY_INDEX, PRICED_GROUPS};
+  }
+
+  /** Returns the queries on the table that is reloaded, its index and its view. */
+  public static Query[] reloaded() {
+    return new Query[] {BULK_MARK, BULK_BY_KEYS, BULK_BY_INDEX, BULK_GROUPS, BULK};
+  }
+
+  /** Returns the queries on the table and the view that are swapped. */
+  public static Query[] swapped() {
+    return new Query[] {CURRENT, CURRENT_GROUPS};
   }
 
   public boolean hasParameter() {

@@ -77,7 +77,7 @@ public final class Schema {
             "upsert_groups",
             "SELECT k %% %1$d AS g, count(*) AS n, sum(amount) AS total, min(serial) AS oldest FROM check_upserts GROUP BY k %% %1$d"
                 .formatted(GROUPS)),
-        replaceView(FIRST_VERSION),
+        replaceView(FIRST_VERSION, false),
         "CREATE INDEX ON check_priced (bucket)",
         view(
             "priced_groups",
@@ -86,14 +86,14 @@ public final class Schema {
   }
 
   /**
-   * Every row names its version, which also changes its total and its place in the index. Versions
-   * take turns in reading Kafka and a view.
+   * Every row names its version, which also changes its total and its place in the index. It reads
+   * either Kafka or a view.
    */
-  public static String replaceView(int version) {
+  public static String replaceView(int version, boolean fromKafka) {
     String select =
         "CREATE OR REPLACE MATERIALIZED VIEW check_priced AS SELECT k, %1$d::bigint AS version, (k + %1$d) %% %2$d AS bucket, "
             .formatted(version, BUCKETS);
-    return version % 2 == 0
+    return fromKafka
         ? select
             + "count(*) AS n, sum(amount) * %d AS total FROM %s GROUP BY k"
                 .formatted(version, EVENTS)

@@ -26,6 +26,11 @@ public final class Load {
   @Option(names = "--lulls", description = "Stops all load for 10 s in every 25 s.")
   boolean lulls;
 
+  @Option(
+      names = "--changes",
+      description = "Adds large writes, transactions with DDL, new columns and revoked rights.")
+  boolean changes;
+
   void validate() {
     if (eventsPerSecond < 100 || writersPerGateway < 1 || keys < Schema.ACCOUNTS) {
       throw new IllegalArgumentException(

@@ -10,10 +10,13 @@ import java.util.function.Consumer;
 /** Replaces a view again and again, and sometimes gives up halfway. Other clients read it. */
 final class Replacer extends Client {
   private final List<Session> sessions = sessions();
+  private final int period;
   private int version = Schema.FIRST_VERSION;
 
-  Replacer(List<String> gateways, Consumer<Entry> history) {
+  /** One version in each period reads a view. Each of the others keeps the state of one like it. */
+  Replacer(List<String> gateways, Consumer<Entry> history, int period) {
     super(gateways, history);
+    this.period = period;
   }
 
   @Override
@@ -25,7 +28,7 @@ final class Replacer extends Client {
         anyOf(sessions)
             .call(open -> {
               Session.execute(open, "SET statement_timeout = " + timeoutMillis);
-              Session.execute(open, Schema.replaceView(version));
+              Session.execute(open, Schema.replaceView(version, version % period != 1));
             });
     history.accept(new Entry.Replace(call, version, timeoutMillis > 0));
   }

@@ -25,6 +25,8 @@ final class Session implements AutoCloseable {
   /** Has the driver send what is not prepared in a Query message, as psql does. */
   static final String PLAIN_TEXT = "&preferQueryMode=extendedForPrepared";
 
+  static final String ADMINISTRATOR = "tidemark";
+
   private static final int TIMEOUT_SECONDS = 60;
   private static final long PAUSE_AFTER_FAILURE_MILLIS = 100;
 
@@ -38,15 +40,15 @@ final class Session implements AutoCloseable {
   private @Nullable Connection connection;
 
   Session(int gateway, String address, Consumer<Entry> history) {
-    this(gateway, address, history, "");
+    this(gateway, address, history, ADMINISTRATOR, "");
   }
 
-  Session(int gateway, String address, Consumer<Entry> history, String options) {
+  Session(int gateway, String address, Consumer<Entry> history, String user, String options) {
     this.gateway = gateway;
     this.history = history;
     url =
-        "jdbc:postgresql://%s/tidemark?user=tidemark&tcpKeepAlive=true&socketTimeout=%d%s"
-            .formatted(address, TIMEOUT_SECONDS, options);
+        "jdbc:postgresql://%s/tidemark?user=%s&tcpKeepAlive=true&socketTimeout=%d%s"
+            .formatted(address, user, TIMEOUT_SECONDS, options);
   }
 
   static void execute(Connection connection, String sql) throws SQLException {

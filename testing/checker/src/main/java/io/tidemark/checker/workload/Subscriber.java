@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Half of the queries are followed through several streams, each resuming from the last pin.
  */
 final class Subscriber extends Client {
-  private static final List<Query> QUERIES =
+  static final List<Query> QUERIES =
       List.of(
           Query.ALL_KEYS,
           Query.KEY,
@@ -44,18 +44,20 @@ final class Subscriber extends Client {
 
   private final List<Session> streams = sessions();
   private final List<Session> releasers = sessions();
+  private final List<Query> queries;
   private final BooleanSupplier running;
   private final List<Long> sparePins = new ArrayList<>();
   private @Nullable Saved saved;
 
-  Subscriber(List<String> gateways, Consumer<Entry> history, BooleanSupplier running) {
+  Subscriber(List<String> gateways, Consumer<Entry> history, List<Query> queries, BooleanSupplier running) {
     super(gateways, history);
+    this.queries = queries;
     this.running = running;
   }
 
   @Override
   void step() {
-    Query query = anyOf(QUERIES);
+    Query query = anyOf(queries);
     int argument = query.hasParameter() ? below(Schema.ACCOUNTS) : 0;
     boolean resumes = below(2) == 0;
     for (int left = resumes ? RESUMED_STREAMS : 1; left > 0 && running.getAsBoolean(); left--) {

@@ -1,5 +1,8 @@
 package io.tidemark.checker.workload;
 
+import io.tidemark.checker.schema.Reload;
+import io.tidemark.checker.schema.Migration;
+import io.tidemark.checker.schema.Query;
 import io.tidemark.checker.history.Call;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.history.Entry;
@@ -47,20 +50,26 @@ public final class Workload {
     load.validate();
     Topics topics = Topics.create(brokers);
     Workload workload = new Workload(gateways, history, new Lulls(load.lulls));
-    workload.createTables(topics);
+    workload.setUp(Schema.setUp(topics.brokers(), topics.names()));
+    if (load.changes) {
+      List.of(Reload.setUp(), Migration.setUp(), Revoker.setUp()).forEach(workload::setUp);
+    }
     history.accept(new Entry.Start(Clock.now(), gateways.size(), load.keys));
     try {
       workload.startEvents(topics, load);
       workload.startClients(load);
+      if (load.changes) {
+        workload.startChanges();
+      }
       meanwhile.run();
     } finally {
       workload.finish();
     }
   }
 
-  private void createTables(Topics topics) {
+  private void setUp(List<String> statements) {
     try (Session session = new Session(0, gateways.getFirst(), history)) {
-      for (String sql : Schema.setUp(topics.brokers(), topics.names())) {
+      for (String sql : statements) {
         Call call = session.call(sql);
         if (!call.succeeded()) {
           throw new IllegalStateException(
@@ -99,13 +108,27 @@ public final class Workload {
       readers.add(repeat(new Prober(gateways, history, gateway, load.keys), () -> reading));
       readers.add(repeat(new Dashboard(gateways, history, gateway), () -> reading));
       writers.add(repeat(new Auditor(gateways, history, gateway, newestView), () -> writing));
-      readers.add(
-          repeat(
-              new Subscriber(gateways, history, () -> reading && !lulls.isQuiet()), () -> reading));
+      subscribe(Subscriber.QUERIES);
     }
     writers.add(repeat(new ViewBuilder(gateways, history, newestView), () -> writing));
-    writers.add(repeat(new Replacer(gateways, history), () -> writing));
+    writers.add(repeat(new Replacer(gateways, history, load.changes ? 5 : 2), () -> writing));
     readers.add(repeat(new Pinner(gateways, history, newestView), () -> reading));
+  }
+
+  private void startChanges() {
+    writers.add(repeat(new Reloader(gateways, history), () -> writing));
+    writers.add(repeat(new Migrator(gateways, history), () -> writing));
+    writers.add(repeat(new Revoker(gateways, history), () -> writing));
+    for (int gateway = 0; gateway < gateways.size(); gateway++) {
+      readers.add(repeat(new Inspector(gateways, history, gateway, Query.reloaded()), () -> reading));
+      readers.add(repeat(new Inspector(gateways, history, gateway, Query.swapped()), () -> reading));
+    }
+    subscribe(List.of(Query.BULK_GROUPS, Query.BULK_BY_INDEX));
+  }
+
+  private void subscribe(List<Query> queries) {
+    readers.add(
+        repeat(new Subscriber(gateways, history, queries, () -> reading && !lulls.isQuiet()), () -> reading));
   }
 
   private void finish() {
