@@ -32,7 +32,10 @@ public final class Transactions {
   /** Applies one statement as if its views needed no building. */
   public static Catalog applyAtOnce(Catalog before, Statement.Ddl ddl, List<ViewError> errors) {
     Catalog after = CatalogChanges.apply(before, ddl, errors);
-    return after.buildOf(new RelationId(before.nextId())).map(after::publishing).orElse(after);
+    // A commit takes the next id back, so if the statement adds nothing it may be another build's.
+    return after.nextId() == before.nextId()
+        ? after
+        : after.buildOf(new RelationId(before.nextId())).map(after::publishing).orElse(after);
   }
 
   /** Returns the catalog with the transaction's build, or with its result if it needs none. */

@@ -51,6 +51,28 @@ class FirstViewTest {
     assertThat(seen()).containsExactly("0");
   }
 
+  @Test
+  void aTransactionThatCommitsMeanwhileDoesNotPublishIt() {
+    CompletableFuture<?> committed =
+        session()
+            .commit(
+                await(session().latest()),
+                1,
+                List.of(
+                    "CREATE TABLE draft (n int)",
+                    "CREATE MATERIALIZED VIEW drafts AS SELECT count(*) FROM draft",
+                    "ALTER TABLE draft RENAME TO ledger"),
+                List.of("INSERT INTO ledger VALUES (1)"),
+                new CompletableFuture<>());
+    CompletableFuture<?> created = session().define(VIEW);
+    await(committed);
+    assertThat(await(session().latest()).catalog().find("seen")).isEmpty();
+
+    wires.setReachable(true);
+    await(created);
+    assertThat(seen()).doesNotContain("0");
+  }
+
   private List<String> seen() {
     return await(session().latest().thenCompose(epoch -> session().query("TABLE seen", epoch)));
   }
