@@ -1,6 +1,5 @@
 package io.tidemark.checker.checks;
 
-import io.tidemark.checker.schema.Reload;
 import io.tidemark.checker.history.Call;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.history.Entry;
@@ -12,6 +11,7 @@ import io.tidemark.checker.history.Entry.Request;
 import io.tidemark.checker.history.History;
 import io.tidemark.checker.schema.Change;
 import io.tidemark.checker.schema.Query;
+import io.tidemark.checker.schema.Reload;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -77,7 +77,9 @@ final class Errors {
               .noneMatch(fault -> fault.gateways().contains(call.gateway()))) {
         boolean askedForFreshness = request instanceof Read read && read.mode() == Mode.FRESH;
         finding.expect(
-            askedForFreshness || tookEpochDuringLargeWrite(request, history) || !(call.failedWith("57P03") || call.failedWith("40003")),
+            askedForFreshness
+                || tookEpochDuringLargeWrite(request, history)
+                || !(call.failedWith("57P03") || call.failedWith("40003")),
             "a planned change failed a request",
             request);
       }
@@ -102,7 +104,8 @@ final class Errors {
       case "57014" -> request instanceof Replace replace && replace.impatient();
       case "55006" -> meetsAnotherReplacement(request, history);
       case "57P03" ->
-          history.faultsDuring(call).findAny().isPresent() || Progress.isWarmingUp(call, history)
+          history.faultsDuring(call).findAny().isPresent()
+              || Progress.isWarmingUp(call, history)
               || tookEpochDuringLargeWrite(request, history);
       case "23505" -> request instanceof Entry.LargeWrite write && write.how() == Reload.DUPLICATE;
       case Call.NO_RIGHT -> request instanceof Entry.Access;
@@ -110,6 +113,7 @@ final class Errors {
           !(request instanceof Read) && history.faultsDuring(call).findAny().isPresent();
       case "40001" ->
           meetsAnotherReplacement(request, history)
+              || (request instanceof Entry.LargeWrite && meetsNewColumn(call, history))
               || (request instanceof Entry.Write write
                   && (write.change() instanceof Change.Transfer
                       || write.change() instanceof Change.Delete));
@@ -128,7 +132,24 @@ final class Errors {
   }
 
   private static boolean meetsAnotherReplacement(Request request, History history) {
+    if (request instanceof Entry.Define define && define.sql().contains("OR REPLACE")) {
+      return history
+          .all(Entry.Define.class)
+          .filter(other -> other.sql().contains("OR REPLACE") && other.call().mayHaveHappened())
+          .filter(other -> other.call().start() < define.call().start())
+          .reduce((_, later) -> later)
+          .filter(last -> last.call().outcomeUnknown())
+          .isPresent();
+    }
     return request instanceof Entry.NewVersion version && Versions.mayMeetAnother(version, history);
+  }
+
+  private static boolean meetsNewColumn(Call write, History history) {
+    return history
+        .all(Entry.Define.class)
+        .filter(define -> define.sql().startsWith("ALTER TABLE check_bulk"))
+        .map(Entry.Define::call)
+        .anyMatch(call -> call.start() <= write.end() && write.start() <= call.end());
   }
 
   private static boolean tookEpochDuringLargeWrite(Request request, History history) {

@@ -3,8 +3,8 @@ package io.tidemark.checker.checks;
 import io.tidemark.checker.history.Entry;
 import io.tidemark.checker.history.Entry.Read;
 import io.tidemark.checker.history.History;
+import io.tidemark.checker.schema.Migration;
 import io.tidemark.checker.schema.Query;
-import io.tidemark.checker.schema.Schema;
 import java.util.Arrays;
 
 /** Checks the relations that DDL replaces again and again. */
@@ -22,13 +22,10 @@ final class Replacements {
     Contents.compare(history, finding, Query.CURRENT_GROUPS);
     Versions.check(history, finding, Entry.Swap.class, Query.swapped());
     for (Read read : history.answers(Query.CURRENT)) {
+      long version = read.rows().length == 0 ? 0 : Versions.of(read);
+      long[][] whole = {{version, version, version, Migration.rowsOf(version)}};
       finding.expect(
-          read.rows().length == 1
-              && Arrays.equals(
-                  read.rows()[0],
-                  new long[] {Versions.of(read), Versions.of(read), Versions.of(read), Schema.GROUPS}),
-          "a part of the transaction is missing",
-          read);
+          Arrays.deepEquals(whole, read.rows()), "a part of the transaction is missing", read);
     }
   }
 }

@@ -30,7 +30,7 @@ final class Subscriptions {
       if (call.succeeded()
           && history.faultsDuring(call).findAny().isEmpty()
           && !Progress.isWarmingUp(call, history)
- && !LargeWrites.mayHoldUp(read, history)) {
+          && !LargeWrites.mayHoldUp(read, history)) {
         finding.expect(call.duration() < LONGEST_SILENCE, "the stream fell silent", read);
         history
             .newestBefore(call.end() - FaultCost.FRESH)

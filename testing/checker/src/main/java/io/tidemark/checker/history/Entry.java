@@ -1,9 +1,9 @@
 package io.tidemark.checker.history;
 
-import io.tidemark.checker.schema.Reload;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.checker.schema.Change;
 import io.tidemark.checker.schema.Query;
+import io.tidemark.checker.schema.Reload;
 import java.util.List;
 import java.util.Set;
 

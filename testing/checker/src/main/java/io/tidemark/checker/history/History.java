@@ -1,11 +1,11 @@
 package io.tidemark.checker.history;
 
-import java.util.HashMap;
 import io.tidemark.checker.history.Entry.Fault;
 import io.tidemark.checker.history.Entry.Read;
 import io.tidemark.checker.schema.Query;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -55,7 +55,10 @@ public final class History {
   }
 
   public <T extends Entry> Stream<T> all(Class<T> kind) {
-    return byKind.computeIfAbsent(kind, _ -> entries.stream().filter(kind::isInstance).toList()).stream().map(kind::cast);
+    return byKind
+        .computeIfAbsent(kind, _ -> entries.stream().filter(kind::isInstance).toList())
+        .stream()
+        .map(kind::cast);
   }
 
   public Entry.Start start() {

@@ -67,19 +67,34 @@ public final class Replay {
       case PRICED -> priced(epoch, versions, EventTotals::keys, (key, _) -> key < Schema.ACCOUNTS);
       case PRICED_BY_INDEX ->
           priced(
-              epoch, versions,
+              epoch,
+              versions,
               EventTotals::keys,
               (key, version) -> (key + version) % Schema.BUCKETS == argument);
       case PRICED_GROUPS -> priced(epoch, versions, EventTotals::groups, (_, _) -> true);
       case CURRENT_GROUPS -> priced(epoch, swaps, EventTotals::groups, (_, _) -> true);
       case NEW_VIEW -> rows(epoch, Schema.twinOfView(argument), 0);
-      case OFFSETS, OFFSETS_OF_VIEW, COUNTER, COUNTERS, PIN, BULK, BULK_BY_KEYS, BULK_BY_INDEX, BULK_GROUPS, BULK_MARK, CURRENT -> Optional.empty();
+      case OFFSETS,
+          OFFSETS_OF_VIEW,
+          COUNTER,
+          COUNTERS,
+          PIN,
+          BULK,
+          BULK_BY_KEYS,
+          BULK_BY_INDEX,
+          BULK_GROUPS,
+          BULK_MARK,
+          CURRENT ->
+          Optional.empty();
     };
   }
 
   /** Turns rows of a key, a count and a total into those of the epoch's version. */
   private Optional<List<long[]>> priced(
-      long epoch, Map<Long, Long> known, Function<EventTotals, List<long[]>> rows, BiPredicate<Long, Long> wanted) {
+      long epoch,
+      Map<Long, Long> known,
+      Function<EventTotals, List<long[]>> rows,
+      BiPredicate<Long, Long> wanted) {
     Long version = known.get(epoch);
     if (version == null) {
       return Optional.empty();

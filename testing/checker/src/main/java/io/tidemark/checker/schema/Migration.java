@@ -10,7 +10,8 @@ public final class Migration {
           "TABLE check_accounts",
           "SOURCE check_plain",
           "TABLE check_counters",
-          "SOURCE check_upserts");
+          "SOURCE check_upserts",
+          "TABLE check_bulk");
 
   private Migration() {}
 
@@ -27,7 +28,7 @@ public final class Migration {
     return List.of(
         "CREATE TABLE check_next (g bigint PRIMARY KEY, version bigint)",
         "INSERT INTO check_next SELECT g, %d FROM generate_series(0, %d) AS g"
-            .formatted(version, Schema.GROUPS - 1),
+            .formatted(version, rowsOf(version) - 1),
         Reload.mark("current", version),
         "CREATE MATERIALIZED VIEW check_next_groups AS SELECT version, g, n, total * %d AS total"
                 .formatted(version)
@@ -36,6 +37,11 @@ public final class Migration {
         "DROP TABLE IF EXISTS check_current CASCADE",
         "ALTER TABLE check_next RENAME TO check_current",
         "ALTER MATERIALIZED VIEW check_next_groups RENAME TO check_current_groups");
+  }
+
+  /** Now and then the new table takes more than one epoch to fill. */
+  public static long rowsOf(long version) {
+    return version % 8 == 0 ? 2 * Reload.ROWS : Schema.GROUPS;
   }
 
   public static String addColumn(int number) {

@@ -19,7 +19,7 @@ public enum Reload {
   DUPLICATE;
 
   public static final int ROWS = 60_000;
-  public static final String COPY_IN = "COPY check_bulk FROM STDIN";
+  public static final String COPY_IN = "COPY check_bulk (id, version, amount, doc) FROM STDIN";
 
   /** The distance between the keys that {@link Query#BULK_BY_KEYS} looks up. */
   public static final int STRIDE = ROWS / 20;
@@ -37,9 +37,20 @@ public enum Reload {
         upsert(Schema.FIRST_VERSION, 0, ROWS),
         mark("bulk", Schema.FIRST_VERSION),
         "CREATE INDEX ON check_bulk (amount)",
-        "CREATE MATERIALIZED VIEW check_bulk_groups AS SELECT (doc ->> 'version')::bigint AS version,"
-            + " id %% %d AS g, count(*) AS n, sum(line::bigint) AS total".formatted(Schema.GROUPS)
-            + " FROM check_bulk, jsonb_array_elements_text(doc -> 'lines') AS line GROUP BY 1, 2");
+        replaceView(0));
+  }
+
+  /**
+   * Every definition gives the same rows. Those of odd numbers keep the state of the one before.
+   */
+  public static String replaceView(int number) {
+    return """
+    CREATE OR REPLACE MATERIALIZED VIEW check_bulk_groups AS
+    SELECT (doc ->> 'version')::bigint AS version, id %% %d AS g, count(*) AS n, sum(line::bigint) AS total
+    FROM check_bulk, jsonb_array_elements_text(doc -> 'lines') AS line
+    WHERE id >= %d GROUP BY 1, 2 HAVING count(*) > %d\
+    """
+        .formatted(Schema.GROUPS, -number / 2, -number);
   }
 
   public static long amount(long id, long version) {
@@ -77,7 +88,7 @@ public enum Reload {
   }
 
   private static String upsert(int version, long from, long to) {
-    return "INSERT INTO check_bulk SELECT id, %s FROM generate_series(%d, %d) AS id"
+    return "INSERT INTO check_bulk (id, version, amount, doc) SELECT id, %s FROM generate_series(%d, %d) AS id"
             .formatted(columns(version), from, to - 1)
         + " ON CONFLICT (id) DO UPDATE"
         + " SET (version, amount, doc) = (EXCLUDED.version, EXCLUDED.amount, EXCLUDED.doc)";

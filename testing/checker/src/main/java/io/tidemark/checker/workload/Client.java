@@ -28,7 +28,9 @@ abstract class Client implements AutoCloseable {
   }
 
   final Session sessionWithPlainText(int gateway) {
-    return track(new Session(gateway, gateways.get(gateway), history, Session.ADMINISTRATOR, Session.PLAIN_TEXT));
+    return track(
+        new Session(
+            gateway, gateways.get(gateway), history, Session.ADMINISTRATOR, Session.PLAIN_TEXT));
   }
 
   final Session sessionOf(String user, int gateway) {

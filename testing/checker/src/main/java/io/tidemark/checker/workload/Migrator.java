@@ -4,13 +4,15 @@ import io.tidemark.checker.history.Call;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.history.Entry;
 import io.tidemark.checker.schema.Migration;
+import io.tidemark.checker.schema.Reload;
 import io.tidemark.checker.schema.Schema;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Swaps a table and its view in one transaction, and adds columns to what others are using. */
+/** Swaps a table and its view in one transaction, and alters what others are using. */
 final class Migrator extends Client {
-  private static final int SWAPS_PER_COLUMN = 3;
+  private static final int SWAPS_PER_COLUMN = 2;
+  private static final int SWAPS_PER_VIEW = 5;
 
   private final List<Session> sessions = sessions();
   private int version = Schema.FIRST_VERSION;
@@ -35,8 +37,14 @@ final class Migrator extends Client {
             });
     history.accept(new Entry.Swap(swap, version));
     if (version % SWAPS_PER_COLUMN == 0) {
-      String sql = Migration.addColumn(version / SWAPS_PER_COLUMN);
-      history.accept(new Entry.Define(anyOf(sessions).call(sql), sql));
+      define(Migration.addColumn(version / SWAPS_PER_COLUMN));
     }
+    if (version % SWAPS_PER_VIEW == 0) {
+      define(Reload.replaceView(version / SWAPS_PER_VIEW));
+    }
+  }
+
+  private void define(String sql) {
+    history.accept(new Entry.Define(anyOf(sessions).call(sql), sql));
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.checker.workload;
 
-import io.tidemark.checker.history.Call;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.history.Entry;
 import io.tidemark.checker.schema.Reload;
@@ -45,7 +44,8 @@ final class Reloader extends Client {
       }
     } else {
       LongStream repeated = how == Reload.DUPLICATE ? LongStream.of(0) : LongStream.empty();
-      String rows = Reload.rows(version, LongStream.concat(LongStream.range(0, Reload.ROWS), repeated));
+      String rows =
+          Reload.rows(version, LongStream.concat(LongStream.range(0, Reload.ROWS), repeated));
       Session.execute(open, "TRUNCATE check_bulk");
       open.unwrap(PGConnection.class).getCopyAPI().copyIn(Reload.COPY_IN, new StringReader(rows));
     }

@@ -49,7 +49,11 @@ final class Subscriber extends Client {
   private final List<Long> sparePins = new ArrayList<>();
   private @Nullable Saved saved;
 
-  Subscriber(List<String> gateways, Consumer<Entry> history, List<Query> queries, BooleanSupplier running) {
+  Subscriber(
+      List<String> gateways,
+      Consumer<Entry> history,
+      List<Query> queries,
+      BooleanSupplier running) {
     super(gateways, history);
     this.queries = queries;
     this.running = running;

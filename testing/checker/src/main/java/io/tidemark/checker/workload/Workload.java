@@ -1,11 +1,11 @@
 package io.tidemark.checker.workload;
 
-import io.tidemark.checker.schema.Reload;
-import io.tidemark.checker.schema.Migration;
-import io.tidemark.checker.schema.Query;
 import io.tidemark.checker.history.Call;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.history.Entry;
+import io.tidemark.checker.schema.Migration;
+import io.tidemark.checker.schema.Query;
+import io.tidemark.checker.schema.Reload;
 import io.tidemark.checker.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,15 +120,19 @@ public final class Workload {
     writers.add(repeat(new Migrator(gateways, history), () -> writing));
     writers.add(repeat(new Revoker(gateways, history), () -> writing));
     for (int gateway = 0; gateway < gateways.size(); gateway++) {
-      readers.add(repeat(new Inspector(gateways, history, gateway, Query.reloaded()), () -> reading));
-      readers.add(repeat(new Inspector(gateways, history, gateway, Query.swapped()), () -> reading));
+      readers.add(
+          repeat(new Inspector(gateways, history, gateway, Query.reloaded()), () -> reading));
+      readers.add(
+          repeat(new Inspector(gateways, history, gateway, Query.swapped()), () -> reading));
     }
     subscribe(List.of(Query.BULK_GROUPS, Query.BULK_BY_INDEX));
   }
 
   private void subscribe(List<Query> queries) {
     readers.add(
-        repeat(new Subscriber(gateways, history, queries, () -> reading && !lulls.isQuiet()), () -> reading));
+        repeat(
+            new Subscriber(gateways, history, queries, () -> reading && !lulls.isQuiet()),
+            () -> reading));
   }
 
   private void finish() {
