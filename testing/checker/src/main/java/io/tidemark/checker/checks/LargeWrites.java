@@ -38,7 +38,7 @@ final class LargeWrites {
         long mark = read.rows()[0][1];
         LargeWrite marker = writes.get(mark);
         finding.expect(
-            shown != null && shown.how() == Reload.UPDATE
+            (shown != null && shown.how() == Reload.UPDATE)
                 ? mark == Schema.FIRST_VERSION || (marker != null && mayHaveCommitted(marker))
                 : mark == Versions.of(read),
             "the two tables hold different transactions",
