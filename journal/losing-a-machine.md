@@ -7,7 +7,7 @@ the loss of one worker turned out to cost little. Code that was not yet compiled
 its replicas, which this page calls *rehearsing*. After a power cut, the first workers to load wait for the last.
 
 Unless stated, the runs here had five virtual machines with 4 cores and `--memory 12g`, with TLS, and two more for Kafka and the load. Events were untidy, half of each topic's went to
-one partition, and there were 8,000 queries a second. Every run's answers were right. [Performance](../docs/performance.md) has the final figures.
+one partition, and there were 8,000 queries a second. All answers were right in the runs at 1.2 million events a second or more. The verdict of the run at 0.8 million was not kept. [Performance](../docs/performance.md) has the final figures.
 
 ## After a power cut
 
@@ -47,3 +47,4 @@ One worker still reads the whole of a partition. Splitting it by offsets would m
 - **The lanes are busy, so the cores are.** Lanes that were in a task 50 to 60% of the time had a CPU for 20% of it. They waited for one about as long as they ran, or longer, on machines that were half idle.
   Keeping each lane on one CPU about halved that wait on all five machines, but made no difference to the lag that one try could show. It was not kept.
 - **The first runs measured the engine.** They measured the load's own machine, on which a new gigabyte of heap took up to 5.6 s of page faults. Its heap is now touched beforehand.
+- **The runs were at 70% of the best rate.** A cold cluster drained 1.8 million events a second, but a later build drained up to 4.0 million. The highest load, 1.7 million, was all that the load's machine could send, and in two runs it fell seconds behind.
