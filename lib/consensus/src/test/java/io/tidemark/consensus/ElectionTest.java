@@ -46,6 +46,29 @@ class ElectionTest {
   }
 
   @Test
+  void aLateVoterCatchesUpWhenItsEraBeganJustBeforeASnapshot() {
+    for (int records = 170; records < 200; records += 3) {
+      var cluster = new TestCluster(records, 3, 1);
+      cluster.entriesPerSnapshot = 200;
+      cluster.startAll();
+      SimulatedNode late = cluster.nodes().getLast();
+      cluster.simulation.runFor(SECOND);
+      cluster.log(late).standBy();
+      while (cluster.committed.size() < records) {
+        cluster.awaitCommit(SECOND);
+      }
+
+      cluster.changeVoters(cluster.nodes().subList(1, 4));
+      late.pause();
+      cluster.simulation.runFor(SECOND.multipliedBy(3));
+      late.resume();
+
+      assertThat(cluster.era.voters()).contains(late.id());
+      cluster.awaitHealth(SECOND.multipliedBy(2));
+    }
+  }
+
+  @Test
   void slowDisksCauseNoElection() {
     var cluster = TestCluster.running(1, 3);
     cluster.nodes().forEach(node -> node.slowLoops("log-disk"::equals, Duration.ofSeconds(2)));

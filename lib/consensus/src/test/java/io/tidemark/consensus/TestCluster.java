@@ -26,8 +26,6 @@ import java.util.stream.IntStream;
  * apply the same records in the same order, and that none claims too early to have caught up.
  */
 final class TestCluster {
-  private static final int ENTRIES_PER_SNAPSHOT = 16;
-
   final Simulation simulation;
   final List<NodeId> voters;
 
@@ -35,6 +33,9 @@ final class TestCluster {
   final List<Long> committed = new ArrayList<>();
 
   int elections;
+
+  /** For the voters that start from now on. */
+  int entriesPerSnapshot = 16;
 
   /** The latest that any voter has entered. */
   Era era = Era.NONE;
@@ -166,7 +167,7 @@ final class TestCluster {
 
     Replica(Platform platform) {
       Loop loop = platform.newLoop("coordinator");
-      log = ReplicatedLogs.open(platform, loop, voters, ENTRIES_PER_SNAPSHOT, this);
+      log = ReplicatedLogs.open(platform, loop, voters, entriesPerSnapshot, this);
       loop.repeat(Duration.ofMillis(50), this::append);
     }
 

@@ -6,8 +6,10 @@ import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.report.RaftNodeReport;
+import io.microraft.report.RaftNodeReport.RaftNodeReportReason;
 import io.tidemark.consensus.log.LogSnapshot;
 import io.tidemark.consensus.log.LogStore;
 import io.tidemark.consensus.log.Operation;
@@ -19,6 +21,7 @@ import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -62,6 +65,9 @@ public final class RaftEngine {
   private int lostElections;
   private int refusals;
 
+  /** The index of the last snapshot that came from the disk or a leader, without its entries. */
+  private long loadedIndex;
+
   @SuppressWarnings("FutureReturnValueIgnored") // A failure to start comes as a report.
   public RaftEngine(
       Platform platform,
@@ -75,6 +81,7 @@ public final class RaftEngine {
     this.store = store;
     this.listener = listener;
     random = platform.newRandom();
+    loadedIndex = store.log().history().snapshot().position().index();
     var models = new Models(voters);
     backoff = new Backoff(platform.clock());
     gate =
@@ -206,9 +213,32 @@ public final class RaftEngine {
             }));
   }
 
+  /**
+   * MicroRaft keeps some entries before each snapshot that it takes, and counts among them those
+   * that it never had. As leader it would then fail on a follower that needs one, and send nothing
+   * to the others either.
+   */
+  private void dropMissingEntries() {
+    RaftLog log = node.state().log();
+    if (log.containsLogEntry(loadedIndex)) {
+      try {
+        Method truncate = RaftLog.class.getDeclaredMethod("truncateLogEntriesUntil", long.class);
+        truncate.setAccessible(true);
+        truncate.invoke(log, loadedIndex);
+      } catch (ReflectiveOperationException e) {
+        platform.halt(e);
+      }
+    }
+  }
+
   private void onReport(RaftNodeReport report) {
     if (report.getStatus() == RaftNodeStatus.TERMINATED) {
       platform.halt(new InvariantViolation("Raft has stopped: " + report));
+    }
+    if (report.getReason() == RaftNodeReportReason.INSTALL_SNAPSHOT) {
+      loadedIndex = report.getLog().getLastSnapshotIndex();
+    } else if (report.getReason() == RaftNodeReportReason.TAKE_SNAPSHOT) {
+      dropMissingEntries();
     }
     RaftEndpoint leader = report.getTerm().getLeaderEndpoint();
     boolean knowsLeader = leader != null;
