@@ -46,3 +46,35 @@ epochs went on. Another program then took the rest. `DROP` returned in 0.14 s, a
 **Not met:** while the disk is full, all sources stop, also those of views that are small. Stopping only the view that grows needs the
 disk's growth by relation, and the log is shared. A view that is about to fill the disk now [has its sources held
 early](containing-failures.md#views-that-are-slow-or-fill-the-disk), but a disk that is really full still stops them all.
+
+### A backlog that took the reserve
+
+`BoundsTest` then found a `DROP` that never committed. I suspected checkpoints, but a trace of each disk's files showed the log. A view
+that was filling the disks had its source held. It stopped growing, so after 50 s it no longer counted as filling them and was let go.
+Its whole backlog came at once: in two seconds the log grew by 2.9 MB, with 2.3 MB free and a reserve of 1 MB. Epochs were sized by
+time, by memory and by the disk's free *share*, and never by what they write. The worker's limit in bytes counts rows on their way to
+the shards, and this view's rows grew only after that.
+
+Two more faults made it last. A store that reopens copies its last log file, for which there was no room, so it failed again. And
+rebuilding its replicas elsewhere wrote segments until those stores failed too.
+
+| option | verdict |
+| --- | --- |
+| Only the log may use the reserve | No use, since it was the log that took it. |
+| Hold such a view's sources until space is freed | A view that grew once, as in its backfill, would stop its sources for good with a fifth of the disk free. |
+| **An epoch may write an eighth of the free space** | Chosen. `DiskPacing` knows the bytes that an event cost in the last epoch. Under half free, a source that has waited starts with 16 events a lane, to measure that. Backfills from sources are paced in the same way. |
+| **A hold lasts a minute** | Chosen too. Before, it ended whenever the hold itself had hidden the growth. |
+| **A failed append leaves an empty last log file, and a segment that does not fit is refused** | Chosen as a second line. Reopening then needs no room, and the receiver stays in service. |
+
+The scenario of that test was run on 8 seeds, with 7 amounts of room from none to 3 MB.
+
+| build | runs that failed to drop the view and go on |
+| --- | --- |
+| Before | 16 of 56 |
+| The second line alone | 7 of those 16 |
+| All three | 0 of 56. Given 512 KB of room or more, the free space never fell below the reserve's size. |
+
+The test in which only the view's own source waits failed on all 8 seeds before, and on none afterwards.
+
+**Not met:** the cost of an event is an average from the past. An idle source that turns costly at once beside a busy, cheap one can
+still overshoot, and so can a new view that loads stored tables. If the log does take a disk's last bytes, only more space helps.

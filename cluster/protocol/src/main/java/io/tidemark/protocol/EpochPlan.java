@@ -20,6 +20,15 @@ public record EpochPlan(
     return new EpochPlan(stamp, catalog, 0, feeds, loads);
   }
 
+  /** Returns the largest {@linkplain Replay#budget budget} of a replay, or 0. */
+  public int replayBudget() {
+    return feeds.stream()
+        .flatMap(feed -> feed.replays().stream())
+        .mapToInt(Replay::budget)
+        .max()
+        .orElse(0);
+  }
+
   public EpochPlan withCatalog(Catalog definitions) {
     return new EpochPlan(stamp, definitions, eventBudget, feeds, loads);
   }

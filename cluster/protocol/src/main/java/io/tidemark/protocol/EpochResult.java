@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What one worker did in an epoch that it has sealed.
  *
  * @param mostEvents the largest number of events that one of its lanes read
+ * @param changedBytes the size of the deltas of the shards that it leads, without empty ones
  * @param written the builds whose transactions' writes have succeeded in it
  */
 public record EpochResult(
@@ -17,8 +18,12 @@ public record EpochResult(
     List<Reading> readings,
     List<ViewError> errors,
     int mostEvents,
-    boolean changedRows,
+    long changedBytes,
     List<RelationId> written) {
+  public boolean changedRows() {
+    return changedBytes > 0;
+  }
+
   /**
    * Where one reader stood at the barrier.
    *

@@ -42,14 +42,20 @@ public sealed interface ToCoordinator {
       implements ToCoordinator {}
 
   /**
-   * How close a worker is to its limits. Each figure runs from 0 to about 1.
+   * How close a worker is to its limits. Each share runs from 0 to about 1.
    *
    * @param busy the share of their time that its lanes work
    * @param syncing the share of the time that it waits for its disk
    * @param memoryPressure 0 while eviction keeps up, 1 when the budget is used up
    * @param freeDiskShare free bytes, over those and the store's files
+   * @param freeDiskBytes how much its tables may still grow
    */
-  record Strain(double busy, double syncing, double memoryPressure, double freeDiskShare) {}
+  record Strain(
+      double busy,
+      double syncing,
+      double memoryPressure,
+      double freeDiskShare,
+      long freeDiskBytes) {}
 
   /** The latest statuses of a group, as an array of {@link Signed}, from its relay. */
   record Gathered(Packed statuses) implements ToCoordinator {}

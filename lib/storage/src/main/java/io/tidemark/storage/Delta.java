@@ -15,4 +15,8 @@ public record Delta(int shard, Stamp predecessor, Stamp stamp, byte[] changes) {
   public boolean isEmpty() {
     return changes.length == EMPTY_BYTES;
   }
+
+  public int changedBytes() {
+    return changes.length - EMPTY_BYTES;
+  }
 }

@@ -65,6 +65,11 @@ public interface Shard {
    * the replica is left whole at some committed epoch.
    */
   interface Import extends AutoCloseable {
+    /**
+     * Takes the next chunk of an export.
+     *
+     * @throws NoRoom if a segment does not fit. The import can then only be closed.
+     */
     void accept(byte[] chunk);
 
     /** Makes the end of the export the head. It is durable by the next {@link Store#sync}. */

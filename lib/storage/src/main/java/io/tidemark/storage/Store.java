@@ -45,6 +45,9 @@ public interface Store extends AutoCloseable {
   /** Returns {@link Usage#freeDiskShare}, by the segments' size of at most a second ago. */
   double freeDiskShare();
 
+  /** Returns how much the files may grow, without what is reserved for commits. */
+  long freeDiskBytes();
+
   /** Says what holds each byte. It visits every table, and may wait a moment for writers. */
   List<Holding> holdings();
 

@@ -80,6 +80,26 @@ class DurabilityTest extends StoreStory {
   }
 
   @Test
+  void afterAnEpochThatDidNotFitASmallerOneCommits() {
+    Rows.put(shard(), STOCK, "lamp", "x".repeat(20_000));
+    Stamp head = commit();
+    node.machine.disk().setCapacity(node.machine.disk().usedBytes() + 5_000);
+    Rows.put(shard(), STOCK, "desk", "y".repeat(20_000));
+    seal();
+    assertThat(node.sync()).isFalse();
+
+    node.machine.restart();
+    assertThat(shard().head()).isEqualTo(head);
+    Rows.put(shard(), STOCK, "desk", "1");
+    seal();
+    assertThat(node.sync()).isTrue();
+    node.machine.crash();
+    node.machine.start();
+    assertThat(stockOf("desk")).isEqualTo("1");
+    assertThat(stockOf("lamp")).hasSize(20_000);
+  }
+
+  @Test
   void whatAKilledProcessLeftInTheCacheIsDurableOnceTheStoreIsOpen() {
     commit();
     Rows.put(shard(), STOCK, "lamp", "x".repeat(2 << 20));

@@ -51,6 +51,19 @@ class TransferTest extends StoreStory {
   }
 
   @Test
+  void anImportThatDoesNotFitIsRefusedAndTheStoreGoesOn() {
+    Stamp latest = fill();
+    other.machine.disk().setCapacity(1_500_000);
+    assertThatThrownBy(() -> TestNode.transfer(shard(), target, latest)).isInstanceOf(NoRoom.class);
+    assertThat(other.sync()).isTrue();
+    assertThat(other.machine.disk().usedBytes()).isLessThan(1000);
+
+    other.machine.disk().setCapacity(Long.MAX_VALUE);
+    TestNode.transfer(shard(), target, latest);
+    assertThat(target.head()).isEqualTo(latest);
+  }
+
+  @Test
   void aLostChunkIsNoticed() {
     Stamp latest = fill();
     try (Shard.Export export = shard().export(Stamp.ORIGIN, latest);

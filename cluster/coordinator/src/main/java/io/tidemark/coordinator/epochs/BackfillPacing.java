@@ -57,12 +57,7 @@ final class BackfillPacing {
 
   /** Learns from an epoch that all members sealed this long after its barrier. */
   void observe(long tookNanos, EpochPlan plan, long backlogTargetNanos) {
-    int budget =
-        plan.feeds().stream()
-            .flatMap(feed -> feed.replays().stream())
-            .mapToInt(EpochPlan.Replay::budget)
-            .max()
-            .orElse(0);
+    int budget = plan.replayBudget();
     // Steps start from the epoch's own budget, or each epoch in flight would repeat the same one.
     if (budget > 0) {
       int next =

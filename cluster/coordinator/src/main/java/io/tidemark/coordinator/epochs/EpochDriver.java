@@ -420,7 +420,7 @@ public final class EpochDriver {
       pacing.observe(
           epoch.closedNanos,
           clock.nanos(),
-          epoch.results.stream().mapToInt(EpochResult::mostEvents).max().orElse(0),
+          epoch.results,
           epoch.planned.plan(),
           timings().overhead());
     }

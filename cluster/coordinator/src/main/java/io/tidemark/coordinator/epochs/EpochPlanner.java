@@ -125,7 +125,7 @@ final class EpochPlanner {
         new EpochPlan(
             stamp,
             changed ? catalog : null,
-            pacing.eventsPerLane(workers.worstStrain()),
+            pacing.eventsPerLane(workers.worstStrain(), feeds),
             feeds,
             loads),
         catalog,
@@ -151,7 +151,11 @@ final class EpochPlanner {
     SourceProgress progress = requireNonNull(sources.get(source));
     List<EpochPlan.Replay> replays =
         backpressure.slowed(
-            builds.replays(catalog, source, progress, pacing.replayBudget(workers.worstStrain())));
+            builds.replays(
+                catalog,
+                source,
+                progress,
+                pacing.replayBudget(workers.worstStrain(), Set.of(source))));
     boolean live = Backfills.hasPublishedReader(catalog, source);
     long[] starts = ((Relation.Source) catalog.get(source)).gaps().past(progress.offsets());
     List<long[]> builders = builds.startsOf(catalog, source);

@@ -3,11 +3,17 @@ package io.tidemark.coordinator.epochs;
 import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.protocol.ClusterReport.Decision;
 import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator.Strain;
+import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Sizes epochs by how long workers take over them. What does not fit waits in the source, so a
@@ -17,7 +23,12 @@ public final class EpochSizer {
 
   private static final int TRICKLE_EVENTS = 1;
 
+  /** A disk takes its own worker's changes, and about twice as many as a replica. */
+  private static final int REPLICAS = 3;
+
   private final BackfillPacing builds = new BackfillPacing();
+  private final DiskPacing liveOnDisk = new DiskPacing();
+  private final DiskPacing replaysOnDisk = new DiskPacing();
   private int eventsPerLane = 100_000;
   private boolean behind;
   private boolean deepBacklog;
@@ -25,10 +36,12 @@ public final class EpochSizer {
   private OptionalLong sealedNanos = OptionalLong.empty();
 
   /** Sources slow down as memory or disks run short, but epochs go on: only commits free either. */
-  int eventsPerLane(Strain worst) {
-    return worst.freeDiskShare() == 0
-        ? 0
-        : Math.max(TRICKLE_EVENTS, (int) (eventsPerLane * share(worst)));
+  int eventsPerLane(Strain worst, List<EpochPlan.Feed> feeds) {
+    int wanted =
+        worst.freeDiskShare() == 0
+            ? 0
+            : Math.max(TRICKLE_EVENTS, (int) (eventsPerLane * share(worst)));
+    return liveOnDisk.limit(wanted, sources(feeds, EpochPlan.Feed::reading), worst);
   }
 
   /** Takes note of the lag of an epoch that commits. */
@@ -49,8 +62,8 @@ public final class EpochSizer {
 
   public List<Decision> decisions(Strain worst) {
     return List.of(
-        new Decision("events_per_lane", null, eventsPerLane(worst)),
-        new Decision("backfill_events_per_lane", null, replayBudget(worst)),
+        new Decision("events_per_lane", null, eventsPerLane(worst, List.of())),
+        new Decision("backfill_events_per_lane", null, replayBudget(worst, Set.of())),
         new Decision("backfill_shards", null, builds.shardsPerLoad()));
   }
 
@@ -59,12 +72,19 @@ public final class EpochSizer {
   }
 
   /** Returns the budget of each replay, which shrinks in the same way. */
-  int replayBudget(Strain worst) {
-    return (int) (builds.replayBudget() * share(worst));
+  int replayBudget(Strain worst, Set<RelationId> sources) {
+    return replaysOnDisk.limit((int) (builds.replayBudget() * share(worst)), sources, worst);
   }
 
   /** Learns from an epoch that all members have just sealed. */
-  void observe(long closedNanos, long nowNanos, int mostEvents, EpochPlan plan, Duration overhead) {
+  void observe(
+      long closedNanos,
+      long nowNanos,
+      List<EpochResult> results,
+      EpochPlan plan,
+      Duration overhead) {
+    int mostEvents = results.stream().mapToInt(EpochResult::mostEvents).max().orElse(0);
+    observeBytes(results, mostEvents, plan);
     long targetNanos =
         overhead.toNanos()
             + (deepBacklog ? PlacementLimits.DEEP_SEAL_NANOS : PlacementLimits.SEAL_NANOS);
@@ -86,6 +106,20 @@ public final class EpochSizer {
               workNanos < targetNanos / 3 ? eventsPerLane * 3 : eventsPerLane * 3 / 2);
     }
     wasSlow = workNanos > targetNanos;
+  }
+
+  private void observeBytes(List<EpochResult> results, int mostEvents, EpochPlan plan) {
+    LongSummaryStatistics changed =
+        results.stream().mapToLong(EpochResult::changedBytes).summaryStatistics();
+    long bytes = Math.min(changed.getSum(), REPLICAS * changed.getMax());
+    liveOnDisk.observe(sources(plan.feeds(), EpochPlan.Feed::reading), mostEvents, bytes);
+    replaysOnDisk.observe(
+        sources(plan.feeds(), feed -> !feed.replays().isEmpty()), plan.replayBudget(), bytes);
+  }
+
+  private static Set<RelationId> sources(
+      List<EpochPlan.Feed> feeds, Predicate<EpochPlan.Feed> which) {
+    return feeds.stream().filter(which).map(EpochPlan.Feed::source).collect(Collectors.toSet());
   }
 
   private static double share(Strain worst) {

@@ -22,7 +22,7 @@ import java.util.function.Predicate;
  * left lasts for all the others.
  */
 final class DiskHogs {
-  /** Below this free share, a relation that would fill the rest within a minute waits a while. */
+  /** Below this free share, a relation that would fill the rest within a minute waits a minute. */
   private static final double WATCHED_SHARE = 0.25;
 
   /** All sources begin to slow down just above this share. Below it, a hog waits for good. */
@@ -31,6 +31,7 @@ final class DiskHogs {
   private static final double RECOVERED_SHARE = 2 * SHORT_SHARE;
   private static final long SAMPLE_NANOS = Duration.ofSeconds(10).toNanos();
   private static final int SAMPLES = 6;
+  private static final long WAIT_NANOS = SAMPLES * SAMPLE_NANOS;
 
   /** A relation that would take more than this many minutes to fill the rest is no hog. */
   private static final int MINUTES = 20;
@@ -47,7 +48,10 @@ final class DiskHogs {
     final Deque<Map<RelationId, Long>> earlier = new ArrayDeque<>();
     Map<RelationId, Long> latest = Map.of();
     final Set<RelationId> hogs = new TreeSet<>();
-    Set<RelationId> racing = Set.of();
+
+    /** Since when each has waited. */
+    final Map<RelationId, Long> racing = new TreeMap<>();
+
     long sampledNanos;
   }
 
@@ -62,7 +66,7 @@ final class DiskHogs {
       if (workers.test(worker)) {
         Sizes sizes = requireNonNull(sizesByWorker.get(worker));
         all.addAll(sizes.hogs);
-        all.addAll(sizes.racing);
+        all.addAll(sizes.racing.keySet());
       }
     }
     return all;
@@ -84,7 +88,14 @@ final class DiskHogs {
     if (sizes.earlier.size() > SAMPLES) {
       sizes.earlier.removeFirst();
     }
-    sizes.racing = freeShare < WATCHED_SHARE ? filling(sizes, freeShare) : Set.of();
+    // A relation that waits does not grow, so its growth cannot say when to let it go.
+    sizes
+        .racing
+        .values()
+        .removeIf(since -> clock.nanos() - since >= WAIT_NANOS || freeShare > 2 * WATCHED_SHARE);
+    if (freeShare < WATCHED_SHARE) {
+      filling(sizes, freeShare).forEach(id -> sizes.racing.putIfAbsent(id, clock.nanos()));
+    }
     if (freeShare > RECOVERED_SHARE) {
       sizes.hogs.clear();
     } else if (freeShare < SHORT_SHARE) {

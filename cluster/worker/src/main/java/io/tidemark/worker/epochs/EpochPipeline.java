@@ -306,7 +306,7 @@ public final class EpochPipeline {
               return;
             }
             scope.onControlLoop(() -> {
-              epoch.changedRows |= !made.deltas().stream().allMatch(Delta::isEmpty);
+              epoch.changedBytes += made.deltas().stream().mapToLong(Delta::changedBytes).sum();
               replicas.sealed(made.deltas());
               finishLane(epoch, Math.max(1, made.shards()), made.output());
             });

@@ -23,7 +23,7 @@ final class WorkerEpoch {
   final List<EpochResult.Reading> readings = new ArrayList<>();
   final List<ViewError> errors = new ArrayList<>();
   int mostEvents;
-  boolean changedRows;
+  long changedBytes;
   WriteSequencer.@Nullable Turn writes;
 
   /**
@@ -62,7 +62,7 @@ final class WorkerEpoch {
         readings,
         writes == null ? errors : Stream.concat(errors.stream(), writes.locks().stream()).toList(),
         mostEvents,
-        changedRows,
+        changedBytes,
         writes == null ? List.of() : writes.written());
   }
 }

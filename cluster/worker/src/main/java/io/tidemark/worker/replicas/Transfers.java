@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Loop;
 import io.tidemark.storage.EpochGone;
+import io.tidemark.storage.NoRoom;
 import io.tidemark.storage.Shard;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
@@ -19,11 +20,14 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends and receives replicas of shards. It has a loop of its own, because it waits for the disk.
  */
 public final class Transfers {
+  private static final Logger LOG = LoggerFactory.getLogger(Transfers.class);
 
   private final WorkerContext context;
   private final Loop loop;
@@ -43,7 +47,8 @@ public final class Transfers {
   private static final class Receiving {
     final Shard shard;
     final Consumer<Stamp> whenDone;
-    Shard.@Nullable Import workerSources;
+    Shard.@Nullable Import intake;
+    boolean isRefused;
     long usedNanos;
 
     Receiving(Shard shard, Consumer<Stamp> whenDone) {
@@ -158,20 +163,28 @@ public final class Transfers {
 
   private void accept(NodeId from, Chunk chunk) {
     Receiving incoming = receiving.get(chunk.transfer());
-    if (incoming == null) {
+    if (incoming == null || incoming.isRefused) {
       return;
     }
-    if (incoming.workerSources == null) {
-      incoming.workerSources = incoming.shard.beginImport();
+    if (incoming.intake == null) {
+      incoming.intake = incoming.shard.beginImport();
     }
     if (chunk.bytes() == null) {
-      incoming.workerSources.finish();
+      incoming.intake.finish();
       endReceiving(chunk.transfer());
     } else {
       // Asked for first, so that the sender reads while this node writes.
       send(from, new More(chunk.transfer()));
-      incoming.workerSources.accept(chunk.bytes());
-      incoming.usedNanos = context.clock().nanos();
+      try {
+        incoming.intake.accept(chunk.bytes());
+        incoming.usedNanos = context.clock().nanos();
+      } catch (NoRoom e) {
+        LOG.warn("A transfer is put off: {}", e.getMessage());
+        // Left to expire, which also spaces the attempts.
+        incoming.intake.close();
+        incoming.intake = null;
+        incoming.isRefused = true;
+      }
     }
   }
 
@@ -182,8 +195,8 @@ public final class Transfers {
   private void endReceiving(long transfer) {
     Receiving incoming = receiving.remove(transfer);
     if (incoming != null) {
-      if (incoming.workerSources != null) {
-        incoming.workerSources.close();
+      if (incoming.intake != null) {
+        incoming.intake.close();
       }
       Stamp head = incoming.shard.head();
       context.scope().onControlLoop(() -> incoming.whenDone.accept(head));

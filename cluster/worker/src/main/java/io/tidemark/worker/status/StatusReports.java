@@ -124,7 +124,8 @@ public final class StatusReports {
         busy.lanes(),
         busy.disk(),
         store == null ? 0 : store.pressure(),
-        store == null ? 1 : store.freeDiskShare());
+        store == null ? 1 : store.freeDiskShare(),
+        store == null ? Long.MAX_VALUE : store.freeDiskBytes());
   }
 
   private void reportStorage(Loop aside, Supplier<@Nullable Store> store) {

@@ -35,6 +35,10 @@ public final class WriteAheadLog {
   private volatile long written;
   private long synced;
   private boolean folderChanged;
+
+  /** Stays set if an append fails. Unlike a failed sync, that leaves the file fit to be synced. */
+  private boolean isAppending;
+
   private @Nullable UncheckedIOException failure;
 
   /**
@@ -201,6 +205,11 @@ public final class WriteAheadLog {
     try {
       if (file != null) {
         file.truncate(synced - fileStarts.last());
+        if (isAppending && synced > fileStarts.last()) {
+          // Opening copies the last file, and a full disk has room only for an empty one.
+          file.sync();
+          folder.create(FileKind.LOG.fileName(synced)).close();
+        }
       }
     } catch (UncheckedIOException e) {
       cause.addSuppressed(e);
@@ -212,7 +221,10 @@ public final class WriteAheadLog {
     int bytes = records.size();
     long start = written;
     if (bytes > 0) {
-      records.drainTo(currentFile());
+      Disk.File current = currentFile();
+      isAppending = true;
+      records.drainTo(current);
+      isAppending = false;
       written = start + bytes;
     }
   }

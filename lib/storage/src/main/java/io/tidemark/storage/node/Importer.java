@@ -1,6 +1,7 @@
 package io.tidemark.storage.node;
 
 import io.tidemark.runtime.Disk;
+import io.tidemark.storage.NoRoom;
 import io.tidemark.storage.Shard;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.file.FileKind;
@@ -40,7 +41,13 @@ final class Importer implements Shard.Import {
     Input in = Frame.TRANSFER.open(chunk);
     switch (TransferPart.BY_CODE.get(in.smallNumber())) {
       case EMPTY -> replaceReplica();
-      case SEGMENT -> files.write(() -> acceptSegment(in));
+      case SEGMENT -> {
+        // A write that failed would take the store's other replicas out of service too.
+        if (!files.hasRoomFor(chunk.length, 0)) {
+          throw new NoRoom("the disk has no room for a replica of shard " + target.replica.shard);
+        }
+        files.write(() -> acceptSegment(in));
+      }
       case DELTAS -> acceptDeltas(in);
       case END -> end = in.stamp();
     }

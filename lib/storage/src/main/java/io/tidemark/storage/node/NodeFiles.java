@@ -40,15 +40,17 @@ final class NodeFiles {
   private final AtomicReference<@Nullable StorageFailure> failure = new AtomicReference<>();
   private final List<CompletableFuture<Void>> waiting = new ArrayList<>();
   private final Segment.Context segments;
-  private volatile long freeBytes;
+
+  /** The log position at which the disk would be full, by its last measurement. */
+  private volatile long fullAt;
 
   NodeFiles(Disk folder, Loop loop, Budget budget) {
     this.segments = new Segment.Context(budget, this::fail);
-    this.freeBytes = folder.freeBytes();
     this.folder = folder;
     this.manifest = Manifest.open(folder);
     this.log = manifest.log();
     this.loop = loop;
+    measureFreeBytes();
   }
 
   Segment openSegment(long id, boolean isDurable) {
@@ -68,13 +70,15 @@ final class NodeFiles {
     }
   }
 
-  /** Returns the free bytes that tables may grow into, as last measured. */
+  /**
+   * Returns the free bytes that tables may grow into, as last measured, less what was logged since.
+   */
   long freeBytes() {
-    return Math.max(0, freeBytes - folder.reservedBytes());
+    return Math.max(0, fullAt - log.end() - folder.reservedBytes());
   }
 
   long measureFreeBytes() {
-    freeBytes = folder.freeBytes();
+    fullAt = log.end() - log.queuedBytes() + Math.min(folder.freeBytes(), Long.MAX_VALUE / 2);
     return freeBytes();
   }
 

@@ -172,6 +172,11 @@ final class NodeStore implements Store {
   }
 
   @Override
+  public long freeDiskBytes() {
+    return files.freeBytes();
+  }
+
+  @Override
   public List<Holding> holdings() {
     Holdings holdings = new Holdings();
     replicas.forEach(replica -> replica.state.addTo(holdings));
