@@ -4,7 +4,8 @@
 takes pins without end, and a full disk.
 
 **Today.** Each has a bound. Workers stop keeping recent epochs for a deaf gateway after 4 s, at most 128 epochs can be pinned, and each
-node keeps a reserve on its disk. `BoundsTest` holds each fault for minutes of simulated time.
+node keeps a reserve on its disk. An epoch may also write only [an eighth of the free space](#a-backlog-that-took-the-reserve). `BoundsTest`
+holds each fault for minutes of simulated time.
 
 ## A gateway that sends but does not receive
 

@@ -91,4 +91,4 @@ and commands shared 6 CPUs of an AMD EPYC virtual machine with other work (load 
 | | time | rows a second | |
 | --- | --- | --- | --- |
 | `backup` | 161 s | 1.2 million | It wrote 4.1 GiB. |
-| `cluster up --restore`, until it served | 51 s | 3.9 million | All three copies existed within 100 s more. |
+| `cluster up --restore`, until it served | 51 s | 3.9 million | All three replicas existed within 100 s more. |
