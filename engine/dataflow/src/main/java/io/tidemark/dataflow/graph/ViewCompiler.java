@@ -39,9 +39,6 @@ import java.util.stream.Stream;
  * choice made here shapes the view's tables, and so is part of the stored format.
  */
 final class ViewCompiler {
-  /** The candidates of more shards than this are too many for one shard to rank. */
-  private static final int MAX_UNFUNNELLED_SHARDS = 512;
-
   private final int shardCount;
   private final Relation.View view;
   private final ViewGraphs others;
@@ -158,7 +155,7 @@ final class ViewCompiler {
     return new ViewGraph(view, List.copyOf(nodes), output.pipeline(), output.traits());
   }
 
-  private OperatorNode.Listing asTable(OperatorNode.Listing listing, int position) {
+  OperatorNode.Listing asTable(OperatorNode.Listing listing, int position) {
     return new OperatorNode.Listing(
         listing.input(),
         listing.topN(),
@@ -198,7 +195,7 @@ final class ViewCompiler {
   }
 
   /** Returns an input whose rows meet by some columns, and has movable nodes work right there. */
-  private NodeInput gathered(List<Edge> rows, List<Integer> columns) {
+  NodeInput gathered(List<Edge> rows, List<Integer> columns) {
     return new NodeInput(
         rows.stream().map(edge -> moved(edge, columns)).toList(),
         new Distribution.ByColumns(columns));
@@ -243,7 +240,7 @@ final class ViewCompiler {
         edge.origin(), new Traits(traits.placement(), traits.uniqueKey(), true), edge.pipeline());
   }
 
-  private List<Edge> edges(Rel rel) {
+  List<Edge> edges(Rel rel) {
     Optional<Rel> kept = KeptRows.under(rel);
     if (kept.isPresent()) {
       Traits traits = storedApart(edges(kept.get())).traits();
@@ -289,7 +286,7 @@ final class ViewCompiler {
               .orElseGet(() -> List.of(joining(join)));
       case Rel.Repeat repeat -> List.of(repeating(repeat));
       case Rel.Unnest unnest -> List.of(unnesting(unnest));
-      case Rel.TopN topN -> List.of(ranking(topN));
+      case Rel.TopN topN -> List.of(new RankingCompiler(this, view, nodes, tables, shardCount).compile(topN));
       case Rel.Window _ ->
           throw SqlException.unsupported("this window function in a materialized view");
       case Rel.Sort _ ->
@@ -353,7 +350,7 @@ final class ViewCompiler {
     return add(node, aggregate.types(), traitsOf(node));
   }
 
-  private static Traits traitsOf(OperatorNode.Grouping node) {
+  static Traits traitsOf(OperatorNode.Grouping node) {
     List<Integer> keys = IntStream.range(0, node.spec().keys().size()).boxed().toList();
     if (node.input().placement() instanceof Distribution.Banded) {
       return new Traits(new Distribution.Scattered(), keys, true);
@@ -481,131 +478,12 @@ final class ViewCompiler {
         new Traits(input.placement(), null, input.traits().retractable()));
   }
 
-  private Edge ranking(Rel.TopN topN) {
-    List<Edge> rows = candidates(topN);
-    Optional<Edge> kept = keptByPartition(topN, rows);
-    NodeInput input = gathered(kept.map(List::of).orElse(rows), topN.partition());
-    boolean sifted =
-        input.edges().size() == 1
-            && input.edges().getFirst().origin() instanceof Edge.Upstream(int node)
-            && nodes.get(node) instanceof OperatorNode.Sifting;
-    Traits traits = input.traits();
-    if (sifted
-        && nodes.getLast() instanceof OperatorNode.Sifting sifting
-        && sifting.input().placement() instanceof Distribution.Unmoved) {
-      input = withSharedThreshold(input, sifting);
-    }
-    boolean forgetsLosers = !traits.retractable() || climbs(topN, input.edges());
-    OperatorNode node =
-        ListedTopN.suits(topN) && (forgetsLosers || kept.isPresent() || traits.uniqueKey() != null)
-            ? new OperatorNode.Listing(
-                new NodeInput(input.edges(), input.placement(), TopNOperator.totalOrder(topN)),
-                topN,
-                newTable(false),
-                newTable(true),
-                forgetsLosers)
-            : new OperatorNode.Ranking(input, topN, newTable(!sifted), forgetsLosers);
-    if (node instanceof OperatorNode.Listing listing && tables.heldRows(nodes.size())) {
-      node = asTable(listing, nodes.size());
-    }
-    boolean onePerPartition = topN.ranking() == Rel.Ranking.ROW_NUMBER && topN.limit() == 1;
-    return add(
-        node,
-        topN.types(),
-        new Traits(
-            input.placement(), onePerPartition ? topN.partition() : traits.uniqueKey(), true));
-  }
-
-  /** Has an aggregate keep a ranking's losers, and returns its rows, if that can be done. */
-  private Optional<Edge> keptByPartition(Rel.TopN topN, List<Edge> rows) {
-    Edge edge = rows.getFirst();
-    if (view.layoutVersion() == 0
-        || rows.size() > 1
-        || !(ListedTopN.suits(topN) || Shortlists.suits(topN))
-        || !(edge.origin() instanceof Edge.Upstream(int index))
-        || !(nodes.get(index) instanceof OperatorNode.Grouping grouping)
-        || climbs(topN, rows)) {
-      return Optional.empty();
-    }
-    if (tables.areKept(index)) {
-      return Optional.of(edge)
-          .filter(_ -> requireNonNull(view.inheritance()).mayShareGroups(index, nodes.size()));
-    }
-    return RankedGroups.of(grouping, edge.pipeline(), topN)
-        .map(groups -> {
-          tables.share(
-              index,
-              nodes.size(),
-              topN.partition().stream().map(edge.pipeline()::originOf).toList());
-          nodes.set(index, groups.node());
-          return new Edge(
-              edge.origin(), traitsOf(groups.node()), groups.reordered().then(edge.pipeline()));
-        });
-  }
-
-  /** Adds to a sifting's rows the corrections that follow from a threshold for all shards. */
-  private NodeInput withSharedThreshold(NodeInput sifted, OperatorNode.Sifting sifting) {
-    Edge threshold =
-        add(
-            new OperatorNode.Thresholding(sifted, sifting.topN(), sifting.table()),
-            sifted.types(),
-            new Traits(Distribution.singleton(), null, true));
-    Edge corrections =
-        add(
-            new OperatorNode.Resifting(
-                new NodeInput(List.of(threshold), new Distribution.Everywhere()), sifting),
-            sifted.types(),
-            new Traits(new Distribution.Scattered(), null, true));
-    return new NodeInput(List.of(sifted.edges().getFirst(), corrections), sifted.placement());
-  }
-
-  /** A view that skips loses a group for good when its result fails. */
-  private boolean climbs(Rel.TopN topN, List<Edge> rows) {
-    return rows.size() == 1
-        && !(OperatorNode.Ranking.letsLosersReturn(topN)
-            && (view.layoutVersion() > 0 || view.inheritance() != null))
-        && !SkippedRows.areKept(view)
-        && rows.getFirst().origin() instanceof Edge.Upstream(int node)
-        && nodes.get(node) instanceof OperatorNode.Grouping grouping
-        && MonotoneRanking.holds(topN, grouping, rows.getFirst().pipeline());
-  }
-
-  /** Spares the singleton shard most rows, if they never go away or can be read again. */
-  private List<Edge> candidates(Rel.TopN topN) {
-    List<Edge> rows = edges(topN.input());
-    if (!CandidateFilter.suits(topN) || new NodeInput(rows, Distribution.singleton()).isInPlace()) {
-      return rows;
-    }
-    boolean stored = rows.size() == 1 && isStored(rows.getFirst().origin());
-    NodeInput input =
-        new NodeInput(rows, stored ? new Distribution.Unmoved() : new Distribution.Scattered());
-    if (!stored && input.traits().retractable()) {
-      return rows;
-    }
-    Traits traits = new Traits(new Distribution.Scattered(), input.traits().uniqueKey(), true);
-    List<Edge> sifted =
-        List.of(add(new OperatorNode.Sifting(input, topN, newTable(false)), input.types(), traits));
-    if (shardCount <= MAX_UNFUNNELLED_SHARDS) {
-      return sifted;
-    }
-    NodeInput funnelled =
-        new NodeInput(sifted, new Distribution.Funnelled((int) Math.sqrt(shardCount)));
-    return List.of(
-        add(new OperatorNode.Sifting(funnelled, topN, newTable(false)), input.types(), traits));
-  }
-
-  private boolean isStored(Edge.Origin origin) {
-    return origin instanceof Edge.Stored
-        || (origin instanceof Edge.Upstream(int node)
-            && nodes.get(node) instanceof OperatorNode.Grouping);
-  }
-
-  private Edge add(OperatorNode node, List<SqlType> types, Traits traits) {
+  Edge add(OperatorNode node, List<SqlType> types, Traits traits) {
     nodes.add(node);
     return new Edge(new Edge.Upstream(nodes.size() - 1), traits, Pipeline.identity(types));
   }
 
-  private TableId newTable(boolean ordered) {
+  TableId newTable(boolean ordered) {
     return tables.next(nodes.size(), ordered);
   }
 }
