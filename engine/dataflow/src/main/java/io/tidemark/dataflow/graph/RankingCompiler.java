@@ -2,39 +2,21 @@ package io.tidemark.dataflow.graph;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.exchange.Distribution;
-import io.tidemark.dataflow.join.BoundFilter;
-import io.tidemark.dataflow.pipeline.ExprTrees;
-import io.tidemark.dataflow.pipeline.Pipeline;
-import io.tidemark.dataflow.time.TimeCondition;
 import io.tidemark.dataflow.topn.CandidateFilter;
 import io.tidemark.dataflow.topn.ListedTopN;
 import io.tidemark.dataflow.topn.Shortlists;
 import io.tidemark.dataflow.topn.TopNOperator;
-import io.tidemark.plan.Expr;
-import io.tidemark.plan.KeptState;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
-import io.tidemark.plan.SortKey;
-import io.tidemark.plan.SystemRelations;
-import io.tidemark.storage.TableId;
-import io.tidemark.types.RelationId;
-import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlType;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** Chooses the nodes of a ranking or a top-N, for a {@link ViewCompiler}. Its choices are part of the stored format too. */
+/**
+ * Chooses the nodes of a ranking or a top-N, for a {@link ViewCompiler}. Its choices are part of
+ * the stored format too.
+ */
 final class RankingCompiler {
   /** The candidates of more shards than this are too many for one shard to rank. */
   private static final int MAX_UNFUNNELLED_SHARDS = 512;
@@ -45,7 +27,12 @@ final class RankingCompiler {
   private final TableNames tables;
   private final int shardCount;
 
-  RankingCompiler(ViewCompiler compiler, Relation.View view, List<OperatorNode> nodes, TableNames tables, int shardCount) {
+  RankingCompiler(
+      ViewCompiler compiler,
+      Relation.View view,
+      List<OperatorNode> nodes,
+      TableNames tables,
+      int shardCount) {
     this.compiler = compiler;
     this.view = view;
     this.nodes = nodes;
@@ -111,7 +98,9 @@ final class RankingCompiler {
               topN.partition().stream().map(edge.pipeline()::originOf).toList());
           nodes.set(index, groups.node());
           return new Edge(
-              edge.origin(), ViewCompiler.traitsOf(groups.node()), groups.reordered().then(edge.pipeline()));
+              edge.origin(),
+              ViewCompiler.traitsOf(groups.node()),
+              groups.reordered().then(edge.pipeline()));
         });
   }
 
@@ -156,14 +145,21 @@ final class RankingCompiler {
     }
     Traits traits = new Traits(new Distribution.Scattered(), input.traits().uniqueKey(), true);
     List<Edge> sifted =
-        List.of(compiler.add(new OperatorNode.Sifting(input, topN, compiler.newTable(false)), input.types(), traits));
+        List.of(
+            compiler.add(
+                new OperatorNode.Sifting(input, topN, compiler.newTable(false)),
+                input.types(),
+                traits));
     if (shardCount <= MAX_UNFUNNELLED_SHARDS) {
       return sifted;
     }
     NodeInput funnelled =
         new NodeInput(sifted, new Distribution.Funnelled((int) Math.sqrt(shardCount)));
     return List.of(
-        compiler.add(new OperatorNode.Sifting(funnelled, topN, compiler.newTable(false)), input.types(), traits));
+        compiler.add(
+            new OperatorNode.Sifting(funnelled, topN, compiler.newTable(false)),
+            input.types(),
+            traits));
   }
 
   private boolean isStored(Edge.Origin origin) {

@@ -1,17 +1,11 @@
 package io.tidemark.dataflow.graph;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.join.BoundFilter;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.time.TimeCondition;
-import io.tidemark.dataflow.topn.CandidateFilter;
-import io.tidemark.dataflow.topn.ListedTopN;
-import io.tidemark.dataflow.topn.Shortlists;
-import io.tidemark.dataflow.topn.TopNOperator;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.KeptState;
 import io.tidemark.plan.Rel;
@@ -286,7 +280,8 @@ final class ViewCompiler {
               .orElseGet(() -> List.of(joining(join)));
       case Rel.Repeat repeat -> List.of(repeating(repeat));
       case Rel.Unnest unnest -> List.of(unnesting(unnest));
-      case Rel.TopN topN -> List.of(new RankingCompiler(this, view, nodes, tables, shardCount).compile(topN));
+      case Rel.TopN topN ->
+          List.of(new RankingCompiler(this, view, nodes, tables, shardCount).compile(topN));
       case Rel.Window _ ->
           throw SqlException.unsupported("this window function in a materialized view");
       case Rel.Sort _ ->
