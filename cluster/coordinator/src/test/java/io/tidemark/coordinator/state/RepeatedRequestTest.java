@@ -3,6 +3,7 @@ package io.tidemark.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.Command;
+import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.types.NodeId;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,24 @@ class RepeatedRequestTest {
     submit(new RequestId(ANN, 1, 1), new Command.Pin(EPOCH));
 
     assertThat(state.history().pinnedEpochs()).isEmpty();
+  }
+
+  @Test
+  void lookUpsOfAPinTakeNoRoomWhileAnEarlierRequestIsOpen() {
+    submit(new RequestId(ANN, 2, 1), new Command.Pin(EPOCH));
+    int bytes = state.snapshot().length;
+
+    for (long sequence : new long[] {3, 3, 4}) {
+      RequestId id = new RequestId(ANN, sequence, 1);
+      assertThat(
+              state.apply(
+                  new CommitLogRecord.Submitted(GATEWAY, id, new Command.FindPinned(EPOCH))))
+          .singleElement()
+          .extracting(reply -> reply.message().outcome())
+          .isInstanceOf(Outcome.Done.class);
+    }
+
+    assertThat(state.snapshot()).hasSize(bytes);
   }
 
   private void bothPin() {
