@@ -1,21 +1,36 @@
 package io.tidemark.plan;
 
+import io.tidemark.types.SqlType;
+import io.tidemark.types.text.Zone;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a column of a table or a source holds where no value is given. Columns that were there from
  * the start and default to NULL have none.
  *
- * @param value reads no column, and has the column's type
+ * @param value reads no column, has the column's type, and may contain {@link #ZONE}
  * @param earlier what the rows hold that are older than the column, or null if none are
  */
 public record ColumnDefault(int column, Expr value, Expr.@Nullable Literal earlier) {
-  /** Returns the default of one column. */
-  public static Expr of(Relation relation, int column) {
+  /** Stands for the time zone of the session that writes the row. */
+  public static final Expr ZONE = new Expr.Call("(zone)", List.of(), SqlType.TEXT);
+
+  /** Returns the default of one column, for a session in the given zone. */
+  public static Expr of(Relation relation, int column, Zone zone) {
     return relation.defaults().stream()
         .filter(each -> each.column == column)
-        .map(ColumnDefault::value)
+        .map(each -> each.valueIn(zone))
         .findAny()
         .orElseGet(() -> new Expr.Literal(null, relation.columns().get(column).type()));
+  }
+
+  /** Returns the value for a session in the given zone. */
+  public Expr valueIn(Zone zone) {
+    return inZone(value, new Expr.Literal(zone.asArgument(), SqlType.TEXT));
+  }
+
+  private static Expr inZone(Expr expr, Expr zone) {
+    return expr.equals(ZONE) ? zone : expr.mapChildren(child -> inZone(child, zone));
   }
 }

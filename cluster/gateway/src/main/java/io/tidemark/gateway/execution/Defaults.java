@@ -9,6 +9,7 @@ import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
+import io.tidemark.types.text.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,14 +19,14 @@ final class Defaults {
   private Defaults() {}
 
   /** Returns a vector for each column, with the default's value at an epoch's time. */
-  static List<Vector> of(Relation table, long timeMicros) {
+  static List<Vector> of(Relation table, long timeMicros, Zone zone) {
     return IntStream.range(0, table.columns().size())
-        .mapToObj(column -> valueOf(ColumnDefault.of(table, column), timeMicros))
+        .mapToObj(column -> valueOf(ColumnDefault.of(table, column, zone), timeMicros))
         .toList();
   }
 
   /** Returns the statement with what a table's existing rows get in its new columns. */
-  static Statement.Ddl filledIn(Statement.Ddl ddl, long timeMicros) {
+  static Statement.Ddl filledIn(Statement.Ddl ddl, long timeMicros, Zone zone) {
     if (!(ddl instanceof Statement.AddColumns(Relation.Table table, int earlierWidth))) {
       return ddl;
     }
@@ -36,7 +37,7 @@ final class Defaults {
             : new ColumnDefault(
                 each.column(),
                 each.value(),
-                literal(table.types().get(each.column()), valueOf(each.value(), timeMicros))));
+                literal(table.types().get(each.column()), valueOf(each.valueIn(zone), timeMicros))));
     return new Statement.AddColumns(
         new Relation.Table(
             table.id(),

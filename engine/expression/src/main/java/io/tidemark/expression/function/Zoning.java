@@ -6,6 +6,7 @@ import static io.tidemark.types.SqlType.TIMESTAMP;
 import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Interval;
 import io.tidemark.types.ObjectVector;
@@ -128,7 +129,7 @@ public final class Zoning {
   }
 
   private static Expr argument(Zone zone) {
-    return new Expr.Literal(zone.asArgument(), TEXT);
+    return zone.equals(Zone.OPEN) ? ColumnDefault.ZONE : new Expr.Literal(zone.asArgument(), TEXT);
   }
 
   private static SqlType withTextForVarchar(SqlType type) {

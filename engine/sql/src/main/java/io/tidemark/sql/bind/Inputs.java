@@ -32,15 +32,26 @@ public final class Inputs {
   private final Zone zone;
   private @Nullable Definition earlier;
   private int viewDepth;
+  private boolean zoneIsOpen;
 
   Inputs(@Nullable Definition earlier, Zone zone) {
     this.earlier = earlier;
     this.zone = zone;
   }
 
-  /** Returns the statement's time zone. */
-  Zone zone() {
-    return zone;
+  /** Returns the time zone of the casts and calls that are being bound. */
+  public Zone zone() {
+    return zoneIsOpen ? Zone.OPEN : zone;
+  }
+
+  /** Binds an expression that other sessions will compute, each in its own zone. */
+  public Expr withOpenZone(Supplier<Expr> bind) {
+    zoneIsOpen = true;
+    try {
+      return bind.get();
+    } finally {
+      zoneIsOpen = false;
+    }
   }
 
   /** A plain view's constants keep the meaning that they had when it was created. */

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Zone {
   public static final Zone UTC = new Zone("UTC", ZoneOffset.UTC.getRules());
 
+  /** Stands for a zone that is only known later. No time is ever computed in it. */
+  public static final Zone OPEN = new Zone("(open)", ZoneOffset.MAX.getRules());
+
   private final String name;
   private final ZoneRules rules;
   private final boolean utc;

@@ -59,6 +59,9 @@ final class AlterBinder {
   }
 
   private static Relation widened(Relation relation, TableElements elements) {
+    if (relation instanceof Relation.Source) {
+      elements.fitToSource();
+    }
     List<Column> columns = elements.columns();
     List<ColumnDefault> defaults = new ArrayList<>(relation.defaults());
     for (int column = relation.columns().size(); column < columns.size(); column++) {
@@ -92,7 +95,6 @@ final class AlterBinder {
           false,
           List.copyOf(defaults));
     }
-    elements.checkForSource();
     return ((Relation.Source) relation).widened(columns, List.copyOf(defaults));
   }
 }

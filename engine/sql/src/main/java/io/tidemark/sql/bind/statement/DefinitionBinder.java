@@ -94,7 +94,7 @@ final class DefinitionBinder {
 
   private static Relation source(CreateSourceContext create, Binding binding) {
     TableElements elements = new TableElements(create.tableElements(), binding);
-    elements.checkForSource();
+    elements.fitToSource();
     Map<String, String> options = new LinkedHashMap<>(Options.of(create.withOptions()));
     if (options.containsKey("key_column")
         || elements.primaryKey().stream()

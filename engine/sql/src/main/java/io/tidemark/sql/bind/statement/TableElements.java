@@ -108,8 +108,10 @@ final class TableElements {
     if (values.size() > 1) {
       throw Errors.syntax("multiple default values specified for column \"" + name + "\"");
     }
-    values.forEach(
-        value -> defaults.add(new ColumnDefault(columns.size() - 1, defaultOf(value), null)));
+    for (ExpressionContext written : values) {
+      Expr value = binding.inputs().withOpenZone(() -> defaultOf(written));
+      defaults.add(new ColumnDefault(columns.size() - 1, value, null));
+    }
   }
 
   private Expr defaultOf(ExpressionContext written) {
@@ -129,11 +131,17 @@ final class TableElements {
                     && !SessionFunctions.isImmutable(call.function())))) {
       throw SqlException.unsupported("a DEFAULT that depends on anything but now()");
     }
-    return ConstantFolding.fold(binding.typing().assign(value, columns.getLast()));
+    Expr assigned = binding.typing().assign(value, columns.getLast());
+    return Exprs.anyMatch(assigned, ColumnDefault.ZONE::equals)
+        ? assigned
+        : ConstantFolding.fold(assigned);
   }
 
-  /** Refuses what only tables can have. */
-  void checkForSource() {
+  /** Refuses what only tables can have. No session writes a source, so this one's zone holds. */
+  void fitToSource() {
+    defaults.replaceAll(each ->
+        new ColumnDefault(
+            each.column(), ConstantFolding.fold(each.valueIn(binding.inputs().zone())), null));
     if (!primaryKey.containsAll(notNull)) {
       throw SqlException.unsupported("NOT NULL on a column of a source");
     }

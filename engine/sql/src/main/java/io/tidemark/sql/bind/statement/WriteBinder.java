@@ -129,7 +129,7 @@ final class WriteBinder {
     }
     List<Expr> row = new ArrayList<>();
     IntStream.range(0, table.columns().size())
-        .forEach(column -> row.add(ColumnDefault.of(table, column)));
+        .forEach(column -> row.add(ColumnDefault.of(table, column, binding.inputs().zone())));
     for (int i = 0; i < values.size(); i++) {
       int position = positions.get(i);
       row.set(position, assigned(values.get(i), table, position));
@@ -139,7 +139,7 @@ final class WriteBinder {
 
   private Expr assigned(Expr value, Relation.Table table, int column) {
     return value.equals(DEFAULT)
-        ? ColumnDefault.of(table, column)
+        ? ColumnDefault.of(table, column, binding.inputs().zone())
         : binding.typing().assign(value, table.columns().get(column));
   }
 
