@@ -416,7 +416,8 @@ public final class ClusterState {
   }
 
   private Reply settle(CommitLogRecord.Submitted request, Outcome outcome) {
-    // A look-up can run again. Its answer holds a catalog, and receipts pile up behind a long build.
+    // A look-up can run again. Its answer holds a catalog, and receipts pile up behind a long
+    // build.
     if (request.command() instanceof Command.FindPinned) {
       return new Reply(request.gateway(), new ToGateway.Settled(request.id(), outcome));
     }

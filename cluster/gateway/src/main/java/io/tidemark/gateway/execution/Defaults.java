@@ -37,7 +37,8 @@ final class Defaults {
             : new ColumnDefault(
                 each.column(),
                 each.value(),
-                literal(table.types().get(each.column()), valueOf(each.valueIn(zone), timeMicros))));
+                literal(
+                    table.types().get(each.column()), valueOf(each.valueIn(zone), timeMicros))));
     return new Statement.AddColumns(
         new Relation.Table(
             table.id(),

@@ -10,7 +10,9 @@ final class Definitions {
 
   static Execution start(Session session, Planning planning, Statement.Ddl bound, boolean last) {
     Writes.checkWritable(session);
-    Statement.Ddl ddl = Defaults.filledIn(bound, planning.snapshot().timeMicros(), session.variables().current().zone());
+    Statement.Ddl ddl =
+        Defaults.filledIn(
+            bound, planning.snapshot().timeMicros(), session.variables().current().zone());
     if (last && !session.inBlock() && session.transaction().isUnchanged()) {
       planning.close();
       return Pending.after(

@@ -72,7 +72,9 @@ final class Writes {
                 copy.columns(),
                 session.variables().current().zone(),
                 rows -> writes.insert(table, rows))
-            .withDefaults(Defaults.of(table, planning.snapshot().timeMicros(), session.variables().current().zone())),
+            .withDefaults(
+                Defaults.of(
+                    table, planning.snapshot().timeMicros(), session.variables().current().zone())),
         writes::room);
   }
 

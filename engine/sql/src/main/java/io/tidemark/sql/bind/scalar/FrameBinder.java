@@ -99,6 +99,9 @@ final class FrameBinder {
               .formatted(TypeNames.of(given.type()), TypeNames.of(key.type())));
     }
     Expr offset = checked(typing.implicit(given, offsetType));
+    if (offsetType.equals(SqlType.NUMERIC) || offsetType.equals(SqlType.DOUBLE)) {
+      offset = finite(offset);
+    }
     // A limit beyond the integers' range is no error.
     Expr wide = offsetType.equals(SqlType.BIGINT) ? typing.implicit(key, SqlType.NUMERIC) : key;
     Expr limit = typing.call(precedes == order.getFirst().descending() ? "+" : "-", wide, offset);
@@ -110,6 +113,15 @@ final class FrameBinder {
         List.of(typing.call(">=", offset, ExpressionBinder.quoted("0")), Exprs.isNotNull(offset)),
         List.of(offset, failure(SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "negative", offset)),
         failure(SqlState.NULL_VALUE_NOT_ALLOWED, "null", offset),
+        offset.type());
+  }
+
+  /** An infinite key less an infinite offset would be NaN, which sorts after everything. */
+  private Expr finite(Expr offset) {
+    return new Expr.Case(
+        List.of(typing.call("<", offset, ExpressionBinder.quoted("Infinity"))),
+        List.of(offset),
+        failure(SqlState.FEATURE_NOT_SUPPORTED, "infinite or NaN", offset),
         offset.type());
   }
 
