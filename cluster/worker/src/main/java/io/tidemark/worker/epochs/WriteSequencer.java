@@ -185,7 +185,7 @@ final class WriteSequencer {
       RelationId build = write.build();
       if (build != null && target.catalog().buildOf(build).filter(Build::awaitsWrites).isEmpty()) {
         return new Outcome.Failed(
-            SqlState.SERIALIZATION_FAILURE,
+            SqlState.CANNOT_CONNECT_NOW,
             "the transaction was given up before its writes came, and had no effect; try again");
       }
       try {

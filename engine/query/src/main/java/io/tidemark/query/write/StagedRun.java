@@ -41,7 +41,7 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
     if (build != null && target.catalog().buildOf(build).filter(Build::awaitsWrites).isEmpty()) {
       fail(
           new SqlException(
-              SqlState.SERIALIZATION_FAILURE,
+              SqlState.CANNOT_CONNECT_NOW,
               "the transaction was given up before its writes ended, and had no effect; try again"));
     }
     for (boolean room = true; ; ) {
