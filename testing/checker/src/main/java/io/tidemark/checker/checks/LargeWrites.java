@@ -2,9 +2,12 @@ package io.tidemark.checker.checks;
 
 import io.tidemark.checker.history.Call;
 import io.tidemark.checker.history.Entry.LargeWrite;
+import io.tidemark.checker.history.Entry.NewVersion;
 import io.tidemark.checker.history.Entry.Read;
+import io.tidemark.checker.history.Entry.Swap;
 import io.tidemark.checker.history.History;
 import io.tidemark.checker.model.Bulk;
+import io.tidemark.checker.schema.Migration;
 import io.tidemark.checker.schema.Query;
 import io.tidemark.checker.schema.Reload;
 import io.tidemark.checker.schema.Schema;
@@ -12,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Checks the table that is reloaded over several epochs, with its index and its view. */
 final class LargeWrites {
@@ -56,22 +60,26 @@ final class LargeWrites {
     }
   }
 
-  /** Returns whether the read is of the large table, and a write to it may have been under way. */
+  /** Returns whether a large write to a table that the read needs may have been under way. */
   static boolean mayHoldUp(Read read, History history) {
-    return Arrays.asList(Query.reloaded()).contains(read.query())
-        && history
-            .all(LargeWrite.class)
-            .anyMatch(write -> {
-              Call call = write.call();
-              return call.start() <= read.call().end()
-                  && (read.since() <= call.end()
-                      || (call.outcomeUnknown() && !isOverBy(read.since(), write, history)));
-            });
+    Stream<? extends NewVersion> writes = Stream.empty();
+    if (Arrays.asList(Query.reloaded()).contains(read.query())) {
+      writes = history.all(LargeWrite.class);
+    } else if (read.query() == Query.CURRENT) {
+      writes =
+          history.all(Swap.class).filter(swap -> Migration.rowsOf(swap.version()) >= Reload.ROWS);
+    }
+    return writes.anyMatch(write -> {
+      Call call = write.call();
+      return call.start() <= read.call().end()
+          && (read.since() <= call.end()
+              || (call.outcomeUnknown() && !isOverBy(read.since(), write, history)));
+    });
   }
 
-  private static boolean isOverBy(long time, LargeWrite write, History history) {
+  private static boolean isOverBy(long time, NewVersion write, History history) {
     return history
-        .all(LargeWrite.class)
+        .all(write.getClass())
         .anyMatch(later ->
             later.version() > write.version()
                 && later.call().succeeded()
