@@ -1,11 +1,11 @@
 # The fault checker
 
-## The problem
+**Problem.** The simulation runs each node on one thread, with a fake disk and network. It cannot see races
+between threads, the gateway's protocol or real Kafka.
 
-The simulation runs each node on one thread, with a fake disk and network. It cannot see races
-between threads, the gateway's protocol or real Kafka. The checker was written from the documents
-alone, by a model that had not written or read the engine. The engine was opened only afterwards, to
-plant bugs. [Testing](../docs/testing.md) lists the promises that it checks, and those it does not.
+**Today.** A checker records what clients of real processes send and get while nodes fail, and compares the record with its own
+computation. It was written from the documents alone, by a model that had not written or read the engine. The engine was opened only
+afterwards, to plant bugs and to find causes. [Testing](../docs/testing.md) lists the promises that it checks, those that it does not, and the latest results.
 
 ## Choices
 
@@ -59,8 +59,7 @@ What they found in the engine:
 ## Replacements, upserts, subscriptions and changes of nodes
 
 These checks came later, again from the documents alone. Each has a written history that breaks it
-in the checker's tests; no bug was planted in the engine for them. Runs before the final ones in
-[Testing](../docs/testing.md#results):
+in the checker's tests; no bug was planted in the engine for them. These runs came before those of release 0.1.0:
 
 | commit | cluster | faults | events a second | answers | time limits |
 | --- | --- | --- | --- | --- | --- |
@@ -115,7 +114,7 @@ missed time limits.** Each ran once. On one machine, the nodes share its cores w
     check local --seed 7004 --nodes 4 --rate 15000 --keys 300000 --memory 300m --faults 8 \
       --kinds kill,kill-all,old-disk,damage-file,wipe-disk,replace-in-trouble,two-at-once,kill-for-long
 
-The first two runs had each of the [30 kinds](../docs/testing.md#the-faults) once, with a `restart` for each node. Their slowest return to
+The first two runs had each of the [30 kinds](../docs/testing.md) once, with a `restart` for each node. Their slowest return to
 health took 31 s, after `kill-all`. The five machines had two power cuts of one and two of all, two partitions and
 a one-way one, packet loss, a slow disk, a full disk, and a coordinator's machine destroyed and replaced by an empty one.
 
@@ -178,6 +177,54 @@ a partition, a one-way partition, one node cut off from Kafka and the clients, a
 
 A trial of the new clients on three shared cores (seed 8000, 3 faults, 16,792 requests) had right answers and missed the recovery limit.
 
+## Large writes, DDL in transactions and rights
+
+The option `--changes` added these clients, again from the documents. As with replacements, every row names its version, and the
+version fixes the rest of the row. Each write sets the whole table, so one of unknown outcome can land late without making the
+right answer ambiguous. It is an option so that the suite's own run keeps its load and its time.
+
+These runs came before the ones in [Testing](../docs/testing.md). Each ran once. On one machine, three nodes shared 6 cores with Kafka and the
+clients, and builds ran beside them.
+
+| Seed | Commit | Events a second | Faults | Events | Requests | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9002 | acf44c61 | 3,000 | 10 | 0.5 million | 120,813 | **228 wrong answers from new views** |
+| 9003 | acf44c61 with the fix of 5f3302c5 | 5,000 | 26 | 3.4 million | 359,500 | **Commits stopped for good.** Tables also trailed by up to 2.5 s after two faults and during a `drain`. |
+| 9004 | 3880ef9a | 3,000 | 16 | 0.7 million | 123,697 | Every promise kept |
+| 9005 | 19fc33c1 | 3,000 | 12 | 1.1 million | 205,829 | **One wrong error code**, and one false alarm |
+| 9006 | 19fc33c1, nodes of 512 MB | 250,000 | 5 | 33.4 million | 64,769 | Every promise kept |
+| 4 machines | 19fc33c1 | 10,000 | 3 | 4.3 million | 302,653 | 135 of 45,294 reads trailed by up to 2.5 s after power cuts, and `max_staleness` refused 18. |
+
+    check local --changes --writers 1 --seed 9002 --rate 3000 --keys 2000 --memory 2g --faults 10 \
+      --kinds kill,kill-leader,pause,isolate-leader,kill-all,wipe-disk,old-disk,two-at-once,deafen,flap
+    check local --changes --writers 1 --seed 9003 --rate 5000 --keys 2000 --memory 2g --faults 24
+    check local --changes --writers 1 --seed 9004 --rate 3000 --keys 2000 --memory 2g --faults 16 \
+      --kinds kill,kill-leader,pause,pause-leader,isolate-leader,mute,deafen,flap,two-at-once,kill-all
+    check local --changes --writers 1 --seed 9005 --rate 3000 --keys 2000 --memory 1g --faults 12 \
+      --kinds replace,replace-dead,set-coordinators,set-coordinators-in-trouble,join-in-trouble,drain-in-trouble,old-disk,damage-file,forgetful-majority,clock,kill-for-long,join
+    check local --changes --writers 1 --seed 9006 --rate 250000 --keys 5000 --memory 512m --faults 5 \
+      --kinds kill,kill-leader,pause,isolate-leader,wipe-disk
+    check record --changes --writers 1 --seconds 400 --rate 10000 --keys 5000
+
+A first trial on two cores (seed 9001) needed 41 and 54 s to recover from its two faults, and was stopped unchecked.
+
+- **A transaction's commit published another session's view before it had its history.** Two new views lacked 18% and over 80% of their
+  events for good, and their `CREATE` never returned. No fault was needed. The commit runs its statements again from the transaction's first
+  id, and after a statement that added nothing, it took the build with the next id for its own. The simulation missed it because its
+  transactions always end with a `CREATE`. 5f3302c5 fixes it, with a case in `FirstViewTest`.
+- **A planned `replace_node` left the coordinators unable to commit**, for the 146 s until the run ended. MicroRaft keeps a tenth of its
+  snapshot interval in entries behind each snapshot. If it has loaded a snapshot within that tenth, it counts entries that it never had.
+  Here the new coordinators began at entry 10,749, and the next snapshot came at 10,752. The leader then failed on the follower that was
+  three entries behind, before it had sent the others their heartbeats. The consensus tests use an interval of 16, of which a tenth is one
+  entry, so they could not meet it. 3880ef9a cuts the log again after such a snapshot, through one private method, since no public one can.
+- **A transaction with DDL failed with `40001` although it met no conflict.** The leader had given it up while its gateway was cut off.
+  Since 6d430aec the code is `57P03`.
+- The false alarm was a documented `57P03`, in a transaction that began while a large swap held its second table. a341f000 allows that, and only
+  while such a swap may be under way.
+
+During seed 9002, six backups were taken by hand, at pinned epochs. One failed because its gateway was killed. The other five, of which two ran
+while a node was down, were restored into clusters of one node. All 18 tables of each had the checksum that the pin had shown.
+
 ## Wrong guesses
 
 - That `max_staleness` covers any query. It does not apply to one that reads only system tables, so
@@ -189,3 +236,4 @@ A trial of the new clients on three shared cores (seed 8000, 3 faults, 16,792 re
 - That a client notices a power cut. Writers waited 60 s on connections that nobody had closed,
   which looked like gateways that took no writes. They now use TCP keepalive; the limit stayed.
 - That a stall belongs to the fault before it. It then counted the next fault's too.
+- That the half-built view came from the faults or from `ADD COLUMN`, which were both near it. The epoch at which it appeared was that of a swap's commit.
