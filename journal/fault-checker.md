@@ -225,6 +225,30 @@ A first trial on two cores (seed 9001) needed 41 and 54 s to recover from its tw
 During seed 9002, six backups were taken by hand, at pinned epochs. One failed because its gateway was killed. The other five, of which two ran
 while a node was down, were restored into clusters of one node. All 18 tables of each had the checksum that the pin had shown.
 
+## The runs on a341f000
+
+[Testing](../docs/testing.md) has their results. In its order:
+
+    check local --changes --seed 9101 --rate 20000 --keys 5000 --memory 4g --faults 20 \
+      --kinds kill,kill-leader,kill-all,kill-for-long,pause,pause-leader,isolate,isolate-leader,mute,deafen,cut-link,flap,slow-network,wipe-disk,old-disk,damage-file,restart-broker,two-at-once,forgetful-majority
+    check local --changes --writers 1 --seed 9102 --rate 5000 --keys 2000 --memory 2g --faults 10 \
+      --kinds rolling-restart,join,drain,replace,replace-dead,set-coordinators,join-in-trouble,drain-in-trouble,replace-in-trouble,set-coordinators-in-trouble
+    check local --changes --writers 1 --seed 9103 --rate 500000 --keys 5000 --memory 1g --faults 6 \
+      --kinds kill,kill-leader,pause,isolate-leader,wipe-disk,kill-all
+    check local --changes --writers 1 --seed 9104 --nodes 5 --grouped-from 4 --lulls --rate 3000 --keys 2000 --memory 2g --faults 10 \
+      --kinds clock,clock,kill,kill-leader,pause-leader,deafen,old-disk,two-at-once,cut-link,kill-all
+    check record --changes --writers 1 --seconds 480 --rate 10000 --keys 5000
+    check local --changes --writers 1 --seed 9105 --rate 300000 --keys 2000 --memory 1g --faults 3 --kinds kill-leader,pause,isolate-leader
+
+The four machines had `--memory 4g` and 32 shards. Kafka and the clients had a machine each. The same machines had kept freshness for five minutes
+without faults on 19fc33c1. Backfills read more history as a run goes on, so the two runs cannot tell that from a lasting effect of the faults.
+
+With `--lulls`, the check of recovery can fail although a gateway was fresh, because no client asks during a lull and the next fault does not
+wait for one to. Seed 9104 may be such a case: the cluster called itself healthy 17 s after the restart. It is counted as a miss.
+
+The last long run of the simulation was on 9246a55, before it had faults of membership. Seeds 0 to 10,009 all passed, with 153,255
+faults, 3.6 million epochs read in full and 1.3 million confirmed inserts.
+
 ## Wrong guesses
 
 - That `max_staleness` covers any query. It does not apply to one that reads only system tables, so
