@@ -218,7 +218,7 @@ A first trial on two cores (seed 9001) needed 41 and 54 s to recover from its tw
   three entries behind, before it had sent the others their heartbeats. The consensus tests use an interval of 16, of which a tenth is one
   entry, so they could not meet it. 3880ef9a cuts the log again after such a snapshot, through one private method, since no public one can.
 - **A transaction with DDL failed with `40001` although it met no conflict.** The leader had given it up while its gateway was cut off.
-  Since 6d430aec the code is `57P03`.
+  Since 6d430aec the code is `57P03`. No test asserts that, and the repeat of seed 9005 gave up no transaction.
 - The false alarm was a documented `57P03`, in a transaction that began while a large swap held its second table. a341f000 allows that, and only
   while such a swap may be under way.
 
@@ -227,7 +227,8 @@ while a node was down, were restored into clusters of one node. All 18 tables of
 
 ## The runs on a341f000
 
-[Testing](../docs/testing.md) has their results. In its order:
+[Testing](../docs/testing.md) has their results. Its two mixed runs are the commands of seeds 9002 and 9005 above, run again after the fixes. These are
+the others, in its order:
 
     check local --changes --seed 9101 --rate 20000 --keys 5000 --memory 4g --faults 20 \
       --kinds kill,kill-leader,kill-all,kill-for-long,pause,pause-leader,isolate,isolate-leader,mute,deafen,cut-link,flap,slow-network,wipe-disk,old-disk,damage-file,restart-broker,two-at-once,forgetful-majority
