@@ -108,8 +108,29 @@ at the median, with all queries answered.
 
 ## Where the halving stands
 
-The next goal was half of release 0.1.0's CPU time for each event. Commit 0da04814 and the release ran three times each with clients that
-retry. The release answered almost no queries there, so its CPU time covers less work. For a fairer pair, each ran once more at the full
+The next goal was half of release 0.1.0's CPU time for each event. These runs had the full load on 8 cores of an EPYC of family 25, for 20 s after 40 s of warm-up,
+with clients that retry.
+
+Commit 0da04814 and release 0.1.0 (`--node-build`) ran in turn, three times each, with new seeds. Every table was right in every run, at 29 to 30
+million rows. The host was short of CPUs in the release's first run and in the third of 0da04814.
+
+| | 0da04814 | release 0.1.0 |
+| --- | --- | --- |
+| ready after, s | 22, 23, 23 | 8, 7, 7 |
+| fresh after, s of load (goal: 10) | **23, 19, 54** | never |
+| million events a second | 2.50, 2.51, 2.55 | 1.22, 2.65, 2.41 |
+| queries answered a second | all 50,000 | 0, 0, 95 |
+| refusals since the start | none | 3.6, 4.8, 4.2 million |
+| freshness p50, ms | 232, 183, 898 | 43,199, 17,455, 18,319 |
+| freshness p99, ms | **680, 491, 2,037** | 47,039, 19,647, 19,727 |
+| latency p50, ms | 2.4, 2.2, 3.3 | missed |
+| latency p99, ms | **25, 22, 93** | missed |
+| latency p99.9, ms (goal: 10) | **59, 32, 164** | missed |
+| slowest audit, s | **2.9, 2.3, 3.6** | 9.2, none ran, none ran |
+| CPU seconds per million events | 3.01, 2.90, 3.05 | 6.40, 2.96, 3.27 |
+| memory at most, GiB | 14.8, 14.7, 15.1 | 11.4, 14.0, 13.9 |
+
+The release answered almost no queries there, so its CPU time covers less work. For a fairer pair, each ran once more at the full
 load on 8 cores of an otherwise idle EPYC of family 26, where a random read of 1 GiB took 445 to 598 ns. The release had its own best
 conditions: root, no retries, and 55 s of warm-up instead of 40.
 
@@ -121,3 +142,5 @@ conditions: root, no retries, and 55 s of warm-up instead of 40.
 Both answered every query in the measured seconds, and all answers were right. That is 0.84 of the release's CPU time in one pair, against a goal of
 0.5. The parts had promised more: 0.54 to 0.63 for the write path, and 0.87 for a query. What shorter epochs, two more stages and the new reader
 give back was [profiled later](main-job-cpu.md).
+
+[Performance](../docs/performance.md) has the runs after that profile's changes, which took 0.60 of the release's CPU time.

@@ -117,3 +117,12 @@ All gains here are estimates from the first column, as a share of the whole job 
 - I expected the collector's barriers, or the reduced inlining, to cost the lanes several percent. Neither costs one.
 - I expected the fixed cost of an epoch to lie in the 768 replicas. Most of it was the Kafka client, at about 0.8 ms a fetch on this machine.
 - The first warm-up with a stand-in broker made the job slower. The scratch nodes' readers outlived them and went on calling it.
+
+## Beside the dashboards
+
+The full load with `--dashboards 8000` fills 8 cores. One node of such a run was profiled for 15 s, on a busy EPYC of family 26 that took in 2.77 million
+events a second at 2.82 CPU seconds per million while it caught up. Lanes had 58% of the samples and the gateway 24%.
+
+The dashboards' queries are not the main cost. Their ordered tables are: 10% of all samples put new keys into ordered indexes (`KeyIndex.put`), and 4% take them out.
+The likely source is the index of sellers by units, where every change of a seller is one deletion and one insertion, on three replicas. Followers' work, which is a seventh of the
+main job alone, is 28% here. The next design to try is an index that sorts each epoch's changes before it applies them, so that neighbouring keys share a search. It is not built.

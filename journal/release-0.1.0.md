@@ -131,3 +131,43 @@ cores serves queries on one thread, so with 12 clients PostgreSQL answers more p
 | ratio | 1.24 | 0.90 | 1.03 | 1.04 | 1.54 | 1.56 | 1.52 | 1.03 | 0.93 |
 
 All but the first two of these are from commit 119ca9d, before scans became cheaper.
+
+## Against Flink
+
+Both engines work through one backlog in Kafka, on the same cores and with no queries. Figures are thousands of events per
+CPU second. Tidemark keeps three fsynced copies, and all its tables were checked and right. Flink 2.2 has the best
+[tuning that we found](flink-peer.md), is told to checkpoint every second, and discards its output.
+Commit 53abfc1, with new seeds, on a 32-core AMD EPYC virtual machine that ran two or four of these comparisons at a time.
+
+| job | Tidemark | Flink | ratio | goal |
+| --- | --- | --- | --- | --- |
+| Main job, 30 million events, 8 cores | 306, 549, 444 | 77, 93, 79 | **3.96**, 5.89, 5.64 | 4 |
+| Back office, 8 million events, 8 cores | 100, 199, 118 | 22, 27, 22 | 4.61, 7.35, 5.36 | 3 |
+| Back office, 100 million events, 5 cores, 10 GiB a node, on a busy machine | 174 | not run | | 3 |
+| Nexmark queries that aggregate or rank, 4 cores, geometric mean | | | **2.94** | 3 |
+
+Flink's back office fills a heap of 15 GiB before 20 million events. On RocksDB it did not finish 5 million in four minutes.
+
+| Nexmark, one run each | q4 | q5 | q6 | q7 | q8 | q9 | q11 | q15 | q16 | q17 | q18 | q19 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Tidemark | 496 | 544 | 412 | 1,451 | 280 | 184 | 663 | 1,014 | 351 | 1,080 | 428 | 342 |
+| Flink | 117 | 229 | 113 | 173 | 150 | 97 | 177 | 383 | 160 | 325 | 183 | 151 |
+| ratio | 4.24 | 2.37 | 3.65 | 8.40 | 1.87 | 1.90 | 3.74 | 2.65 | 2.19 | 3.33 | 2.34 | 2.27 |
+
+Three processes take longer to compile their code than one. With 15 seconds of warm-up instead of 30, the mean was 2.27 and
+the lowest ratio 1.12. The other queries ran only that way, at commit c11ff42, against Flink with its state on the heap. q12
+[is left out](../examples/nexmark/views.sql).
+
+| Nexmark, one run each | q0 | q1 | q2 | q3 | q10 | q13 | q14 | q20 | q21 | q22 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Tidemark | 317 | 303 | 801 | 183 | 302 | 230 | 507 | 101 | 416 | 442 |
+| Flink | 488 | 418 | 497 | 132 | 427 | 85 | 434 | 96 | 340 | 337 |
+| ratio | 0.65 | 0.72 | 1.61 | 1.39 | 0.71 | 2.71 | 1.17 | 1.05 | 1.22 | 1.31 |
+
+```sh
+bin/tidemark bench flink --events 30000000 --engine-cores 8 --warmup 15
+bin/tidemark bench backoffice --events 8000000 --keys 1600000 --engine-cores 8 --warmup 15 --flink
+bin/tidemark bench backoffice --engine-cores 5 --memory 10g
+# One query in each run. q8, q11 and q15 add --tuning state=heap, and q8 --events 50000000.
+bin/tidemark bench nexmark --engine-cores 4 --warmup 30 --flink --queries q4
+```
