@@ -171,3 +171,20 @@ bin/tidemark bench backoffice --engine-cores 5 --memory 10g
 # One query in each run. q8, q11 and q15 add --tuning state=heap, and q8 --events 50000000.
 bin/tidemark bench nexmark --engine-cores 4 --warmup 30 --flink --queries q4
 ```
+
+## Subscriptions
+
+`bin/tidemark bench dashboards --engine-cores 4 --memory 4g --seconds 6` runs the main job at 100,000 events a second on three
+nodes, and checks every subscriber's final result against a query. On 4 cores of a busy AMD EPYC virtual machine, in three runs, with no subscriber wrong or cut off:
+
+| subscribers | changes sent a second | further cores, all nodes | behind a polling query: p50, p99 |
+| --- | --- | --- | --- |
+| 8,000 of the leaderboard | 1.47 to 1.53 million | 0.33 to 0.43 | 10 to 11, 61 to 69 ms |
+| 8,000, each of another busy seller's dashboard | 20,000 to 24,000 | 1.03 to 1.10 | 18 to 21, 66 to 76 ms |
+| 1 of all of `seller_revenue` | 39,000 to 40,000 | 0.25 to 0.37 | 16 to 22, 25 to 56 ms |
+
+Subscribers were not measured at the main job's full rate.
+
+## The catalog
+
+With 500 tables of 21 columns, reading all of `information_schema.columns` through psql took 47 ms, and 97 ms the first time, on a busy 32-core AMD EPYC machine.

@@ -63,3 +63,13 @@ outer keys first for every subquery would compute the outer query twice, and any
 
 We expected views to show a deleted row's form of a key, such as `1.0` when only `1.000` is left. They
 do not. The random views ignore trailing zeros, so `TypedViewsTest` checks exact text for 13 types.
+
+## The longest run
+
+This run was made at commit 66a1fa1.
+
+| check | size | result |
+| --- | --- | --- |
+| `RandomViewsTest`, `-DfirstSeed=1000 -Dseeds=400` | 10,000 random views, compared after every step of random writes, kills and restarts | None differed. Two were refused as too complex. |
+| `SqlLogicTest`, `-DrandomFiles=12` | sqllogictest's `select1` to `select3`, 5,413 cases | All pass. |
+| The same run | 12 files of each of its four random suites, 445,592 cases | 99.995% pass. The other 22 differ from the file as PostgreSQL does. |
