@@ -143,4 +143,21 @@ Both answered every query in the measured seconds, and all answers were right. T
 0.5. The parts had promised more: 0.54 to 0.63 for the write path, and 0.87 for a query. What shorter epochs, two more stages and the new reader
 give back was [profiled later](main-job-cpu.md).
 
-[Performance](../docs/performance.md) has the runs after that profile's changes, which took 0.60 of the release's CPU time.
+[Performance](../docs/performance.md) has the runs after that profile's changes, which took 0.81 of the release's CPU time.
+
+### A series on a disturbed host
+
+Commit acf44c61 and the release ran in turn with the manual's command. The host was short of CPUs during the second run of each, and less so during the release's third.
+
+| | acf44c61 | release 0.1.0 |
+| --- | --- | --- |
+| CPU seconds per million events | 2.67, 3.07, 2.43 | 4.43, 24.14, 3.82 |
+| Million events a second | 2.51, 2.33, 2.50 | 1.77, 0.20, 2.04 |
+| Thousand queries a second | 50, 50, 50 | 50, 2, 15 |
+| Fresh after, s | 9, never, 7 | never |
+| Freshness p99, ms | 349, 5,039, 310 | over 25,000 |
+| Queries' p99, ms | 6.4, 26, 6.5 | 90, missed, missed |
+
+The ratio of the medians is 0.60, and we were about to publish it. A second series on a quiet host gave 0.81. This build's cost hardly moves between series, while the release's
+ranges from 3.3 to 5.2 on quiet hosts. The freshness p99 rose from series to series: 310 to 349 ms here, 407 to 430 at f8721752, and 549 to 694 at 53718105. Each had another
+machine and the commits were not run in turn, so a regression from the fixes between them is neither shown nor ruled out.
