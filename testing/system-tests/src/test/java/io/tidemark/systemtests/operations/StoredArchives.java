@@ -28,8 +28,9 @@ final class StoredArchives {
 
   static void pack(Path dir, Path archive, String... others) throws IOException {
     Files.createDirectories(archive.toAbsolutePath().getParent());
-    ProcessBuilder tar =
-        new ProcessBuilder("tar", "-czSf", archive.toString(), "-C", dir.toString(), "backup");
+    ProcessBuilder tar = new ProcessBuilder("tar", "-czSf", archive.toString(), "-C", dir.toString());
+    // The ballast for a full disk is many megabytes of noise, and a node writes it again.
+    tar.command().addAll(List.of("--exclude=reserve", "backup"));
     Stream.of("cluster.json", "node1", "node2", "node3")
         .forEach(name -> tar.command().add("cluster/" + name));
     tar.command().addAll(List.of(others));
