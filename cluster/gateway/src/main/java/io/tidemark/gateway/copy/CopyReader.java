@@ -52,7 +52,7 @@ public final class CopyReader {
   /**
    * Makes a reader.
    *
-   * @param columns the table's columns that the data holds; the others become NULL
+   * @param columns the table's columns that the data holds; the others get their defaults
    */
   public CopyReader(
       CopyOptions options,
@@ -70,7 +70,7 @@ public final class CopyReader {
     vectors = Batch.vectorsOf(table.types());
   }
 
-  /** Gives each of the table's columns the value that it gets in place of that NULL. */
+  /** Takes a value for each of the table's columns, which it gets if the data does not hold it. */
   public CopyReader withDefaults(List<Vector> values) {
     defaults = values;
     return this;
@@ -207,8 +207,10 @@ public final class CopyReader {
     int i = 0;
     try {
       for (; i < fields.size; i++) {
-        if (!fields.isNull(i)) {
-          Vector into = vectors[columns.get(i)];
+        Vector into = vectors[columns.get(i)];
+        if (fields.isNull(i)) {
+          into.addNull();
+        } else {
           TextFormat.parse(
               column(i).type(), fields.data, fields.starts[i], fields.lengths[i], zone, into);
         }

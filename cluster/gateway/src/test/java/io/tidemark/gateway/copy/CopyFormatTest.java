@@ -43,6 +43,18 @@ class CopyFormatTest {
   }
 
   @Test
+  void onlyColumnsOutsideTheListGetTheirDefaults() {
+    Vector fallback = TextFormat.parse(SqlType.TEXT, "default");
+    List<String> values = new ArrayList<>();
+    CopyReader reader =
+        new CopyReader(CopyOptions.of(TEXT), TABLE, List.of(1), Zone.UTC, addingTo(values))
+            .withDefaults(List.of(fallback, fallback));
+    reader.read("\\N\nx\n".getBytes(StandardCharsets.UTF_8));
+    reader.finish();
+    assertThat(values).containsExactly("default", null, "default", "x");
+  }
+
+  @Test
   void namesTheLineThatIsWrong() {
     assertThatThrownBy(() -> read(CSV, "x,y\nc\n"))
         .hasMessage("missing data for column \"b\": the line has 1 of 2 fields (COPY t, line 2)");
@@ -136,18 +148,20 @@ class CopyFormatTest {
   /** Feeds the data one byte at a time, and returns all fields row by row. */
   private static List<String> read(Map<String, String> options, String data) {
     List<String> values = new ArrayList<>();
-    Consumer<Batch> sink =
-        batch -> {
-          for (int i = 0; i < 2 * batch.size(); i++) {
-            values.add(TextFormat.format(SqlType.TEXT, batch.column(i % 2), i / 2));
-          }
-        };
     CopyReader reader =
-        new CopyReader(CopyOptions.of(options), TABLE, List.of(0, 1), Zone.UTC, sink);
+        new CopyReader(CopyOptions.of(options), TABLE, List.of(0, 1), Zone.UTC, addingTo(values));
     for (byte b : data.getBytes(StandardCharsets.UTF_8)) {
       reader.read(new byte[] {b});
     }
     reader.finish();
     return values;
+  }
+
+  private static Consumer<Batch> addingTo(List<String> values) {
+    return batch -> {
+      for (int i = 0; i < 2 * batch.size(); i++) {
+        values.add(TextFormat.format(SqlType.TEXT, batch.column(i % 2), i / 2));
+      }
+    };
   }
 }
