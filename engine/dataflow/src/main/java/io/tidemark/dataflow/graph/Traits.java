@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What is known about a stream of rows.
  *
- * @param uniqueKey columns in which no two rows are equal, or null if none are known
+ * @param uniqueKey columns in which no two rows are equal, or null if none are known. That holds
+ *     only between bursts: a row's new form may pass while its old one waits to be retracted.
  * @param retractable whether rows may have negative weights
  */
 public record Traits(

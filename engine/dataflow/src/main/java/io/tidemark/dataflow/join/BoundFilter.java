@@ -50,7 +50,7 @@ public final class BoundFilter {
 
   /**
    * Creates a filter of rows that start with their key and their value. A bound is a key and a
-   * value too, and each key has one at most. Neither value is NULL.
+   * value too, and between bursts each key has one at most. Neither value is NULL.
    *
    * @param order the columns of the key and of the value, in which the rows that pass come last
    * @param inclusive whether a value that equals its bound passes
@@ -137,12 +137,13 @@ public final class BoundFilter {
   }
 
   private void setBounds(int[] keyOfBound, Cuts[] cuts) {
-    Arrays.stream(keyOfBound).forEach(key -> cuts[key].want(null));
+
     BytesVector values = prefixes(bounds.summedRows(), boundCodec);
     for (int bound = 0; bound < values.size; bound++) {
-      if (Counts.read(bounds.summedCounts(), bound) > 0) {
-        byte[] value = values.bytes(bound);
-        cuts[keyOfBound[bound]].want(inclusive ? value : KeyRange.prefixed(value).to());
+      byte[] value = values.bytes(bound);
+      byte[] cut = inclusive ? value : KeyRange.prefixed(value).to();
+      if (cut != null) {
+        cuts[keyOfBound[bound]].want(cut, Counts.read(bounds.summedCounts(), bound));
       }
     }
   }

@@ -3,19 +3,23 @@ package io.tidemark.dataflow.join;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.types.BytesVector;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which of one key's ordered rows a {@link BoundFilter} has passed on, and which it should. Each is
- * a set of cuts, and has the rows with an odd number of cuts at or before them.
+ * Which of one key's ordered rows a {@link BoundFilter} has passed on, and which it should. It has
+ * passed the rows with an odd number of cuts at or before them, and wants those from its bound on.
  */
 final class Cuts {
   private final NavigableSet<byte[]> passed = new TreeSet<>(Arrays::compareUnsigned);
-  private final NavigableSet<byte[]> wanted = new TreeSet<>(Arrays::compareUnsigned);
+
+  /** In a burst a new bound may come before the old one goes. The last to come counts. */
+  private final List<byte[]> wanted = new ArrayList<>();
 
   /** Reads a stored value, in which each cut is whether it is wanted, its length and its bytes. */
   static Cuts decode(BytesVector values, int row) {
@@ -32,7 +36,7 @@ final class Cuts {
 
   void appendTo(BytesVector values) {
     int length = 0;
-    for (NavigableSet<byte[]> cuts : List.of(passed, wanted)) {
+    for (Collection<byte[]> cuts : List.of(passed, wanted)) {
       length += cuts.stream().mapToInt(cut -> 1 + Integer.BYTES + cut.length).sum();
     }
     ByteBuffer out = ByteBuffer.allocate(length);
@@ -45,10 +49,11 @@ final class Cuts {
     }
   }
 
-  /** Wants the rows from a cut on, or with null none. */
-  void want(byte @Nullable [] cut) {
-    wanted.clear();
-    if (cut != null) {
+  /** Adds or, with a negative weight, takes back copies of a bound. */
+  void want(byte[] cut, long weight) {
+    long copies = weight + wanted.stream().filter(other -> Arrays.equals(other, cut)).count();
+    wanted.removeIf(other -> Arrays.equals(other, cut));
+    for (long copy = 0; copy < copies; copy++) {
       wanted.add(cut);
     }
   }
@@ -64,7 +69,9 @@ final class Cuts {
   /** Returns the first range in which the two sets differ, or null if they are equal. */
   @Nullable KeyRange firstDifference() {
     NavigableSet<byte[]> differing = new TreeSet<>(passed);
-    wanted.forEach(cut -> toggle(differing, cut));
+    if (!wanted.isEmpty()) {
+      toggle(differing, wanted.getLast());
+    }
     return differing.isEmpty()
         ? null
         : new KeyRange(differing.first(), differing.higher(differing.first()));

@@ -36,7 +36,9 @@ public final class PacedUnnest {
     this.backlog = new Backlog(backlog);
     this.allowance = allowance;
     this.failures = failures;
-    changes = new JoinChanges(plan.input().types(), List.of(), true, true);
+    // A backlog has retractions first, so a row that comes and goes must cancel before it is
+    // queued.
+    changes = new JoinChanges(plan.input().types(), List.of(), true, false);
     unnester = new Unnester(plan, ExprTrees.allColumns(plan.types().size()));
     fixedBytes = Allowance.ROW_OVERHEAD_BYTES + VALUE_BYTES * plan.types().size();
   }

@@ -21,7 +21,6 @@ import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
-import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.dataflow.scratch.Lag;
@@ -47,6 +46,7 @@ import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the runner of each kind of node. */
@@ -82,16 +82,20 @@ record NodeRunners(
       case OperatorNode.Sifting node
           when node.input().placement() instanceof Distribution.Funnelled ->
           new OperatorRunner(node, new CandidateFunnel(node.topN(), node.table()));
-      case OperatorNode.Sifting node -> new OperatorRunner(node, filter(task, node));
+      case OperatorNode.Sifting node ->
+          sifting(task, node, filter -> new OperatorRunner(node, filter));
       case OperatorNode.Thresholding node ->
           new OperatorRunner(
               node,
               new SharedThreshold(node.topN(), node.table(), !task.graph().relation().building()));
       case OperatorNode.Resifting node ->
-          new OperatorRunner(node, filter(task, node.sifting())::obey);
-      case OperatorNode.Listing node -> new ListingRunner(task, node, keptRows(task, node));
+          sifting(task, node.sifting(), filter -> new OperatorRunner(node, filter::obey));
+      case OperatorNode.Listing node ->
+          overKeptRows(task, node, kept -> new ListingRunner(task, node, kept));
       case OperatorNode.Ranking node ->
-          node.hasLostRows() ? refusal(node) : ranking(node, keptRows(task, node));
+          node.hasLostRows()
+              ? refusal(node)
+              : overKeptRows(task, node, kept -> ranking(node, kept));
       case OperatorNode.Bounding node -> bounding(node);
       case OperatorNode.Unnesting node -> unnesting(task.view(), node);
       case OperatorNode.Expanding node -> expanding(node);
@@ -158,8 +162,11 @@ record NodeRunners(
     };
   }
 
-  /** Returns a ranking's input, if an aggregate of its view keeps that in order for it. */
-  private @Nullable PartitionRows keptRows(StageSchedule.Task task, OperatorNode.Top node) {
+  /** Makes a ranking with its input, if an aggregate of its view keeps that in order for it. */
+  private NodeRunner overKeptRows(
+      StageSchedule.Task task,
+      OperatorNode.Top node,
+      Function<@Nullable PartitionRows, NodeRunner> ranking) {
     Edge edge = node.input().edges().getFirst();
     return edge.origin() instanceof Edge.Upstream(int index)
             && task.graph().nodes().get(index) instanceof OperatorNode.Grouping grouping
@@ -167,8 +174,8 @@ record NodeRunners(
             && !(task.graph().relation() instanceof Relation.View view
                 && view.inheritance() != null
                 && !view.inheritance().mayShareGroups(index, task.index()))
-        ? new GroupedPartitions(rowsOf(schedule.producer(task.view(), edge).orElseThrow()), edge)
-        : null;
+        ? rereading(task.view(), edge, ranking::apply)
+        : ranking.apply(null);
   }
 
   private NodeRunner ranking(OperatorNode.Ranking node, @Nullable PartitionRows kept) {
@@ -254,24 +261,33 @@ record NodeRunners(
             turn.state());
   }
 
-  private GroupLookup lookupOf(RelationId view, Edge edge) {
-    return new GroupLookup(view, rowsOf(schedule.producer(view, edge).orElseThrow()), edge);
+  /** Makes a runner that reads the rows of an edge again. */
+  private NodeRunner rereading(RelationId view, Edge edge, Function<SentRows, NodeRunner> runner) {
+    SentRows rows = new SentRows(view, rowsOf(schedule.producer(view, edge).orElseThrow()), edge);
+    return rows.readBy(runner.apply(rows));
   }
 
   private NodeRunner join(RelationId view, OperatorNode.Joining node) {
+    int shared = node.sharedSide();
+    return shared < 0
+        ? join(view, node, Map.of())
+        : rereading(
+            view,
+            node.inputs().get(shared).edges().getFirst(),
+            rows -> join(view, node, Map.of(shared, rows)));
+  }
+
+  private NodeRunner join(
+      RelationId view, OperatorNode.Joining node, Map<Integer, JoinOperator.Lookup> shared) {
     List<SqlType> pairTypes =
         node.inputs().stream().flatMap(side -> side.types().stream()).toList();
-    GroupLookup lookup =
-        node.sharedSide() < 0
-            ? null
-            : lookupOf(view, node.inputs().get(node.sharedSide()).edges().getFirst());
     JoinOperator join =
         new JoinOperator(
             node.join(),
             node.tables().getFirst(),
             node.tables().getLast(),
             node.retracts(),
-            lookup == null ? Map.of() : Map.of(node.sharedSide(), lookup),
+            shared,
             (pairs, row, error) ->
                 errors.add(
                     view,
@@ -281,26 +297,19 @@ record NodeRunners(
     PacedJoin paced =
         new PacedJoin(
             join, node.backlog(), lagOf(node.backlog()), fanOut, shardCount, errors::addCondition);
-    return (turn, inputs, activeRoutes) -> {
-      if (lookup != null) {
-        lookup.beginTurn(turn);
-      }
-      paced.process(inputs, turn.isLast(), turn.timeMicros(), turn.state(), activeRoutes::publish);
-    };
+    return (turn, inputs, activeRoutes) ->
+        paced.process(
+            inputs, turn.isLast(), turn.timeMicros(), turn.state(), activeRoutes::publish);
   }
 
-  private CandidateFilter filter(StageSchedule.Task task, OperatorNode.Sifting node) {
-    return new CandidateFilter(node.topN(), node.table(), rescan(task, node));
-  }
-
-  private CandidateFilter.Rescan rescan(StageSchedule.Task task, OperatorNode.Sifting node) {
-    if (!(node.input().placement() instanceof Distribution.Unmoved)) {
-      return CandidateFilter.Rescan.NEVER;
-    }
-    Edge edge = node.input().edges().getFirst();
-    StoredRows stored = rowsOf(schedule.producer(task.view(), edge).orElseThrow());
-    // Rows that fail were counted when they came, so they are just left out.
-    PipelineRunner pipeline = new PipelineRunner(edge.pipeline());
-    return (state, rows) -> stored.scan(state, batch -> rows.accept(pipeline.run(batch)));
+  private NodeRunner sifting(
+      StageSchedule.Task task,
+      OperatorNode.Sifting node,
+      Function<CandidateFilter, NodeRunner> runner) {
+    Function<CandidateFilter.Rescan, NodeRunner> over =
+        rescan -> runner.apply(new CandidateFilter(node.topN(), node.table(), rescan));
+    return node.input().placement() instanceof Distribution.Unmoved
+        ? rereading(task.view(), node.input().edges().getFirst(), rows -> over.apply(rows::scanAll))
+        : over.apply(CandidateFilter.Rescan.NEVER);
   }
 }

@@ -7,10 +7,8 @@ import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
-import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +43,7 @@ record StoredRows(TableId table, RowReader reader) {
       ActiveRoutes activeRoutes) {
     return forEachPage(
         state,
+        KeyRange.ALL,
         after,
         maxBytes,
         cost,
@@ -52,19 +51,14 @@ record StoredRows(TableId table, RowReader reader) {
         (keys, values) -> activeRoutes.publish(reader, keys, values));
   }
 
-  /** Hands over the rows that hold no error. */
-  void scan(ShardReader state, Consumer<Batch> rows) {
-    forEachPage(
-        state,
-        null,
-        Long.MAX_VALUE,
-        RowCost.NONE,
-        _ -> true,
-        (keys, values) -> rows.accept(reader.read(keys, values)));
+  /** Hands over the keys and values in a range, page by page. */
+  void scan(ShardReader state, KeyRange range, BiConsumer<BytesVector, BytesVector> pages) {
+    forEachPage(state, range, null, Long.MAX_VALUE, RowCost.NONE, _ -> true, pages);
   }
 
   private byte @Nullable [] forEachPage(
       ShardReader state,
+      KeyRange range,
       byte @Nullable [] from,
       long maxBytes,
       RowCost cost,
@@ -76,10 +70,10 @@ record StoredRows(TableId table, RowReader reader) {
     byte[] after = from;
     long bytes = 0;
     do {
-      boolean more = state.scanPage(table, KeyRange.ALL, after, pageRows, keys, values);
+      boolean more = state.scanPage(table, range, after, pageRows, keys, values);
       int count = keys.size;
-      pages.accept(keys, values);
       long storedBytes = reader.bytesOf(keys, values);
+      pages.accept(keys, values);
       // A stored entry may be a chunk of many rows.
       long rows = Math.max(count, storedBytes / TYPICAL_ROW_BYTES);
       long pageBytes = Math.max(storedBytes, cost.of(rows, storedBytes) / HARMLESS_GROWTH);

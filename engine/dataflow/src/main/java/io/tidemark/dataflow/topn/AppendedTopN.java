@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.topn;
 
 import io.tidemark.dataflow.Operator;
+import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Slices;
@@ -12,6 +13,7 @@ import io.tidemark.types.BytesVector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ public final class AppendedTopN implements Operator {
   private final SortedFormat format;
   private final TopNReader leadingRows;
   private final PartitionChains partitions;
+  private final CountedRows sums;
   private final @Nullable LongLists longLists;
   private final List<Integer> prefilter = new ArrayList<>();
   private final BytesVector writtenRows = new BytesVector();
@@ -57,11 +60,12 @@ public final class AppendedTopN implements Operator {
     this.format = new SortedFormat(topN);
     this.leadingRows = new TopNReader(topN, table, format);
     this.partitions = new PartitionChains(topN);
+    this.sums = new CountedRows(topN.input().types(), List.of());
   }
 
   @Override
   public void process(List<Batch> inputs, ShardWriter state, Consumer<Batch> output) {
-    Batch input = inputs.getFirst();
+    Batch input = netted(inputs.getFirst());
     inputSize = input.size();
     if (inputSize == 0) {
       return;
@@ -84,6 +88,14 @@ public final class AppendedTopN implements Operator {
     }
     state.put(table, writtenRows, writtenCounts);
     leadingRows.emit(output);
+  }
+
+  /** New rows that are about to be retracted would otherwise beat others, and have them dropped. */
+  private Batch netted(Batch changes) {
+    return changes.weights() != null
+            && IntStream.range(0, changes.size()).anyMatch(row -> changes.weight(row) < 0)
+        ? sums.consolidate(changes)
+        : changes;
   }
 
   /** Drops, mostly after one comparison, the new rows that other new rows already beat. */

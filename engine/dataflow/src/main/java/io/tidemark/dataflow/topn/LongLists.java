@@ -129,9 +129,7 @@ public final class LongLists {
             .toArray();
     int from = 0;
     byte[] after = null;
-    PartitionRanker.Position end = PartitionRanker.Position.START;
     for (RankSummary segment : segments.load(partition, state)) {
-      end = segment.after(end);
       int to = from;
       while (to < sorted.length && Slices.compare(strings, sorted[to], segment.lastKey) <= 0) {
         to++;
@@ -143,7 +141,8 @@ public final class LongLists {
       from = to;
       after = segment.lastKey;
     }
-    PartitionRanker.Position covered = end;
+    // A retraction above may just have made room for a row after the last segment.
+    PartitionRanker.Position covered = endOf(partition, state);
     int[] tail =
         Arrays.stream(sorted, from, sorted.length)
             .filter(change ->
@@ -153,6 +152,15 @@ public final class LongLists {
     edits(tail, state).store(rows, state);
     segments.setUnfinished(partition, true, state);
     changes.clear();
+  }
+
+  /** Returns the position after a partition's last segment. */
+  private PartitionRanker.Position endOf(byte[] partition, ShardWriter state) {
+    PartitionRanker.Position end = PartitionRanker.Position.START;
+    for (RankSummary segment : segments.load(partition, state)) {
+      end = segment.after(end);
+    }
+    return end;
   }
 
   /** Some rows with their new counts, and by how much those differ from the stored ones. */
@@ -271,8 +279,7 @@ public final class LongLists {
     byte[] after = null;
     for (RankSummary segment : segments.load(partition, state)) {
       if (!looksTheSame(segment, start)) {
-        // The readers of a top-N with one place rely on never seeing two rows.
-        if (!allowance.isLeft() && (topN.limit() > 1 || topN.ranking() != Rel.Ranking.ROW_NUMBER)) {
+        if (!allowance.isLeft()) {
           return false;
         }
         read(partition, after, segment, segment.shown, -1, state);
