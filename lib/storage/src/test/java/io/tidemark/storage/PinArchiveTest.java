@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import org.junit.jupiter.api.Test;
 import static io.tidemark.storage.Rows.STOCK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,6 +61,23 @@ class PinArchiveTest extends StoreStory {
     assertThat(node.machine.disk().paths())
         .filteredOn(path -> path.endsWith(".segment"))
         .hasSize(1);
+  }
+
+  @Test
+  void noEpochOutlivesItsTablesWhileTheHorizonWaitsAtAPin() {
+    Rows.putAll(shard(), Rows.PRICES, Rows.keys(20_000), _ -> valueIn(0));
+    commit();
+    long[] pins = {commit(2).epoch()};
+    Rows.put(shard(), STOCK, "item", "12");
+    Stamp withStock = commit(pins);
+
+    for (int i = 0; i < 5; i++) {
+      Stamp head = seal().stamp();
+      node.store.retain(new Retention(head, head.epoch(), pins, STOCK::equals));
+    }
+
+    assertThat(shard().snapshot(shard().head()).tables()).containsExactly(Rows.PRICES);
+    assertThat(shard().snapshot(withStock)).isNull();
   }
 
   private Stamp rewriteAll(List<Stamp> pins) {

@@ -1,5 +1,8 @@
 package io.tidemark.storage.node;
 
+import io.tidemark.storage.TableId;
+import java.util.function.Predicate;
+import java.util.function.BiConsumer;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.Retention;
@@ -16,7 +19,7 @@ import io.tidemark.types.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.UnaryOperator;
+
 import org.jspecify.annotations.Nullable;
 
 /** A shard's state in memory, kept in step with the node's log. Safe from any thread. */
@@ -140,7 +143,7 @@ final class StoredReplica {
     boolean idle = changes == changesAtLastVisit;
     changesAtLastVisit = changes;
     if (idle) {
-      collect(retention, UnaryOperator.identity());
+      collect(retention, state::collect);
       state.repack();
     }
     return idle;
@@ -198,7 +201,7 @@ final class StoredReplica {
   }
 
   private void collectAndLog(EpochState predecessor, byte[] delta, Retention retention) {
-    collect(retention, state::nextHorizon);
+    collect(retention, state::collectGradually);
     countChange();
     log(predecessor, delta);
   }
@@ -225,11 +228,11 @@ final class StoredReplica {
   /**
    * A replica that always trails the latest commit goes by an earlier one, once it reaches that.
    */
-  private void collect(Retention latest, UnaryOperator<Horizon> limit) {
+  private void collect(Retention latest, BiConsumer<Horizon, Predicate<TableId>> collector) {
     Retention usable = holds(latest) ? latest : awaited;
     if (usable != null && holds(usable)) {
       long horizon = Math.min(usable.floor(), usable.committed().epoch());
-      state.collect(limit.apply(new Horizon(horizon, usable.pins())), usable.isDropped());
+      collector.accept(new Horizon(horizon, usable.pins()), usable.isDropped());
     }
     if (awaited == null || awaited.committed().epoch() <= state.head().stamp().epoch()) {
       awaited = latest;

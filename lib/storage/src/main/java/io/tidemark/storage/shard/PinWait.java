@@ -40,14 +40,18 @@ final class PinWait {
     return needsArchive;
   }
 
-  /** Returns how far towards the target the horizon goes now. */
-  Horizon limit(Horizon target, long rowMemory) {
+  /**
+   * Returns how far towards the target the horizon goes now.
+   *
+   * @param isNeeded whether a table cannot be freed until it gets there
+   */
+  Horizon limit(Horizon target, long rowMemory, boolean isNeeded) {
     wanted = target;
     needsArchive = false;
     if (target.pins().length == 0 || tables.isSpilled() || budget.needsEviction()) {
       return target;
     }
-    if (chain.pins().stream().anyMatch(pin -> pin.archive == null && target.keeps(pin))) {
+    if (isNeeded || chain.pins().stream().anyMatch(pin -> pin.archive == null && target.keeps(pin))) {
       return catchingUp(target);
     }
     if (target.pins()[target.pins().length - 1] < chain.horizon().number()) {

@@ -32,6 +32,7 @@ public final class ShardState {
   private volatile Size size = Size.NONE;
   private long collections;
   private boolean frozen;
+  private boolean awaitsDrop;
 
   /** Makes an empty shard at {@link Stamp#ORIGIN}. */
   public ShardState(int shard, Budget budget) {
@@ -170,10 +171,10 @@ public final class ShardState {
     }
   }
 
-  /** Returns how far towards a target the horizon should go now. It may wait at a new pin. */
-  public Horizon nextHorizon(Horizon target) {
+  /** Collects as {@link #collect} does, but the horizon may wait at a new pin or go in steps. */
+  public void collectGradually(Horizon target, Predicate<TableId> isDropped) {
     synchronized (tables) {
-      return pinWait.limit(target, size.rowMemory());
+      collect(pinWait.limit(target, size.rowMemory(), awaitsDrop), target.epoch(), isDropped);
     }
   }
 
@@ -184,16 +185,29 @@ public final class ShardState {
 
   /** Frees the versions and the tables that nobody may read any more. */
   public void collect(Horizon horizon, Predicate<TableId> isDropped) {
+    collect(horizon, horizon.epoch(), isDropped);
+  }
+
+  /**
+   * A table goes only once the horizon has reached the floor. Until then, epochs that have it can
+   * still be opened here, and would find it empty.
+   */
+  private void collect(Horizon horizon, long floor, Predicate<TableId> isDropped) {
     unlessFrozen(() -> {
       boolean collected = collector.collect(horizon);
-      for (Table table : dropping.isDue() ? tables.all() : List.<Table>of()) {
-        if (isDropped.test(table.id)) {
-          directory.dropped(table.id, chain.horizon().number());
-          tables.drop(table);
-          collected = true;
-        }
+      if (!dropping.isDue()) {
+        return collected;
       }
-      return collected;
+      List<Table> dropped = tables.all().stream().filter(each -> isDropped.test(each.id)).toList();
+      awaitsDrop = !dropped.isEmpty() && horizon.epoch() < floor;
+      if (awaitsDrop) {
+        return collected;
+      }
+      for (Table table : dropped) {
+        directory.dropped(table.id, chain.horizon().number());
+        tables.drop(table);
+      }
+      return collected || !dropped.isEmpty();
     });
   }
 

@@ -60,6 +60,11 @@ public final class Spiller {
     }
     synchronized (tables) {
       tables.endRead(tables.beginRead(checkpoint.horizon));
+      // First, since a reader of a spilled replica asks the segments for a pin that has no archive,
+      // and the new segment has left these pins out.
+      if (archive != null) {
+        state.archives.add(archive);
+      }
       SegmentStack old = tables.stack;
       SegmentStack next = old.replacing(checkpoint.mergedCount, segment);
       tables.excludingReaders(() -> {
@@ -68,9 +73,6 @@ public final class Spiller {
       });
       tables.changesOnDisk = checkpoint.horizon.changes;
       old.release();
-      if (archive != null) {
-        state.archives.add(archive);
-      }
       if (checkpoint.spills) {
         tables.all().forEach(table -> tables.replaceHistory(table, null));
       }
