@@ -22,6 +22,5 @@ public interface JointRun {
   /** Returns how many rows a run of the last call has, or {@link #UNANSWERED}. */
   int rowCount(int run);
 
-  /** Returns whether its buffers have stayed small enough to keep. */
-  boolean isLight();
+  
 }

@@ -5,41 +5,32 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Supplier;
 
-/** Operator trees that are ready to run again. Safe from any thread. */
+/**
+ * Operator trees that are ready to run again. Nothing counts their buffers while they are idle, and
+ * a node caches thousands of plans, so each is kept only until the collector finds it. Safe from
+ * any thread.
+ */
 public final class Spares<T> {
-  private static final int MAX_SPARES = 32;
-
   private final Supplier<T> factory;
-  private final Deque<T> idle = new ArrayDeque<>();
-  private final Deque<WeakReference<T>> large = new ArrayDeque<>();
+  private final Deque<WeakReference<T>> idle = new ArrayDeque<>();
 
   public Spares(Supplier<T> factory) {
     this.factory = factory;
   }
 
   public T take() {
-    T spare;
+    T spare = null;
     synchronized (idle) {
-      spare = idle.pollLast();
-      while (spare == null && !large.isEmpty()) {
-        spare = large.removeLast().get();
+      while (spare == null && !idle.isEmpty()) {
+        spare = idle.removeLast().get();
       }
     }
     return spare == null ? factory.get() : spare;
   }
 
-  /** Keeps one with large buffers only until the collector finds it. */
-  public void giveBackLarge(T spare) {
-    synchronized (idle) {
-      large.addLast(new WeakReference<>(spare));
-    }
-  }
-
   public void giveBack(T spare) {
     synchronized (idle) {
-      if (idle.size() < MAX_SPARES) {
-        idle.addLast(spare);
-      }
+      idle.addLast(new WeakReference<>(spare));
     }
   }
 }

@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 public final class PlannedQuery implements PreparedQuery {
   private final List<RelationId> reads;
   private final Map<RelationId, String> lineage = new HashMap<>();
+  
+  /** What the skipped rows that it reads come from. They can be read while their views fail. */
+  private final Map<RelationId, String> skippedLineage = new HashMap<>();
+
   private final Set<RelationId> indexes;
   private final Supplier<PlannedQuery> replanner;
   private @Nullable PlannedQuery withoutIndexes;
@@ -60,6 +64,8 @@ public final class PlannedQuery implements PreparedQuery {
     sharing = trace.isWorthSharing() ? new Sharing(plan, trace.layouts(), mayScan) : null;
     reads = List.copyOf(Rels.scanned(plan));
     RelationsRead.all(plan, catalog).forEach(id -> lineage.put(id, catalog.get(id).name()));
+    RelationsRead.behindSkippedRows(plan, catalog)
+        .forEach(id -> skippedLineage.put(id, catalog.get(id).name()));
     indexes = trace.indexes();
     replanner = () -> new PlannedQuery(plan, RelationsRead.catalogFor(plan, catalog), memory);
     trees =
@@ -109,11 +115,7 @@ public final class PlannedQuery implements PreparedQuery {
   public void jointly(Consumer<JointRun> action) {
     JointRun run = requireNonNull(jointRuns).take();
     action.accept(run);
-    if (run.isLight()) {
-      jointRuns.giveBack(run);
-    } else {
-      jointRuns.giveBackLarge(run);
-    }
+    jointRuns.giveBack(run);
   }
 
   @Override
@@ -159,6 +161,9 @@ public final class PlannedQuery implements PreparedQuery {
 
   private void failIfRead(ViewError error) {
     String view = lineage.get(error.view());
+    if (view == null && error.isLargeWrite()) {
+      view = skippedLineage.get(error.view());
+    }
     if (view != null) {
       throw error.in(view);
     }

@@ -1,5 +1,7 @@
 package io.tidemark.query.planning;
 
+import io.tidemark.plan.SkippedRows;
+import java.util.TreeSet;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
@@ -16,7 +18,17 @@ public final class RelationsRead {
 
   /** Returns the relations that a plan names and all that those are made from. */
   public static SortedSet<RelationId> all(Rel plan, Catalog catalog) {
-    SortedSet<RelationId> found = Rels.scanned(plan);
+    return withInputs(Rels.scanned(plan), catalog);
+  }
+
+  /** Returns the views whose skipped rows a plan reads, and all that those are made from. */
+  static SortedSet<RelationId> behindSkippedRows(Rel plan, Catalog catalog) {
+    SortedSet<RelationId> views = new TreeSet<>();
+    Rels.scanned(plan).forEach(id -> SkippedRows.viewOf(id).ifPresent(views::add));
+    return withInputs(views, catalog);
+  }
+
+  private static SortedSet<RelationId> withInputs(SortedSet<RelationId> found, Catalog catalog) {
     Deque<RelationId> unvisited = new ArrayDeque<>(found);
     while (!unvisited.isEmpty()) {
       if (catalog.get(unvisited.removeFirst()) instanceof Relation.View view) {
@@ -29,6 +41,7 @@ public final class RelationsRead {
   /** Returns the least catalog that describes what a plan reads. */
   static Catalog catalogFor(Rel plan, Catalog catalog) {
     Set<RelationId> read = all(plan, catalog);
+ read.addAll(behindSkippedRows(plan, catalog));
     return new Catalog(
         catalog.version(),
         catalog.nextId(),

@@ -141,10 +141,7 @@ public final class JointLookup implements JointRun {
     return rowCounts[run];
   }
 
-  @Override
-  public boolean isLight() {
-    return listed.data.length + values.data.length <= LIGHT_BYTES;
-  }
+  
 
   /** Fills {@link #listed} with all runs' keys, and returns their shards. */
   private int[] listKeys(ShardAccess shards, List<Vector[]> parameters) {

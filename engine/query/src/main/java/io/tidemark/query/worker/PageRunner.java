@@ -62,11 +62,8 @@ final class PageRunner {
     }
     byte[] answer =
         PageRequest.answer(reader.finished(), reader.lastKey(), codec.encodeBatch(output.batch()));
-    if (execution.end()) {
-      spares.giveBack(this);
-    } else {
-      spares.giveBackLarge(this);
-    }
+    execution.end();
+ spares.giveBack(this);
     return answer;
   }
 }

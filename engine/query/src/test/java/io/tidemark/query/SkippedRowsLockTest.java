@@ -1,0 +1,30 @@
+package io.tidemark.query;
+
+import io.tidemark.types.SqlState;
+import io.tidemark.plan.ViewError;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class SkippedRowsLockTest {
+  private static final String READ = "SELECT count(*) FROM tidemark.skipped_rows";
+
+  private final Client client =
+      new Client(
+          Database.onHeap(4)
+              .create(
+                  """
+                  CREATE TABLE t (id int PRIMARY KEY, n int);
+                  CREATE MATERIALIZED VIEW v WITH (on_error = 'skip') AS SELECT id, 10 / n AS q FROM t;
+                  """));
+
+  @Test
+  void skippedRowsAreNotShownInTheMiddleOfALargeWrite() {
+    client.write("INSERT INTO t VALUES (1, 0)");
+    client.errors = List.of(ViewError.suspended(client.database.relation("v").id(), "too slow"));
+    assertThat(client.query(READ)).containsExactly("1");
+
+    client.errors = List.of(ViewError.largeWrites(client.database.relation("t").id(), 1));
+    assertThat(Client.failureOf(() -> client.query(READ))).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+  }
+}
