@@ -135,4 +135,23 @@ class EpochTest extends GatewayFixture {
     Relation table = new Relation.Virtual(new RelationId(2000 + version), "numbers", columns);
     cluster.catalog = new Catalog(version, 3000, List.of(table));
   }
+
+  @Test
+  void aPreparedStatementIsRefusedOnceItsColumnsHaveOtherNames() throws IOException {
+    Column available = new Column("available", SqlType.BIGINT);
+    Column label = FakeCluster.NUMBERS.columns().get(1);
+    client.parse("s", "SELECT * FROM numbers").sync();
+    replaceNumbers(2, List.of(available, label));
+    assertThat(client.bind("", "s").execute("", 0).sync()).contains("ERROR 0A000");
+  }
+
+  @Test
+  void aWriteDoesNotStoreStaleRows() throws IOException {
+    cluster.staleness = Duration.ofSeconds(3);
+    client.query("SET max_staleness = '2s'");
+    assertThat(client.query("INSERT INTO notes SELECT * FROM numbers")).startsWith("ERROR 57P03");
+    assertThat(client.query("BEGIN; INSERT INTO notes SELECT * FROM numbers"))
+        .contains("ERROR 57P03");
+    assertThat(cluster.writes).isEmpty();
+  }
 }

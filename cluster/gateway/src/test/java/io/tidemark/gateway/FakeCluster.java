@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -48,6 +49,10 @@ final class FakeCluster implements Cluster {
 
   final AtomicLong epoch = new AtomicLong();
   final AtomicInteger holds = new AtomicInteger();
+  final AtomicInteger pinCount = new AtomicInteger();
+  volatile CompletableFuture<Void> pinOutcome = CompletableFuture.completedFuture(null);
+  volatile List<ViewError> errors = List.of();
+  volatile Set<RelationId> fresh = Set.of();
   final List<byte[]> writes = new CopyOnWriteArrayList<>();
   final List<Statement.Ddl> ddl = new CopyOnWriteArrayList<>();
   final List<CompletableFuture<Void>> offsetWaits = new CopyOnWriteArrayList<>();
@@ -106,7 +111,9 @@ final class FakeCluster implements Cluster {
 
   @Override
   public CompletableFuture<Void> pin(Snapshot snapshot) {
-    return CompletableFuture.runAsync(() -> pins.put(snapshot.epoch(), snapshot));
+    pins.put(snapshot.epoch(), snapshot);
+    pinCount.incrementAndGet();
+    return pinOutcome.thenRunAsync(() -> {});
   }
 
   @Override
@@ -116,7 +123,9 @@ final class FakeCluster implements Cluster {
 
   @Override
   public CompletableFuture<Boolean> release(long number) {
-    return CompletableFuture.supplyAsync(() -> pins.remove(number) != null);
+    pinCount.decrementAndGet();
+    boolean found = pins.remove(number) != null;
+    return pinOutcome.thenApplyAsync(_ -> found);
   }
 
   @Override
@@ -158,6 +167,7 @@ final class FakeCluster implements Cluster {
   private final class Epoch implements Snapshot {
     private final long number;
     private final Catalog definitions;
+    private final List<ViewError> failures = errors;
 
     Epoch(long number, Catalog definitions) {
       this.number = number;
@@ -181,12 +191,12 @@ final class FakeCluster implements Cluster {
 
     @Override
     public List<ViewError> errors() {
-      return List.of();
+      return failures;
     }
 
     @Override
     public Duration staleness(RelationId relation) {
-      return staleness;
+      return fresh.contains(relation) ? Duration.ZERO : staleness;
     }
 
     @Override

@@ -2,12 +2,21 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.Transactions;
+import io.tidemark.plan.ViewError;
+import io.tidemark.sql.ParsedStatement;
+import io.tidemark.types.RelationId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class SubscribeTest extends GatewayFixture {
   @Override
@@ -76,6 +85,37 @@ class SubscribeTest extends GatewayFixture {
   }
 
   @Test
+  @Timeout(20)
+  void stalenessIsJudgedByWhatAPlainViewReadsNow() throws Exception {
+    Relation other =
+        new Relation.Virtual(new RelationId(1002), "others", FakeCluster.NUMBERS.columns());
+    Catalog base = new Catalog(1, 1003, List.of(FakeCluster.NUMBERS, other));
+    cluster.catalog = with(base, "CREATE VIEW shown AS SELECT * FROM numbers");
+    cluster.staleness = Duration.ofSeconds(3);
+    cluster.fresh = Set.of(FakeCluster.NUMBERS.id());
+    client.query("SET max_staleness = '2s'");
+    client.message('Q', "SUBSCRIBE shown").send();
+    untilCommit(client);
+
+    cluster.catalog = with(base.asVersion(10), "CREATE VIEW shown AS SELECT * FROM others");
+    cluster.rowCount = 6;
+    cluster.epoch.incrementAndGet();
+
+    assertThat(client.untilReady().reversed().get(1)).contains("57P03");
+  }
+
+  @Test
+  void noEpochInTheMiddleOfALargeWriteIsPinned() throws Exception {
+    cluster.errors = List.of(ViewError.largeWrites(FakeCluster.NOTES.id(), 1));
+    client.message('Q', "SUBSCRIBE numbers PIN EVERY '1s'").send();
+    untilCommit(client);
+    cluster.rowCount = 6;
+    cluster.epoch.incrementAndGet();
+    untilCommit(client);
+    assertThat(cluster.pinCount).hasValue(0);
+  }
+
+  @Test
   void aTransactionThatHasReadGivesUpItsEpoch() throws Exception {
     client.query("BEGIN; SELECT * FROM numbers");
     client.parse("", "SUBSCRIBE numbers").bind("", "").execute("", 1).sync();
@@ -98,6 +138,12 @@ class SubscribeTest extends GatewayFixture {
     assertThat(
             client.query("BEGIN; INSERT INTO notes VALUES (1, 'a'); SUBSCRIBE numbers").toString())
         .contains("25001");
+  }
+
+  private static Catalog with(Catalog catalog, String definition) {
+    Statement bound =
+        ParsedStatement.parseAll(definition).getFirst().bind(catalog, List.of()).statement();
+    return Transactions.applyAtOnce(catalog, (Statement.Ddl) bound, List.of());
   }
 
   /** Returns the messages up to the first commit that follows any. */

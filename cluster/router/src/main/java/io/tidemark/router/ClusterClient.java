@@ -206,7 +206,7 @@ public final class ClusterClient implements Cluster {
 
   @Override
   public CompletableFuture<Void> waitForOffset(String source, int partition, long offset) {
-    return visibility.await(snapshot -> snapshot.contains(source, partition, offset), null);
+    return new OffsetWait(visibility, source, partition, offset).start();
   }
 
   @Override

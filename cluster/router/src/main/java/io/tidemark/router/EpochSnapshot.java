@@ -242,22 +242,24 @@ final class EpochSnapshot implements Snapshot {
     return heard.epoch().sources();
   }
 
-  /** Returns whether the tables hold an event. */
-  boolean contains(String source, int partition, long offset) {
-    Relation relation =
-        catalog()
-            .find(source)
-            .filter(Relation.Source.class::isInstance)
-            .orElseThrow(() ->
-                new SqlException(
-                    SqlState.UNDEFINED_TABLE, "source \"%s\" does not exist".formatted(source)));
+  @Override
+  public boolean contains(String source, int partition, long offset) {
+    RelationId id = source(source).id();
     if (partition < 0) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE, "there is no partition " + partition);
     }
-    SourceProgress progress = heard.epoch().sources().get(relation.id());
+    SourceProgress progress = heard.epoch().sources().get(id);
     return progress != null
         && partition < progress.offsets().length
         && progress.offsets()[partition] > offset;
+  }
+
+  Relation.Source source(String name) {
+    if (catalog().find(name).orElse(null) instanceof Relation.Source source) {
+      return source;
+    }
+    throw new SqlException(
+        SqlState.UNDEFINED_TABLE, "source \"%s\" does not exist".formatted(name));
   }
 }

@@ -6,8 +6,10 @@ import io.tidemark.plan.ViewError;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** One committed epoch of all tables. It stays readable for a second or so unless it is held. */
@@ -24,6 +26,25 @@ public interface Snapshot extends ShardAccess {
 
   /** Returns how far a relation's rows trail the sources that feed it, by now. */
   Duration staleness(RelationId relation);
+
+  /** Returns whether the tables hold an event. */
+  default boolean contains(String source, int partition, long offset) {
+    return false;
+  }
+
+  /**
+   * Returns why a relation cannot be read at this epoch although it can at a later one, if that is
+   * so. A pin of this epoch could never read it.
+   */
+  default Optional<SqlException> whyUnfinished() {
+    return errors().stream()
+        .filter(ViewError::passes)
+        .flatMap(error ->
+            catalog().find(error.view()).stream()
+                .filter(relation -> !relation.building())
+                .map(relation -> error.in(relation.name())))
+        .findFirst();
+  }
 
   /** Returns the rows of a system table that is not stored in shards. */
   CompletableFuture<Batch> rows(Relation.Virtual table);

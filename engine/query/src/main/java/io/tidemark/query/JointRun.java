@@ -21,6 +21,4 @@ public interface JointRun {
 
   /** Returns how many rows a run of the last call has, or {@link #UNANSWERED}. */
   int rowCount(int run);
-
-  
 }

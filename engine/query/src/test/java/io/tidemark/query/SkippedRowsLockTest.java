@@ -1,10 +1,11 @@
 package io.tidemark.query;
 
-import io.tidemark.types.SqlState;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.plan.ViewError;
+import io.tidemark.types.SqlState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SkippedRowsLockTest {
   private static final String READ = "SELECT count(*) FROM tidemark.skipped_rows";

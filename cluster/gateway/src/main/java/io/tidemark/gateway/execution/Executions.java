@@ -53,7 +53,10 @@ public final class Executions {
       }
       case Statement.Subscribe subscribe ->
           Subscribing.start(session, planning, subscribe, parameters);
-      case Statement.Write write -> Writes.start(session, planning, write, parameters, last);
+      case Statement.Write write -> {
+        Reads.checkStaleness(session, write, planning.snapshot());
+        yield Writes.start(session, planning, write, parameters, last);
+      }
       case Statement.CopyIn copy -> Writes.copyIn(session, planning, copy);
       case Statement.Ddl ddl -> Definitions.start(session, planning, ddl, last);
       case Statement.Begin begin -> {

@@ -8,6 +8,8 @@ import io.tidemark.gateway.session.Session;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogSchema;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Rels;
+import io.tidemark.plan.Statement;
 import io.tidemark.plan.postgres.CatalogRows;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
@@ -81,6 +83,18 @@ final class Reads {
         snapshot.timeMicros(),
         snapshot.errors(),
         systemTables);
+  }
+
+  /** Only an INSERT can read anything but its own table, and a table is never stale. */
+  static void checkStaleness(Session session, Statement.Write write, Snapshot snapshot) {
+    if (write instanceof Statement.Insert insert) {
+      // The epoch does not have the tables that the transaction has made.
+      List<RelationId> reads =
+          Rels.scanned(insert.rows()).stream()
+              .filter(id -> snapshot.catalog().find(id).isPresent())
+              .toList();
+      checkStaleness(reads, snapshot, session.variables().current().maxStaleness());
+    }
   }
 
   static void checkStaleness(List<RelationId> reads, Snapshot snapshot, Duration limit) {

@@ -14,6 +14,7 @@ import io.tidemark.query.QueryContext;
 import io.tidemark.query.Step;
 import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.router.Cluster;
+import io.tidemark.router.Snapshot;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
@@ -28,6 +29,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -74,19 +78,32 @@ final class SessionCalls {
           return goOn(calls);
         };
     Vector[] arguments = evaluate(call.arguments());
-    if (Arrays.stream(arguments).anyMatch(argument -> argument.isNull(0))) {
-      return withResult.apply(null);
+    if (call.kind() != SessionCall.Kind.SET_CONFIG
+        && Arrays.stream(arguments).anyMatch(argument -> argument.isNull(0))) {
+      return switch (call.kind()) {
+        case WAIT_FOR_OFFSET,
+            ADD_NODES,
+            DRAIN_NODES,
+            REMOVE_NODES,
+            REPLACE_NODE,
+            SET_COORDINATORS ->
+            throw nullArgument(call);
+        default -> withResult.apply(null);
+      };
     }
     return switch (call.kind()) {
-      case PIN_EPOCH -> Pending.after(pin(), _ -> withResult.apply(planning.snapshot().epoch()));
-      case RELEASE_EPOCH -> Pending.after(cluster.release(number(arguments[0])), withResult::apply);
+      case PIN_EPOCH -> pin(withResult);
+      case RELEASE_EPOCH ->
+          session.pins().giveBack(number(arguments[0]))
+              ? afterChange(cluster.release(number(arguments[0])), withResult)
+              : withResult.apply(false);
       case WAIT_FOR_OFFSET ->
           Pending.afterCancellable(waitForOffset(arguments), _ -> withResult.apply(true));
       case BACKUP_ORIGIN -> withResult.apply(planning.snapshot().origin());
       case BACKUP_PAGE -> Pending.afterCancellable(backupPage(arguments), withResult::apply);
       case CURRENT_SETTING -> withResult.apply(setting(Setting.named(text(arguments[0]))));
       case ADD_NODES, DRAIN_NODES, REMOVE_NODES, REPLACE_NODE, SET_COORDINATORS ->
-          Pending.after(administer(call.kind(), arguments), withResult::apply);
+          afterChange(administer(call.kind(), arguments), withResult);
       case PG_BACKEND_PID -> withResult.apply(session.activity().pid());
       case PG_CANCEL_BACKEND, PG_TERMINATE_BACKEND ->
           Pending.after(
@@ -94,10 +111,13 @@ final class SessionCalls {
               found -> withResult.apply(!found.isEmpty()));
       case CURRENT_USER -> withResult.apply(session.user());
       case SET_CONFIG -> {
+        if (arguments[0].isNull(0)) {
+          throw nullArgument(call);
+        }
         String name = text(arguments[0]);
-        Executions.set(
-            session,
-            new Statement.SetVariable(name, text(arguments[1]), number(arguments[2]) != 0));
+        String value = arguments[1].isNull(0) ? null : text(arguments[1]);
+        boolean local = !arguments[2].isNull(0) && number(arguments[2]) != 0;
+        Executions.set(session, new Statement.SetVariable(name, value, local));
         yield withResult.apply(setting(Setting.named(name)));
       }
       case VERSION -> withResult.apply("PostgreSQL " + setting(Setting.SERVER_VERSION));
@@ -130,9 +150,41 @@ final class SessionCalls {
         .read(shard, BackupPages.request(((BytesVector) arguments[1]).bytes(0)), true);
   }
 
-  private CompletableFuture<Void> pin() {
+  private Execution pin(Function<@Nullable Object, Execution> sequel) {
+    Snapshot epoch = planning.snapshot();
+    Optional<SqlException> obstacle = epoch.whyUnfinished();
+    if (obstacle.isPresent()) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "epoch %d cannot be pinned: %s".formatted(epoch.epoch(), obstacle.get().getMessage()));
+    }
     planning.holdEpoch();
-    return cluster.pin(planning.snapshot());
+    return Pending.afterUndoable(
+        cluster.pin(epoch),
+        () -> {
+          var _ = cluster.release(epoch.epoch());
+        },
+        _ -> {
+          session.pins().taken(epoch.epoch());
+          return sequel.apply(epoch.epoch());
+        });
+  }
+
+  /** A client that gives up meanwhile is told that the outcome is unknown. */
+  private Execution afterChange(
+      CompletableFuture<Boolean> change, Function<@Nullable Object, Execution> sequel) {
+    return Pending.after(
+        session.changes().track(change),
+        result -> {
+          session.changes().settle();
+          return sequel.apply(result);
+        });
+  }
+
+  private static SqlException nullArgument(SessionCall call) {
+    return new SqlException(
+        SqlState.NULL_VALUE_NOT_ALLOWED,
+        "%s() cannot take NULL there".formatted(call.kind().name().toLowerCase(Locale.ROOT)));
   }
 
   /** Each argument names nodes, separated by commas. The wait can be long, so it holds no epoch. */
@@ -160,8 +212,23 @@ final class SessionCalls {
           "wait_for_offset() must come before a transaction's first query, which fixes its epoch");
     }
     planning.close();
-    return cluster.waitForOffset(
-        text(arguments[0]), (int) number(arguments[1]), number(arguments[2]));
+    String source = text(arguments[0]);
+    int partition = (int) number(arguments[1]);
+    long offset = number(arguments[2]);
+    OptionalLong pin = session.variables().current().readEpoch();
+    if (pin.isEmpty()) {
+      return cluster.waitForOffset(source, partition, offset);
+    }
+    return cluster
+        .pinned(pin.getAsLong())
+        .thenAccept(epoch -> {
+          if (!epoch.contains(source, partition, offset)) {
+            throw new SqlException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "epoch %d does not have that event; RESET read_epoch to wait for it"
+                    .formatted(epoch.epoch()));
+          }
+        });
   }
 
   /** Returns the one row of a query that reads no table, and so never has to wait. */

@@ -1,7 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.session.Planning;
@@ -10,8 +8,6 @@ import io.tidemark.gateway.session.Settings;
 import io.tidemark.gateway.subscribe.Subscription;
 import io.tidemark.gateway.subscribe.SubscriptionRequest;
 import io.tidemark.gateway.subscribe.Subscriptions;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.Step;
@@ -19,6 +15,7 @@ import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.Column;
 import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -30,7 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -75,10 +72,7 @@ public record Subscribing(
     Cluster cluster = session.services().cluster();
     Subscription subscription =
         new Subscription(
-            cluster,
-            request,
-            pinEvery(statement),
-            stalenessCheck(planning, settings.maxStaleness()));
+            cluster, request, pinEvery(statement), stalenessCheck(settings.maxStaleness()));
     Subscriptions feeds = session.services().subscriptions();
     Plan plan = planning.plan();
     Restriction restriction = Restriction.of(cluster, session.user(), plan);
@@ -119,24 +113,8 @@ public record Subscribing(
         : Duration.of(statement.pinEveryMicros(), ChronoUnit.MICROS);
   }
 
-  /** Goes by names, since a view that is replaced gets a new id. */
-  private static @Nullable Consumer<Snapshot> stalenessCheck(Planning planning, Duration limit) {
-    if (limit.isZero()) {
-      return null;
-    }
-    Catalog catalog = planning.snapshot().catalog();
-    List<String> names =
-        requireNonNull(planning.plan().query()).reads().stream()
-            .map(id -> catalog.get(id).name())
-            .toList();
-    return epoch ->
-        Reads.checkStaleness(
-            names.stream()
-                .flatMap(name -> epoch.catalog().find(name).stream())
-                .map(Relation::id)
-                .toList(),
-            epoch,
-            limit);
+  private static @Nullable BiConsumer<List<RelationId>, Snapshot> stalenessCheck(Duration limit) {
+    return limit.isZero() ? null : (reads, epoch) -> Reads.checkStaleness(reads, epoch, limit);
   }
 
   @Override

@@ -12,12 +12,15 @@ import io.tidemark.query.planning.Explanations;
 import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.sql.bind.BoundStatement;
 import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.text.Zone;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +81,7 @@ public record Plan(
       case Statement.Query query -> {
         SessionCall.Extractor calls = new SessionCall.Extractor(catalog, types.size());
         PreparedQuery rest = PreparedQuery.prepare(calls.extractFrom(query), catalog);
+        checkWaitStandsAlone(query, calls.found());
         yield new Plan(
             statement, types, query.columns(), rest, calls.found(), readsShards(rest, catalog));
       }
@@ -121,6 +125,24 @@ public record Plan(
           new Plan(statement, types, null, null, List.of(), true);
       default -> new Plan(statement, types, null, null, List.of(), false);
     };
+  }
+
+  /** A statement gets its epoch before it waits, so that epoch may lack the event. */
+  private static void checkWaitStandsAlone(Statement.Query query, List<SessionCall> calls) {
+    if (calls.stream().anyMatch(call -> call.kind() == SessionCall.Kind.WAIT_FOR_OFFSET)
+        && Rels.expressions(query.plan()).stream().anyMatch(Plan::usesEpoch)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "wait_for_offset() cannot share a statement with a use of the epoch, which would be the"
+              + " one from before the wait; wait in a statement of its own");
+    }
+  }
+
+  private static boolean usesEpoch(Expr value) {
+    return (value instanceof Expr.Call call
+            && Set.of("current_epoch", "pin_epoch", "backup_origin", "backup_page")
+                .contains(call.function()))
+        || value.children().stream().anyMatch(Plan::usesEpoch);
   }
 
   /** Prepares a query that takes {@code current_user} as one more parameter. */

@@ -91,7 +91,8 @@ public final class ChangeSender {
     return new DdlCommit(services, stop);
   }
 
-  private <T extends @Nullable Object> CompletableFuture<T> track(CompletableFuture<T> change) {
+  /** Notes any change that goes on even if its client gives up. */
+  public <T extends @Nullable Object> CompletableFuture<T> track(CompletableFuture<T> change) {
     latest = change;
     return change;
   }

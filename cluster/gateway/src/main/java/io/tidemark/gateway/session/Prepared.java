@@ -8,11 +8,12 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.WireType;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A prepared statement, and the types that its client has been promised.
+ * A prepared statement, and the columns and types that its client has been promised.
  *
  * @param columns null if it returns no rows
  */
@@ -26,17 +27,19 @@ public record Prepared(SqlText text, List<SqlType> parameterTypes, @Nullable Lis
         text, text.constants() == null ? plan.parameterTypes() : List.of(), plan.columns());
   }
 
-  /** Refuses a plan whose rows the client would misread. */
+  /** Refuses a plan whose rows the client would misread, by their types or by their names. */
   public void checkResultOf(Plan plan) {
     List<Column> now = plan.columns();
-    if (!Objects.equals(columns, now) && !typeIds(columns).equals(typeIds(now))) {
+    if (!Objects.equals(columns, now) && !described(columns).equals(described(now))) {
       throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, RESULT_CHANGED);
     }
   }
 
-  private static List<Integer> typeIds(@Nullable List<Column> columns) {
+  private static List<Map.Entry<String, Integer>> described(@Nullable List<Column> columns) {
     return columns == null
         ? List.of()
-        : columns.stream().map(column -> WireType.oidOf(column.type())).toList();
+        : columns.stream()
+            .map(column -> Map.entry(column.name(), WireType.oidOf(column.type())))
+            .toList();
   }
 }

@@ -42,6 +42,7 @@ public final class Session implements AutoCloseable {
   private final OpenTransaction transaction;
   private final Capacity.Account texts;
   private final Activity activity = new Activity();
+  private final OwnPins pins = new OwnPins();
   private Status status = Status.IMPLICIT;
   private int blocksEnded;
   private boolean admitted;
@@ -68,6 +69,10 @@ public final class Session implements AutoCloseable {
 
   public Activity activity() {
     return activity;
+  }
+
+  public OwnPins pins() {
+    return pins;
   }
 
   public Waiter waiter() {

@@ -4,8 +4,8 @@ import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rels;
+import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.Statement;
-import io.tidemark.plan.ViewError;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
@@ -23,19 +23,20 @@ public final class TableWaits {
 
   private TableWaits() {}
 
-  /** Returns whether a large write is changing what a statement uses, or the epoch it would pin. */
+  /**
+   * Returns whether a large write is changing what a statement uses, or whether it would pin an
+   * epoch that cannot all be read.
+   */
   public static boolean isLocked(Plan plan, Snapshot snapshot) {
     if (snapshot.errors().isEmpty()) {
       return false;
     }
-    for (ViewError error : snapshot.errors()) {
-      if (error.isLargeWrite()
-          && (plan.calls().stream().anyMatch(call -> call.kind() == SessionCall.Kind.PIN_EPOCH)
-              || feeds(error.view(), relationsOf(plan), snapshot.catalog()))) {
-        return true;
-      }
+    if (plan.calls().stream().anyMatch(call -> call.kind() == SessionCall.Kind.PIN_EPOCH)) {
+      return snapshot.whyUnfinished().isPresent();
     }
-    return false;
+    return snapshot.errors().stream()
+        .anyMatch(error ->
+            error.isLargeWrite() && feeds(error.view(), relationsOf(plan), snapshot.catalog()));
   }
 
   /** Returns whether a statement adds rows to a table that a view with a lasting backlog reads. */
@@ -60,7 +61,7 @@ public final class TableWaits {
   private static List<RelationId> relationsOf(Plan plan) {
     List<RelationId> used = new ArrayList<>();
     if (plan.query() != null) {
-      used.addAll(plan.query().reads());
+      plan.query().reads().forEach(id -> used.add(SkippedRows.viewOf(id).orElse(id)));
     }
     switch (plan.statement()) {
       case Statement.Insert insert -> {

@@ -8,12 +8,14 @@ import io.tidemark.query.Step;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One client's stream of changes. It belongs to the client's event loop. */
@@ -24,25 +26,26 @@ public final class Subscription implements AutoCloseable {
   private final Cluster cluster;
   private final SubscriptionRequest request;
   private final @Nullable Duration pinEvery;
-  private final @Nullable Consumer<Snapshot> checkStaleness;
+  private final @Nullable BiConsumer<List<RelationId>, Snapshot> checkStaleness;
   private CompletableFuture<?> awaited = ClientFutures.NOW;
   private @Nullable Cursor scan;
   private boolean scanned;
   private int chunksSent;
   private @Nullable Snapshot committed;
+  private List<RelationId> reads = List.of();
   private @Nullable CompletableFuture<Void> pinning;
   private long pinDueNanos = System.nanoTime();
 
   /**
    * Makes a subscription that has not started.
    *
-   * @param checkStaleness throws if the client may not be left at an epoch
+   * @param checkStaleness throws if the client may not be left with some relations at an epoch
    */
   public Subscription(
       Cluster cluster,
       SubscriptionRequest request,
       @Nullable Duration pinEvery,
-      @Nullable Consumer<Snapshot> checkStaleness) {
+      @Nullable BiConsumer<List<RelationId>, Snapshot> checkStaleness) {
     this.cluster = cluster;
     this.request = request;
     this.pinEvery = pinEvery;
@@ -100,7 +103,7 @@ public final class Subscription implements AutoCloseable {
     }
     Chunk chunk = update.chunks.get(chunksSent++);
     if (chunksSent == update.chunks.size()) {
-      commit(update.epoch);
+      commit(update);
     }
     return chunk;
   }
@@ -119,12 +122,16 @@ public final class Subscription implements AutoCloseable {
     return new SqlException(SqlState.QUERY_CANCELED, "the subscription has ended");
   }
 
-  private void commit(Snapshot epoch) {
+  private void commit(Update update) {
+    Snapshot epoch = update.epoch;
+    reads = update.reads;
     if (checkStaleness != null) {
-      checkStaleness.accept(epoch);
+      checkStaleness.accept(reads, epoch);
     }
     committed = epoch;
-    if (pinEvery != null && System.nanoTime() - pinDueNanos >= 0) {
+    if (pinEvery != null
+        && System.nanoTime() - pinDueNanos >= 0
+        && epoch.whyUnfinished().isEmpty()) {
       pinning = cluster.pin(epoch);
     }
     chunksSent = 0;
@@ -152,7 +159,7 @@ public final class Subscription implements AutoCloseable {
   private @Nullable Chunk waitForUpdate() {
     CompletableFuture<?> arrival = mailbox.arrival();
     if (checkStaleness != null && committed != null) {
-      checkStaleness.accept(committed);
+      checkStaleness.accept(reads, committed);
       var _ = arrival.completeOnTimeout(null, STALENESS_CHECKS.toNanos(), TimeUnit.NANOSECONDS);
     }
     return waitFor(arrival);

@@ -184,7 +184,7 @@ final class SubscriptionFeed {
     if (position != null
         && (!rows.isEmpty() || advancedNanos - publishedNanos > HEARTBEAT.toNanos())) {
       publishedNanos = advancedNanos;
-      Update update = Update.of(rows, epoch, query.types(), all.usedBytes);
+      Update update = Update.of(rows, epoch, query, all.usedBytes);
       subscribers.forEach(subscriber -> subscriber.add(update));
       update.release();
       if (result != null) {
@@ -217,9 +217,7 @@ final class SubscriptionFeed {
       return;
     }
     Update snapshot =
-        at.result() == null
-            ? null
-            : Update.of(at.result(), at.epoch(), at.query().types(), all.usedBytes);
+        at.result() == null ? null : Update.of(at.result(), at.epoch(), at.query(), all.usedBytes);
     for (var waiting = joiners.entrySet().iterator(); waiting.hasNext(); ) {
       Map.Entry<Joiner, Long> cameInRound = waiting.next();
       Joiner joiner = cameInRound.getKey();
@@ -265,7 +263,7 @@ final class SubscriptionFeed {
               if (joiner.wantsSnapshot()) {
                 first.add(Update.scanning(then, joiner.epoch(), all.capacity));
               }
-              first.add(Update.of(rows, at.epoch(), then.types(), all.usedBytes));
+              first.add(Update.of(rows, at.epoch(), at.query(), all.usedBytes));
               joiner.mailbox().begin(first);
             })
             .whenComplete((_, failure) -> {

@@ -5,6 +5,7 @@ import io.tidemark.query.Cursor;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowCodec;
@@ -27,6 +28,9 @@ final class Update {
 
   final Snapshot epoch;
 
+  /** The relations that the query reads at that epoch. */
+  final List<RelationId> reads;
+
   /** A result that is too large to keep, which the only subscriber reads before the chunks. */
   final @Nullable Supplier<Cursor> scan;
 
@@ -35,15 +39,21 @@ final class Update {
   private final AtomicInteger users = new AtomicInteger(1);
 
   private Update(
-      Snapshot epoch, @Nullable Supplier<Cursor> scan, List<Chunk> chunks, Runnable free) {
+      Followed query,
+      Snapshot epoch,
+      @Nullable Supplier<Cursor> scan,
+      List<Chunk> chunks,
+      Runnable free) {
     this.epoch = epoch;
+    this.reads = query.planned().query().reads();
     this.scan = scan;
     this.chunks = chunks;
     this.free = free;
   }
 
   /** Deletes come first, so that a client can apply the rows by key. */
-  static Update of(Rows changes, Snapshot epoch, List<SqlType> types, AtomicLong usedBytes) {
+  static Update of(Rows changes, Snapshot epoch, Followed query, AtomicLong usedBytes) {
+    List<SqlType> types = query.types();
     List<Chunk> chunks = new ArrayList<>();
     BytesVector encoded = new BytesVector();
     long[] bytes = {BYTES_PER_CHUNK};
@@ -73,7 +83,7 @@ final class Update {
     }
     chunks.add(Chunk.marker(epoch.epoch(), Chunk.Change.COMMIT, types.size()));
     usedBytes.addAndGet(bytes[0]);
-    return new Update(epoch, null, chunks, () -> usedBytes.addAndGet(-bytes[0]));
+    return new Update(query, epoch, null, chunks, () -> usedBytes.addAndGet(-bytes[0]));
   }
 
   /** Takes one of the gateway's places for scans, and holds the epoch. */
@@ -81,6 +91,7 @@ final class Update {
     capacity.startScan();
     Snapshot.Hold hold = epoch.hold();
     return new Update(
+        query,
         epoch,
         () -> query.open(epoch, epoch),
         List.of(Chunk.marker(epoch.epoch(), Chunk.Change.COMMIT, query.types().size())),

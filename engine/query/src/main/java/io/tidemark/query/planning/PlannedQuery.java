@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class PlannedQuery implements PreparedQuery {
   private final List<RelationId> reads;
   private final Map<RelationId, String> lineage = new HashMap<>();
-  
+
   /** What the skipped rows that it reads come from. They can be read while their views fail. */
   private final Map<RelationId, String> skippedLineage = new HashMap<>();
 

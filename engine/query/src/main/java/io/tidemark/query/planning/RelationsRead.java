@@ -1,16 +1,16 @@
 package io.tidemark.query.planning;
 
-import io.tidemark.plan.SkippedRows;
-import java.util.TreeSet;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
+import io.tidemark.plan.SkippedRows;
 import io.tidemark.types.RelationId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeSet;
 
 /** Finds the relations that a plan reads. */
 public final class RelationsRead {
@@ -41,7 +41,7 @@ public final class RelationsRead {
   /** Returns the least catalog that describes what a plan reads. */
   static Catalog catalogFor(Rel plan, Catalog catalog) {
     Set<RelationId> read = all(plan, catalog);
- read.addAll(behindSkippedRows(plan, catalog));
+    read.addAll(behindSkippedRows(plan, catalog));
     return new Catalog(
         catalog.version(),
         catalog.nextId(),

@@ -141,8 +141,6 @@ public final class JointLookup implements JointRun {
     return rowCounts[run];
   }
 
-  
-
   /** Fills {@link #listed} with all runs' keys, and returns their shards. */
   private int[] listKeys(ShardAccess shards, List<Vector[]> parameters) {
     int runs = parameters.size();

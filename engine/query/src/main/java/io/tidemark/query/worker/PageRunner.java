@@ -63,7 +63,7 @@ final class PageRunner {
     byte[] answer =
         PageRequest.answer(reader.finished(), reader.lastKey(), codec.encodeBatch(output.batch()));
     execution.end();
- spares.giveBack(this);
+    spares.giveBack(this);
     return answer;
   }
 }

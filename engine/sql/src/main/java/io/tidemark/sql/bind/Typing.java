@@ -14,6 +14,7 @@ import io.tidemark.types.Column;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TypeNames;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -23,6 +24,7 @@ import java.util.List;
 public final class Typing {
   private final Parameters parameters;
   private final Inputs inputs;
+  private final List<String> effects = new ArrayList<>();
   private long addedCharacters;
 
   Typing(Parameters parameters, Inputs inputs) {
@@ -52,6 +54,9 @@ public final class Typing {
     List<SqlType> types = Exprs.types(arguments);
     Signature signature =
         SessionFunctions.resolve(name, types).orElseGet(() -> Functions.resolve(name, types));
+    if (SessionFunctions.hasEffect(name)) {
+      effects.add(name);
+    }
     // Not only implicit casts: || takes any value as text.
     List<Expr> converted =
         Streams.zip(
@@ -60,6 +65,11 @@ public final class Typing {
                 (value, type) -> convert(value, type, CastContext.ASSIGNMENT))
             .toList();
     return Zoning.call(new Expr.Call(name, converted, signature.result()), inputs.zone());
+  }
+
+  /** Returns the function of each call so far that {@linkplain SessionFunctions#hasEffect acts}. */
+  public List<String> effects() {
+    return List.copyOf(effects);
   }
 
   /** Gives a value of an open type the type text. */

@@ -7,6 +7,7 @@ import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The functions whose results only a session knows. Gateways replace their calls. */
@@ -44,7 +45,26 @@ public final class SessionFunctions {
           Map.entry(
               "replace_node", new Signature(List.of(SqlType.TEXT, SqlType.TEXT), SqlType.BOOLEAN)));
 
+  private static final Set<String> EFFECTS =
+      Set.of(
+          "set_config",
+          "pg_cancel_backend",
+          "pg_terminate_backend",
+          "pin_epoch",
+          "release_epoch",
+          "wait_for_offset",
+          "add_nodes",
+          "drain_nodes",
+          "remove_nodes",
+          "set_coordinators",
+          "replace_node");
+
   private SessionFunctions() {}
+
+  /** Returns whether a function is called for what it does, and not only for its result. */
+  public static boolean hasEffect(String name) {
+    return EFFECTS.contains(name);
+  }
 
   /** Finds one of the functions, if it accepts these arguments. */
   public static Optional<Signature> resolve(String name, List<SqlType> arguments) {

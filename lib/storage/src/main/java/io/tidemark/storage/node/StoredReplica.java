@@ -1,12 +1,10 @@
 package io.tidemark.storage.node;
 
-import io.tidemark.storage.TableId;
-import java.util.function.Predicate;
-import java.util.function.BiConsumer;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.Retention;
 import io.tidemark.storage.TableDirectory;
+import io.tidemark.storage.TableId;
 import io.tidemark.storage.file.Base;
 import io.tidemark.storage.file.LogReader;
 import io.tidemark.storage.file.LogRecord;
@@ -19,7 +17,8 @@ import io.tidemark.types.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's state in memory, kept in step with the node's log. Safe from any thread. */

@@ -51,7 +51,8 @@ final class PinWait {
     if (target.pins().length == 0 || tables.isSpilled() || budget.needsEviction()) {
       return target;
     }
-    if (isNeeded || chain.pins().stream().anyMatch(pin -> pin.archive == null && target.keeps(pin))) {
+    if (isNeeded
+        || chain.pins().stream().anyMatch(pin -> pin.archive == null && target.keeps(pin))) {
       return catchingUp(target);
     }
     if (target.pins()[target.pins().length - 1] < chain.horizon().number()) {

@@ -40,6 +40,7 @@ public final class StatementBinder {
         rule instanceof ExplainContext ? rule.getChild(ParserRuleContext.class, 0) : rule;
     Binding binding = new Binding(catalog, parameters, subject, zone);
     Statement bound = bind(rule, script, binding);
+    Effects.requireKept(binding.typing().effects(), bound);
     return new BoundStatement(bound, parameters.types(), binding.named());
   }
 

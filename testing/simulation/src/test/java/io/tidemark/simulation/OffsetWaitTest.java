@@ -1,0 +1,43 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.fakes.Simulation;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class OffsetWaitTest {
+  private final Simulation simulation = new Simulation(1);
+  private final Bank bank = new Bank();
+
+  @Test
+  void anOffsetCountsOnlyWhileItsSourceIsKnownToFollowItsTopic() {
+    SimulatedCluster cluster = new SimulatedCluster(simulation, 3, bank.logs);
+    simulation.runFor(Duration.ofSeconds(2));
+    Session session = cluster.sessionOn(simulation.nodes().getFirst());
+    Bank.SCHEMA.forEach(sql -> assertThat(settled(session.define(sql))).isCompleted());
+    String source = Collections.min(bank.logs.keySet());
+    EventLog log = bank.logs.get(source);
+    while (log.ends()[0] == 0) {
+      log.append(simulation.random(), 0);
+    }
+    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompleted();
+
+    log.setReachable(false);
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompletedExceptionally();
+
+    log.setReachable(true);
+    simulation.runFor(Duration.ofSeconds(30));
+    CompletableFuture<Void> wait = session.cluster().waitForOffset(source, 0, 0);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(wait).isCompleted();
+  }
+
+  private CompletableFuture<Void> settled(CompletableFuture<Void> future) {
+    simulation.await("a statement", Duration.ofMinutes(1), future::isDone);
+    return future;
+  }
+}
