@@ -22,6 +22,7 @@ import io.tidemark.coordinator.reads.PinTimers;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.coordinator.state.ReadableEpochs;
+import io.tidemark.plan.Rules;
 import io.tidemark.protocol.ClusterReport.Decision;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Placement;
@@ -130,6 +131,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
             ? RestorePointFile.read(platform.disk())
             : Optional.empty();
     origin.ifPresent(backup -> append(new CommitLogRecord.Restore(backup)));
+    append(new CommitLogRecord.Adopt(Rules.CURRENT));
     placementManager =
         new PlacementManager(
             clock,

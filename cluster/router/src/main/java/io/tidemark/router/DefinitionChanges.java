@@ -15,12 +15,15 @@ import io.tidemark.runtime.Loop;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,7 +115,8 @@ final class DefinitionChanges {
         .thenCompose(snapshot -> {
           Catalog catalog = catalogFor(ddl, snapshot);
           List<ViewError> errors = ((EpochSnapshot) snapshot).committed().errors();
-          Statement.Ddl planned = StateReuse.plan(ddl, catalog, snapshot.shardCount(), errors);
+          Statement.Ddl planned =
+              withTargetsOf(ddl, StateReuse.plan(ddl, catalog, snapshot.shardCount(), errors));
           checkCompiles(planned, catalog, snapshot);
           return commands.define(planned, cancel);
         })
@@ -120,27 +124,43 @@ final class DefinitionChanges {
             visibility.await(snapshot -> snapshot.catalog().version() >= version, ifUnseen));
   }
 
-  private CompletableFuture<Void> awaitStarts(Statement.Ddl ddl) {
-    return CompletableFuture.allOf(
-        ddl.parts().stream().map(this::awaitStart).toArray(CompletableFuture<?>[]::new));
+  private static Statement.Ddl withTargetsOf(Statement.Ddl bound, Statement.Ddl planned) {
+    if (!(bound instanceof Statement.Steps(long token, var steps, boolean writes))) {
+      return planned;
+    }
+    List<Statement.Ddl> parts = planned.parts();
+    return new Statement.Steps(
+        token,
+        IntStream.range(0, steps.size()).mapToObj(i -> steps.get(i).with(parts.get(i))).toList(),
+        writes);
   }
 
   /** A source that starts at its log's end must not miss what is sent after its CREATE returns. */
-  private CompletableFuture<Void> awaitStart(Statement.Ddl ddl) {
-    if (ddl instanceof Statement.Create create
-        && create.relation() instanceof Relation.Source source
-        && source.startsAtLatest()) {
-      return visibility.await(
-          snapshot ->
-              snapshot
-                  .catalog()
-                  .find(source.name())
-                  .filter(Relation.Source.class::isInstance)
-                  .map(created -> snapshot.sources().containsKey(created.id()))
-                  .orElse(true),
-          NOT_YET_STARTED);
+  private CompletableFuture<Void> awaitStarts(Statement.Ddl ddl) {
+    Set<String> names = new HashSet<>();
+    for (Statement.Ddl part : ddl.parts()) {
+      if (part instanceof Statement.Create(Relation.Source source, _, _)
+          && source.startsAtLatest()) {
+        names.add(source.name());
+      } else if (part instanceof Statement.Rename rename && names.remove(rename.name())) {
+        names.add(rename.newName());
+      }
     }
-    return CompletableFuture.completedFuture(null);
+    if (names.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    // From here on they go by id, since other sessions may rename them meanwhile.
+    List<RelationId> ids =
+        cluster.newest().catalog().sources().stream()
+            .filter(source -> !source.building() && names.contains(source.name()))
+            .map(Relation::id)
+            .toList();
+    return visibility.await(
+        snapshot ->
+            ids.stream()
+                .allMatch(id ->
+                    snapshot.sources().containsKey(id) || snapshot.catalog().find(id).isEmpty()),
+        NOT_YET_STARTED);
   }
 
   /**

@@ -183,6 +183,11 @@ public record Catalog(
     return new Catalog(version + 1, otherNextId, relations, otherBuilds, users, suspended, granted);
   }
 
+  /** Returns the catalog with only the first so many of the users' relations. */
+  public Catalog upTo(int count) {
+    return with(nextId, userRelations.subList(0, count), builds);
+  }
+
   /** Returns the same definitions under another version. */
   public Catalog asVersion(long other) {
     return new Catalog(other, nextId, userRelations, builds, users, suspended, granted);

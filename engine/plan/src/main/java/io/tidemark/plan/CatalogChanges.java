@@ -20,34 +20,42 @@ public final class CatalogChanges {
    * @param errors those that the views have now
    */
   public static Catalog apply(Catalog catalog, Statement.Ddl ddl, List<ViewError> errors) {
+    return apply(catalog, ddl, errors, Rules.CURRENT);
+  }
+
+  /** Applies a statement by the rules under which it was logged. */
+  public static Catalog apply(
+      Catalog catalog, Statement.Ddl ddl, List<ViewError> errors, Rules rules) {
     return switch (ddl) {
-      case Statement.Steps steps -> withLiveState(Transactions.stage(catalog, steps, errors));
-      case Statement.Create create -> create(catalog, create);
+      case Statement.Steps steps ->
+          withLiveState(Transactions.stage(catalog, steps, errors, rules));
+      case Statement.Create create -> create(catalog, create, rules);
       case Statement.Replace replace -> withLiveState(replace(catalog, replace, errors));
       case Statement.Drop drop -> drop(catalog, drop);
       case Statement.Rename rename -> rename(catalog, rename);
       case Statement.AddColumns change -> Alterations.addColumns(catalog, change);
       case Statement.PauseSource pause -> pause(catalog, pause);
-      case Statement.ReconnectSource(var source) -> reconnect(catalog, source);
+      case Statement.ReconnectSource change -> reconnect(catalog, change);
       case Statement.ChangeRights change -> RightsChanges.apply(catalog, change);
       case Statement.ChangeUser change -> UserChanges.apply(catalog, change);
     };
   }
 
-  /**
-   * Finds a relation even while it is building, since its name is taken and it can be dropped.
-   * Those of a transaction take their names only when that commits.
-   */
-  private static Optional<Relation> named(Catalog catalog, String name) {
+  /** Finds a relation even while it is building, since its name is taken and it can be dropped. */
+  static Optional<Relation> named(Catalog catalog, String name) {
     // A published relation comes before the one that is to replace it.
     return catalog
         .relations()
-        .filter(relation -> relation.name().equals(name))
-        .filter(relation -> catalog.buildOf(relation.id()).map(Build::transaction).isEmpty())
+        .filter(relation -> relation.name().equals(name) && holdsItsName(catalog, relation))
         .findFirst();
   }
 
-  private static Catalog create(Catalog catalog, Statement.Create create) {
+  /** The relations of a transaction take their names only when that commits. */
+  static boolean holdsItsName(Catalog catalog, Relation relation) {
+    return catalog.buildOf(relation.id()).map(Build::transaction).isEmpty();
+  }
+
+  private static Catalog create(Catalog catalog, Statement.Create create, Rules rules) {
     Relation relation = create.relation();
     Relation existing = named(catalog, relation.name()).orElse(null);
     if (existing == null) {
@@ -56,6 +64,10 @@ public final class CatalogChanges {
       return catalog.adding(Alterations.fitted(relation, catalog));
     }
     if (create.ifNotExists()) {
+      // Nobody can query it yet, and its build may still fail.
+      if (existing.building() && rules != Rules.V1) {
+        throw stillBuilding(existing);
+      }
       return catalog;
     }
     if (create.orReplace()) {
@@ -138,13 +150,17 @@ public final class CatalogChanges {
     for (Build build : catalog.builds()) {
       for (RelationId id : build.replaces()) {
         if (relations.contains(id)) {
-          throw new SqlException(
-              SqlState.OBJECT_IN_USE,
-              "\"%s\" is being replaced; wait for CREATE OR REPLACE of \"%s\" to end, or cancel it"
-                  .formatted(catalog.get(id).name(), catalog.get(build.id()).name()));
+          throw beingReplaced(catalog, id, build);
         }
       }
     }
+  }
+
+  static SqlException beingReplaced(Catalog catalog, RelationId id, Build build) {
+    return new SqlException(
+        SqlState.OBJECT_IN_USE,
+        "\"%s\" is being replaced; wait for CREATE OR REPLACE of \"%s\" to end, or cancel it"
+            .formatted(catalog.get(id).name(), catalog.get(build.id()).name()));
   }
 
   /** A new view would start from rows that are out of date. */
@@ -205,8 +221,13 @@ public final class CatalogChanges {
     return catalog.updating(source.with(source.options(), pause.paused()));
   }
 
-  private static Catalog reconnect(Catalog catalog, Relation.Source changed) {
-    if (catalog.find(changed.id()).orElse(null) instanceof Relation.Source source) {
+  private static Catalog reconnect(Catalog catalog, Statement.ReconnectSource change) {
+    Relation.Source changed = change.source();
+    // The options were checked as a whole, so they are not merged with another session's.
+    if (catalog.find(changed.id()).orElse(null) instanceof Relation.Source source
+        && (change.earlier() == null
+            || source.options().equals(change.earlier().options())
+            || source.options().equals(changed.options()))) {
       return catalog.updating(source.with(changed.options(), source.paused()));
     }
     throw changedMeanwhile(changed);

@@ -10,6 +10,7 @@ import java.util.SortedMap;
  * @param steps those that do something, with the ids that their relations really have
  * @param firstId the first of the ids that are set aside for it
  * @param ids the real id for each provisional one
+ * @param footprint what its statements touch, from the time at which its writes may run
  */
 public record StagedTransaction(
     long token,
@@ -17,7 +18,8 @@ public record StagedTransaction(
     int firstId,
     SortedMap<RelationId, RelationId> ids,
     boolean writes,
-    Phase phase) {
+    Phase phase,
+    Footprint footprint) {
   /** How far the transaction has come. */
   public enum Phase {
     /** Its views catch up with history. */
@@ -29,6 +31,10 @@ public record StagedTransaction(
   }
 
   StagedTransaction in(Phase next) {
-    return new StagedTransaction(token, steps, firstId, ids, writes, next);
+    return new StagedTransaction(token, steps, firstId, ids, writes, next, footprint);
+  }
+
+  StagedTransaction covering(Footprint touched) {
+    return new StagedTransaction(token, steps, firstId, ids, writes, phase, touched);
   }
 }

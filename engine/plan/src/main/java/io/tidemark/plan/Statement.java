@@ -9,6 +9,8 @@ import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,29 @@ public sealed interface Statement {
     /** Returns the statement with other ids for the relations that it names by id. */
     default Ddl renumbered(UnaryOperator<RelationId> ids) {
       return this;
+    }
+
+    /** Returns the names of the existing relations that it acts on. */
+    default List<String> targetNames() {
+      return switch (this) {
+        case Drop drop -> drop.names();
+        case Rename rename -> List.of(rename.name());
+        case PauseSource pause -> List.of(pause.name());
+        case AddColumns change -> List.of(change.widened().name());
+        case ReconnectSource change -> List.of(change.source().name());
+        case ChangeRights change ->
+            change.scope() == ChangeRights.Scope.RELATIONS ? change.names() : List.of();
+        case Create _, Replace _, ChangeUser _, Steps _ -> List.of();
+      };
+    }
+
+    /** Returns the relations that it adds, unless it finds nothing to do. */
+    default List<Relation> added() {
+      return switch (this) {
+        case Create create -> List.of(create.relation());
+        case Replace replace -> replace.versions();
+        default -> List.of();
+      };
     }
 
     /** Returns the single statements that it consists of. */
@@ -60,8 +85,30 @@ public sealed interface Statement {
    * @param firstId the provisional id of the first relation that it adds
    * @param idCount how many it adds
    * @param gaps those that a RESUME skips, which the leading coordinator fills in
+   * @param targets the relation that each of its {@linkplain Ddl#targetNames names} meant when it
+   *     ran, and must still mean at the commit. Release 0.2.0 noted none.
    */
-  record Step(Ddl ddl, int firstId, int idCount, @Nullable SourceGaps gaps) {}
+  record Step(
+      Ddl ddl,
+      int firstId,
+      int idCount,
+      @Nullable SourceGaps gaps,
+      SortedMap<String, RelationId> targets) {
+    /** The target of a name that no relation has. No catalog has a relation of this id. */
+    public static final RelationId ABSENT = new RelationId(0);
+
+    public Step(Ddl ddl, int firstId, int idCount, @Nullable SourceGaps gaps) {
+      this(ddl, firstId, idCount, gaps, new TreeMap<>());
+    }
+
+    public Step with(Ddl other) {
+      return new Step(other, firstId, idCount, gaps, targets);
+    }
+
+    public Step skipping(SourceGaps skipped) {
+      return new Step(ddl, firstId, idCount, skipped, targets);
+    }
+  }
 
   /** Adds a relation. Its id is a placeholder until a coordinator assigns one. */
   record Create(Relation relation, boolean ifNotExists, boolean orReplace) implements Ddl {
@@ -162,11 +209,16 @@ public sealed interface Statement {
     }
   }
 
-  /** ALTER SOURCE with SET. The source has all of its new options. */
-  record ReconnectSource(Relation.Source source) implements Ddl {
+  /**
+   * ALTER SOURCE with SET.
+   *
+   * @param source has all of its new options
+   * @param earlier as it was when the statement was bound. Releases up to 0.2.0 did not note that.
+   */
+  record ReconnectSource(Relation.Source source, Relation.@Nullable Source earlier) implements Ddl {
     @Override
     public Ddl renumbered(UnaryOperator<RelationId> ids) {
-      return new ReconnectSource(source.renumbered(ids));
+      return new ReconnectSource(source.renumbered(ids), earlier);
     }
   }
 
@@ -191,7 +243,8 @@ public sealed interface Statement {
   /**
    * CREATE, ALTER or DROP USER. What is null stays as it is.
    *
-   * @param needsGrants whether a new user starts without rights, which in release 0.1.0 none did
+   * @param needsGrants whether a new user starts without rights. It is null in the statements of
+   *     release 0.1.0, which had no grants.
    */
   record ChangeUser(
       Verb verb,
@@ -199,7 +252,7 @@ public sealed interface Statement {
       boolean ifExists,
       @Nullable Boolean administrator,
       @Nullable Password password,
-      boolean needsGrants)
+      @Nullable Boolean needsGrants)
       implements Ddl {
     /** The statement's first word. */
     public enum Verb {

@@ -1,7 +1,9 @@
 package io.tidemark.plan;
 
+import static io.tidemark.plan.Statement.Step.ABSENT;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -14,6 +16,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -24,44 +28,74 @@ import java.util.stream.Stream;
  * relations.
  */
 public final class Transactions {
-  /** No catalog has a relation of this id, so a statement that names it fails. */
-  private static final RelationId GONE = new RelationId(0);
-
   private Transactions() {}
 
   /** Applies one statement as if its views needed no building. */
   public static Catalog applyAtOnce(Catalog before, Statement.Ddl ddl, List<ViewError> errors) {
-    Catalog after = CatalogChanges.apply(before, ddl, errors);
+    return applyAtOnce(before, ddl, errors, Rules.CURRENT);
+  }
+
+  private static Catalog applyAtOnce(
+      Catalog before, Statement.Ddl ddl, List<ViewError> errors, Rules rules) {
+    Catalog after = CatalogChanges.apply(before, ddl, errors, rules);
     // A commit takes the next id back, so if the statement adds nothing it may be another build's.
     return after.nextId() == before.nextId()
         ? after
         : after.buildOf(new RelationId(before.nextId())).map(after::publishing).orElse(after);
   }
 
+  /**
+   * Returns a statement as the step that leads from one of a transaction's catalogs to the next.
+   */
+  public static Statement.Step step(Catalog before, Statement.Ddl ddl, Catalog after) {
+    SortedMap<String, RelationId> targets = new TreeMap<>();
+    ddl.targetNames().forEach(name -> targets.put(name, idOf(before, name)));
+    return new Statement.Step(
+        ddl, before.nextId(), after.nextId() - before.nextId(), null, targets);
+  }
+
+  private static RelationId idOf(Catalog catalog, String name) {
+    return CatalogChanges.named(catalog, name).map(Relation::id).orElse(ABSENT);
+  }
+
   /** Returns the catalog with the transaction's build, or with its result if it needs none. */
-  static Catalog stage(Catalog catalog, Statement.Steps transaction, List<ViewError> errors) {
+  static Catalog stage(
+      Catalog catalog, Statement.Steps transaction, List<ViewError> errors, Rules rules) {
     SortedMap<RelationId, RelationId> ids = new TreeMap<>();
     List<Statement.Step> effective = new ArrayList<>();
     Catalog after = catalog;
     for (Statement.Step step : transaction.steps()) {
+      if (rules != Rules.V1 && step.ddl() instanceof Statement.Create && step.idCount() == 0) {
+        // It found its relation there, so nothing has checked that the new one could be made.
+        continue;
+      }
       Catalog before = after;
       int shift = before.nextId() - step.firstId();
-      Statement.Ddl ddl =
-          step.ddl()
-              .renumbered(id ->
-                  id.value() < step.firstId()
-                      ? ids.getOrDefault(id, id)
-                      : new RelationId(id.value() + shift));
-      after = run(before, new Statement.Step(ddl, 0, 0, step.gaps()), errors);
+      UnaryOperator<RelationId> real =
+          id ->
+              id.value() < step.firstId()
+                  ? ids.getOrDefault(id, id)
+                  : new RelationId(id.value() + shift);
+      Statement.Ddl ddl = step.ddl().renumbered(real);
+      SortedMap<String, RelationId> targets = new TreeMap<>(step.targets());
+      targets.replaceAll((_, id) -> real.apply(id));
+      after = run(before, new Statement.Step(ddl, 0, 0, step.gaps(), targets), errors, rules);
       int count = after.nextId() - before.nextId();
       // With IF NOT EXISTS, somebody else may have made the relation meanwhile.
+      if (rules != Rules.V1
+          && transaction.writes()
+          && count == 0
+          && ddl instanceof Statement.Create(Relation.Table table, _, _)) {
+        throw takenMeanwhile(table.name());
+      }
       for (int i = 0; i < step.idCount(); i++) {
         ids.put(
             new RelationId(step.firstId() + i),
-            count == step.idCount() ? new RelationId(before.nextId() + i) : GONE);
+            count == step.idCount() ? new RelationId(before.nextId() + i) : ABSENT);
       }
       if (after.version() != before.version()) {
-        effective.add(new Statement.Step(unconditional(ddl), before.nextId(), count, step.gaps()));
+        effective.add(
+            new Statement.Step(unconditional(ddl), before.nextId(), count, step.gaps(), targets));
       }
     }
     List<Relation> added =
@@ -85,7 +119,8 @@ public final class Transactions {
             catalog.nextId(),
             ids,
             transaction.writes(),
-            StagedTransaction.Phase.BUILDING);
+            StagedTransaction.Phase.BUILDING,
+            Footprint.NONE);
     return catalog.with(
         nextId,
         Stream.concat(
@@ -95,13 +130,35 @@ public final class Transactions {
         Stream.concat(catalog.builds().stream(), Stream.of(buildOf(staged, added))).toList());
   }
 
-  private static Catalog run(Catalog catalog, Statement.Step step, List<ViewError> errors) {
-    Catalog after = applyAtOnce(catalog, step.ddl(), errors);
+  private static Catalog run(
+      Catalog catalog, Statement.Step step, List<ViewError> errors, Rules rules) {
+    step.targets().forEach((name, id) -> requireTarget(catalog, step.ddl(), name, id));
+    Catalog after = applyAtOnce(catalog, step.ddl(), errors, rules);
     return step.gaps() != null
             && step.ddl() instanceof Statement.PauseSource resume
             && after.find(resume.name()).orElse(null) instanceof Relation.Source source
         ? after.updating(source.skipping(step.gaps()))
         : after;
+  }
+
+  private static void requireTarget(
+      Catalog catalog, Statement.Ddl ddl, String name, RelationId target) {
+    RelationId found = idOf(catalog, name);
+    boolean droppedAlready =
+        ddl instanceof Statement.Drop drop
+            && drop.ifExists()
+            && found.equals(ABSENT)
+            && catalog.find(target).isEmpty();
+    if (!found.equals(target) && !droppedAlready) {
+      throw takenMeanwhile(name);
+    }
+  }
+
+  private static SqlException takenMeanwhile(String name) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "another session has created, dropped, renamed or replaced \"%s\" meanwhile; try again"
+            .formatted(name));
   }
 
   /** Returns a statement that adds the same relations whenever it does not fail. */
@@ -146,77 +203,133 @@ public final class Transactions {
    *
    * @throws SqlException if one of its statements no longer can
    */
-  public static Catalog commit(Catalog catalog, Build build) {
-    StagedTransaction staged = build.transaction();
-    if (staged == null) {
+  public static Catalog commit(Catalog catalog, Build build, Rules rules) {
+    if (build.transaction() == null) {
       return catalog.publishing(build);
     }
-    Catalog after = catalog.removing(build.adds());
-    after = after.with(staged.firstId(), after.userRelations(), after.builds());
-    for (Statement.Step step : staged.steps()) {
-      after = run(after, step, List.of());
+    Catalog done = replay(catalog, build, (before, step) -> run(before, step, List.of(), rules));
+    List<Relation> unbuilt = unbuilt(catalog, build, done);
+    if (rules != Rules.V1 && !unbuilt.isEmpty()) {
+      throw CatalogChanges.changedMeanwhile(unbuilt.getFirst());
     }
-    Catalog done = after;
-    return after
-        .with(
-            catalog.nextId(),
-            after.userRelations().stream()
-                .map(relation ->
-                    build.adds().contains(relation.id())
-                        ? Alterations.fitted(catalog.get(relation.id()), done).withBuilding(false)
-                        : relation)
-                .toList(),
-            after.builds())
-        .asVersion(catalog.version() + 1);
-  }
-
-  /** Returns the catalog in which a build's transaction is in another phase. */
-  public static Catalog advance(Catalog catalog, Build build, StagedTransaction.Phase phase) {
-    Build next =
-        new Build(
-            build.adds(),
-            build.replaces(),
-            build.discards(),
-            requireNonNull(build.transaction()).in(phase));
-    return catalog.with(
-        catalog.nextId(),
-        catalog.userRelations(),
-        catalog.builds().stream().map(other -> other.equals(build) ? next : other).toList());
-  }
-
-  /**
-   * Fails if a change of the catalog could stop a transaction whose writes may have run. Nothing
-   * could take those back.
-   */
-  public static void requireRoom(Catalog before, Catalog after) {
-    List<RelationId> writing =
-        Stream.concat(before.builds().stream(), after.builds().stream())
-            .filter(Build::mayBeWritten)
-            .map(Build::id)
-            .distinct()
-            .toList();
-    for (RelationId first : writing) {
-      Catalog committed = tryCommit(after, first).orElseThrow(Transactions::conflict);
-      for (RelationId second : writing) {
-        if (!second.equals(first) && tryCommit(committed, second).isEmpty()) {
-          throw conflict();
-        }
-      }
-    }
+    return takingOver(catalog, build, done);
   }
 
   /** Returns the catalog in which a build has taken effect, if it is there and can. */
-  public static Optional<Catalog> tryCommit(Catalog catalog, RelationId build) {
+  public static Optional<Catalog> tryCommit(Catalog catalog, RelationId build, Rules rules) {
     try {
-      return catalog.buildOf(build).map(found -> commit(catalog, found));
-    } catch (SqlException _) {
+      return catalog.buildOf(build).map(found -> commit(catalog, found, rules));
+    } catch (SqlException | InvariantViolation _) {
       return Optional.empty();
     }
   }
 
-  private static SqlException conflict() {
-    return new SqlException(
-        SqlState.SERIALIZATION_FAILURE,
-        "another transaction is committing a change to the same relations; try again");
+  /**
+   * Commits a transaction whose writes have committed, so that it can no longer fail. A build that
+   * it drops may have ended by itself since. Under {@link Rules#V1} other statements can fail too.
+   * Those are left out, except that a new table, which may have rows, gets a name that is free.
+   */
+  public static Catalog commitWritten(Catalog catalog, Build build, Rules rules) {
+    return tryCommit(catalog, build.id(), rules)
+        .orElseGet(() -> {
+          Catalog done = replay(catalog, build, Transactions::runIfPossible);
+          List<RelationId> doomed =
+              unbuilt(catalog, build, done).stream()
+                  .flatMap(relation -> done.withDependents(relation.id()).stream())
+                  .map(Relation::id)
+                  .toList();
+          return takingOver(catalog, build, done.removing(doomed));
+        });
+  }
+
+  private static Catalog runIfPossible(Catalog catalog, Statement.Step step) {
+    Statement.Ddl ddl =
+        switch (step.ddl()) {
+          case Statement.Drop drop ->
+              new Statement.Drop(drop.kind(), drop.names(), true, drop.cascade());
+          case Statement.Create(Relation.Table table, _, _)
+              when !idOf(catalog, table.name()).equals(ABSENT) ->
+              new Statement.Create(
+                  table.renamed(table.name() + "_" + step.firstId()), false, false);
+          default -> step.ddl();
+        };
+    try {
+      return run(catalog, step.with(ddl), List.of(), Rules.V1);
+    } catch (SqlException | InvariantViolation _) {
+      return catalog.with(
+          step.firstId() + step.idCount(), catalog.userRelations(), catalog.builds());
+    }
+  }
+
+  /** Returns all that a transaction's statements would touch if it committed now. */
+  static Footprint footprintOf(Catalog catalog, Build build) {
+    List<Footprint> parts = new ArrayList<>();
+    var _ =
+        replay(
+            catalog,
+            build,
+            (before, step) -> {
+              Catalog after = run(before, step, List.of(), Rules.CURRENT);
+              parts.add(Footprint.of(step, before, after));
+              return after;
+            });
+    return Footprint.ofAll(parts.stream());
+  }
+
+  /** Runs a transaction's statements again, so that they give their relations the same ids. */
+  private static Catalog replay(
+      Catalog catalog, Build build, BiFunction<Catalog, Statement.Step, Catalog> runner) {
+    StagedTransaction staged = requireNonNull(build.transaction());
+    Catalog after = catalog.removing(build.adds());
+    after = after.with(staged.firstId(), after.userRelations(), after.builds());
+    for (Statement.Step step : staged.steps()) {
+      after = runner.apply(after, step);
+    }
+    return after;
+  }
+
+  /**
+   * Returns the relations that the statements leave behind now, and did not when they were staged.
+   */
+  private static List<Relation> unbuilt(Catalog catalog, Build build, Catalog done) {
+    int firstId = requireNonNull(build.transaction()).firstId();
+    return done.userRelations().stream()
+        .filter(relation -> relation.id().value() >= firstId)
+        .filter(relation -> catalog.find(relation.id()).isEmpty())
+        .toList();
+  }
+
+  /** Puts the relations that were built in the places of those that the statements have made. */
+  private static Catalog takingOver(Catalog catalog, Build build, Catalog done) {
+    return done.with(
+            catalog.nextId(),
+            done.userRelations().stream()
+                .map(made ->
+                    build.adds().contains(made.id())
+                        ? published(catalog.get(made.id()), made.name(), done)
+                        : made)
+                .toList(),
+            done.builds())
+        .asVersion(catalog.version() + 1);
+  }
+
+  private static Relation published(Relation built, String name, Catalog done) {
+    Relation relation = Alterations.fitted(built, done).withBuilding(false);
+    return relation.name().equals(name) ? relation : relation.renamed(name);
+  }
+
+  /** Returns the catalog in which a build's transaction is in another phase. */
+  public static Catalog advance(Catalog catalog, Build build, StagedTransaction.Phase phase) {
+    return restaged(catalog, build, requireNonNull(build.transaction()).in(phase));
+  }
+
+  static Catalog restaged(Catalog catalog, Build build, StagedTransaction staged) {
+    Build next = new Build(build.adds(), build.replaces(), build.discards(), staged);
+    return catalog.with(
+        catalog.nextId(),
+        catalog.userRelations(),
+        catalog.builds().stream()
+            .map(other -> other.id().equals(build.id()) ? next : other)
+            .toList());
   }
 }

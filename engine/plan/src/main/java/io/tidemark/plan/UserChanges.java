@@ -30,9 +30,16 @@ final class UserChanges {
           SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name));
     }
     if (change.verb() == Verb.DROP) {
-      return catalog.withUser(name, null).withGrants(catalog.grants().without(name));
+      Catalog after = catalog.withUser(name, null);
+      // Later records count on the version, which release 0.1.0 raised only once.
+      return change.needsGrants() == null
+          ? after
+          : after.withGrants(catalog.grants().without(name));
     }
-    User old = catalog.user(name).orElse(new User(name, false, null, change.needsGrants()));
+    User old =
+        catalog
+            .user(name)
+            .orElse(new User(name, false, null, requireNonNullElse(change.needsGrants(), false)));
     return catalog.withUser(
         name,
         new User(

@@ -34,6 +34,11 @@ public final class ParsedStatement {
     return ScriptParser.sourceOf(tree, script);
   }
 
+  /** Returns whether it is CREATE, ALTER, DROP or the like, which is bound to a catalog. */
+  public boolean isDefinition() {
+    return tree.definition() != null;
+  }
+
   /** Binds the statement in the time zone UTC. */
   public BoundStatement bind(Catalog catalog, List<SqlType> declaredTypes) {
     return bind(catalog, declaredTypes, Zone.UTC);

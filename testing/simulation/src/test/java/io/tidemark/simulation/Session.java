@@ -91,8 +91,7 @@ final class Session {
     for (String sql : ddl) {
       Statement.Ddl statement = (Statement.Ddl) bind(sql, catalog);
       Catalog after = Transactions.applyAtOnce(catalog, statement, List.of());
-      steps.add(
-          new Statement.Step(statement, catalog.nextId(), after.nextId() - catalog.nextId(), null));
+      steps.add(Transactions.step(catalog, statement, after));
       catalog = after;
     }
     Catalog defined = catalog;

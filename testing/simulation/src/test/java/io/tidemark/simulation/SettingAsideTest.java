@@ -4,6 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.Statement;
+import io.tidemark.protocol.Command;
+import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.router.Snapshot;
 import io.tidemark.runtime.Channel;
@@ -11,6 +18,7 @@ import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -69,14 +77,39 @@ class SettingAsideTest {
     await(session().define("DROP SOURCE cheques CASCADE"));
   }
 
-  private void report(ToCoordinator.ViewFailed failure) {
+  @Test
+  void aViewThatDoesNotCompileFailsItsBuildAndStopsNoWorker() {
+    Relation virtual = SkippedRows.OF_ALL_VIEWS;
+    Relation.View view =
+        new Relation.View(
+            new RelationId(0),
+            "broken",
+            virtual.columns(),
+            "",
+            new Rel.Scan(virtual.id(), virtual.types()),
+            Map.of(),
+            false);
+    int nextId = await(session().latest()).catalog().nextId();
+
+    // This goes round the gateway, which would refuse it.
+    report(
+        new ToCoordinator.Submit(
+            new RequestId(7, 1, 1), new Command.Define(new Statement.Create(view, false, false))));
+
+    assertThat(await(session().write("INSERT INTO notes VALUES ($1, 7)", 1))).isOne();
+    Catalog after = await(session().latest()).catalog();
+    assertThat(after.nextId()).isEqualTo(nextId + 1);
+    assertThat(after.userRelations()).extracting(Relation::name).containsExactly("notes");
+  }
+
+  private void report(ToCoordinator message) {
     for (SimulatedNode node : simulation.nodes()) {
       simulation
           .nodes()
           .getFirst()
           .platform()
           .network()
-          .send(node.id(), Channel.COORDINATOR, failure);
+          .send(node.id(), Channel.COORDINATOR, message);
     }
     simulation.runFor(Duration.ofSeconds(1));
   }

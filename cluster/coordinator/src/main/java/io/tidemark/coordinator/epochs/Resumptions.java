@@ -3,10 +3,12 @@ package io.tidemark.coordinator.epochs;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.NeededDeletes;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.Transactions;
 import io.tidemark.plan.Upserts;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.Outcome;
@@ -17,12 +19,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds each RESUME until the source's log has said what it still has, and then decides it. */
 public final class Resumptions {
+  private static final Verdict GO_ON = new GoOn(null);
+
   private final Clock clock;
   private final ClusterState state;
   private final SourceWatch watch;
@@ -39,9 +43,19 @@ public final class Resumptions {
     this.log = log;
   }
 
-  /** Takes a request if it is a RESUME, and returns whether it is. */
+  /** What comes of one RESUME. */
+  private sealed interface Verdict {}
+
+  private record Wait() implements Verdict {}
+
+  private record GoOn(@Nullable SourceGaps skipping) implements Verdict {}
+
+  private record Refuse(String reason) implements Verdict {}
+
+  /** Takes a request if it has a RESUME, and returns whether it has. */
   public boolean take(CommitLogRecord.Submitted request) {
-    if (resumesIn(request).isEmpty()) {
+    if (!(request.command() instanceof Command.Define define)
+        || define.ddl().parts().stream().noneMatch(Resumptions::isResume)) {
       return false;
     }
     held.putIfAbsent(request, clock.wallMillis());
@@ -52,121 +66,125 @@ public final class Resumptions {
   /** Logs the requests that can be decided. */
   public void step() {
     for (CommitLogRecord.Submitted request : List.copyOf(held.keySet())) {
+      Statement.Steps transaction = asTransaction(((Command.Define) request.command()).ddl());
       CommitLogRecord decision =
-          decideAll(request, held.merge(request, clock.wallMillis(), Math::min));
+          decideAll(request, transaction, held.merge(request, clock.wallMillis(), Math::min));
       if (decision != null) {
         held.remove(request);
         log.accept(decision);
-        SourceWatch.sourcesOf(state.history().newestCatalog()).stream()
-            .filter(source -> resumesIn(request).contains(source.name()))
+        transaction.steps().stream()
+            .flatMap(step -> resumedBy(step, transaction).stream())
             .forEach(source -> watch.endTrial(source.id()));
       }
     }
   }
 
+  /** Ties a lone RESUME to the source that it is decided for, which may yet lose its name. */
+  private Statement.Steps asTransaction(Statement.Ddl ddl) {
+    Catalog catalog = state.history().newestCatalog();
+    return ddl instanceof Statement.Steps transaction
+        ? transaction
+        : new Statement.Steps(0, List.of(Transactions.step(catalog, ddl, catalog)), false);
+  }
+
   /** Decides each RESUME of a transaction as if it had come alone. */
-  private @Nullable CommitLogRecord decideAll(CommitLogRecord.Submitted request, long sinceMillis) {
-    if (!(request.command() instanceof Command.Define(Statement.Steps transaction))) {
-      return decide(request, sinceMillis);
-    }
+  private @Nullable CommitLogRecord decideAll(
+      CommitLogRecord.Submitted request, Statement.Steps transaction, long sinceMillis) {
     List<Statement.Step> steps = new ArrayList<>();
     for (Statement.Step step : transaction.steps()) {
-      CommitLogRecord decision = decide(asking(request, step.ddl()), sinceMillis);
-      switch (decision) {
-        case CommitLogRecord.Submitted _ -> steps.add(step);
-        case CommitLogRecord.SkipGaps skip ->
-            steps.add(new Statement.Step(step.ddl(), step.firstId(), step.idCount(), skip.gaps()));
-        case null, default -> {
-          return decision;
+      Verdict verdict =
+          resumedBy(step, transaction)
+              .map(source -> decide((Statement.PauseSource) step.ddl(), source, sinceMillis))
+              .orElse(GO_ON);
+      switch (verdict) {
+        case GoOn(var gaps) -> steps.add(gaps == null ? step : step.skipping(gaps));
+        case Refuse(String reason) -> {
+          return new CommitLogRecord.Administered(
+              request.gateway(),
+              request.id(),
+              null,
+              new Outcome.Failed(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, reason));
+        }
+        case Wait _ -> {
+          return null;
         }
       }
     }
-    return asking(request, new Statement.Steps(transaction.token(), steps, transaction.writes()));
+    return new CommitLogRecord.Submitted(
+        request.gateway(),
+        request.id(),
+        new Command.Define(new Statement.Steps(transaction.token(), steps, transaction.writes())));
   }
 
-  private static CommitLogRecord.Submitted asking(
-      CommitLogRecord.Submitted request, Statement.Ddl ddl) {
-    return new CommitLogRecord.Submitted(request.gateway(), request.id(), new Command.Define(ddl));
+  /** Returns the source that a step resumes, unless its own transaction creates that. */
+  private Optional<Relation.Source> resumedBy(Statement.Step step, Statement.Steps transaction) {
+    return step.targets().values().stream()
+        .filter(id -> isResume(step.ddl()) && id.value() < transaction.steps().getFirst().firstId())
+        .flatMap(id -> state.history().newestCatalog().find(id).stream())
+        .filter(Relation.Source.class::isInstance)
+        .map(Relation.Source.class::cast)
+        .findAny();
   }
 
-  /** Returns the names of the sources that a request resumes. */
-  private static List<String> resumesIn(CommitLogRecord.Submitted request) {
-    return request.command() instanceof Command.Define(Statement.Ddl ddl)
-        ? ddl.parts().stream()
-            .flatMap(part -> Stream.ofNullable(resumeIn(asking(request, part))))
-            .map(Statement.PauseSource::name)
-            .toList()
-        : List.of();
+  private static boolean isResume(Statement.Ddl ddl) {
+    return ddl instanceof Statement.PauseSource pause && !pause.paused();
   }
 
-  private @Nullable CommitLogRecord decide(CommitLogRecord.Submitted request, long sinceMillis) {
-    Statement.PauseSource resume = resumeIn(request);
-    if (resume == null
-        || !(state.history().newestCatalog().find(resume.name()).orElse(null)
-            instanceof Relation.Source source)) {
-      return request;
-    }
+  private Verdict decide(Statement.PauseSource resume, Relation.Source source, long sinceMillis) {
     SourceProgress progress = state.history().latest().sources().get(source.id());
     if (!resume.skipsGaps() && missesDeletes(state.whyStopped(source.id()))) {
       // A longer retention would let the trial pass, but brings no delete back.
-      return refusal(
-          request,
+      return new Refuse(
           "source %s cannot go on: %s".formatted(source.name(), state.whyStopped(source.id())));
     }
     if (progress == null
         || !(resume.skipsGaps()
             || Backfills.hasPublishedReader(state.history().newestCatalog(), source.id()))) {
       // Its first view decides where it goes on.
-      return request;
+      return GO_ON;
     }
     if (watch.isUnreachable(source.id())) {
       return resume.skipsGaps()
-          ? refusal(
-              request,
+          ? new Refuse(
               "source %s cannot be reached, so what it has lost is not known"
                   .formatted(source.name()))
-          : request;
+          : GO_ON;
     }
     SourceMonitor.Found found = watch.found(source.id());
     if (found == null || found.askedMillis() < sinceMillis) {
-      return null;
+      return new Wait();
     }
     if (!found.identity().equals(progress.identity())) {
-      return refusal(
-          request,
+      return new Refuse(
           "the topic of source %s was deleted and created again; create a new source"
               .formatted(source.name()));
     }
     if (!source.paused() && state.whyStopped(source.id()) == null) {
-      return request;
+      return GO_ON;
     }
     long[] offsets = source.gaps().past(progress.offsets());
     List<Integer> gone = Offsets.behind(offsets, found.starts());
     if (resume.skipsGaps()) {
-      return skipGaps(request, source, progress, found);
+      return skipGaps(source, progress, found);
     }
     if (!gone.isEmpty()) {
-      return refusal(
-          request,
+      return new Refuse(
           "unread events of source %s are gone from partitions %s; RESUME WITH (history = 'available') goes on without them"
               .formatted(source.name(), gone));
     }
-    return state.whyStopped(source.id()) == null ? request : tryReading(request, source, progress);
+    return state.whyStopped(source.id()) == null ? GO_ON : tryReading(source, progress);
   }
 
   /**
    * Kafka does not say which records compaction has removed, so that gap covers all unread ones.
    */
-  private @Nullable CommitLogRecord skipGaps(
-      CommitLogRecord.Submitted request,
-      Relation.Source source,
-      SourceProgress progress,
-      SourceMonitor.Found found) {
+  private Verdict skipGaps(
+      Relation.Source source, SourceProgress progress, SourceMonitor.Found found) {
     boolean compacted = missesDeletes(state.whyStopped(source.id()));
     if (!compacted && Upserts.feed(source) && found.cleanup().compacts()) {
       TrialRead trial = watch.trial(source, progress);
       if (!trial.isOver()) {
-        return null;
+        return new Wait();
       }
       compacted = missesDeletes(trial.failure().orElse(null));
     }
@@ -178,38 +196,22 @@ public final class Resumptions {
             compacted
                 ? Offsets.gaps(Offsets.later(offsets, found.starts()), found.ends())
                 : List.of());
-    return new CommitLogRecord.SkipGaps(request, source.id(), gaps);
+    return new GoOn(gaps);
   }
 
   private static boolean missesDeletes(@Nullable String failure) {
     return failure != null && failure.contains(NeededDeletes.MAY_BE_GONE);
   }
 
-  private @Nullable CommitLogRecord tryReading(
-      CommitLogRecord.Submitted request, Relation.Source source, SourceProgress progress) {
+  private Verdict tryReading(Relation.Source source, SourceProgress progress) {
     TrialRead trial = watch.trial(source, progress);
     if (!trial.isOver()) {
-      return null;
+      return new Wait();
     }
     return trial
         .failure()
-        .map(reason ->
-            refusal(request, "source %s cannot go on: %s".formatted(source.name(), reason)))
-        .orElse(request);
-  }
-
-  private static CommitLogRecord refusal(CommitLogRecord.Submitted request, String reason) {
-    return new CommitLogRecord.Administered(
-        request.gateway(),
-        request.id(),
-        null,
-        new Outcome.Failed(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, reason));
-  }
-
-  private static Statement.@Nullable PauseSource resumeIn(CommitLogRecord.Submitted request) {
-    return request.command() instanceof Command.Define(Statement.PauseSource resume)
-            && !resume.paused()
-        ? resume
-        : null;
+        .<Verdict>map(
+            reason -> new Refuse("source %s cannot go on: %s".formatted(source.name(), reason)))
+        .orElse(GO_ON);
   }
 }

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.CatalogGuard;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Rules;
+import io.tidemark.plan.Soundness;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.plan.StagedTransaction;
 import io.tidemark.plan.Statement;
@@ -30,15 +33,19 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * All that coordinators keep durably. It changes only by {@link #apply}, on leaders and followers
  * alike.
  */
 public final class ClusterState {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterState.class);
   private static final int FORMAT_VERSION = 1;
 
   private final ReadableEpochs history;
@@ -48,6 +55,7 @@ public final class ClusterState {
   private Placements placements;
   private long placementAuthor;
   private Membership membership;
+  private Rules rules;
 
   /** A snapshot of the log. */
   @Stored("coordinator-snapshot")
@@ -58,7 +66,8 @@ public final class ClusterState {
       Membership membership,
       SortedMap<RelationId, String> stoppedSources,
       SortedMap<RelationId, CommitLogRecord.Submitted> builds,
-      SortedMap<NodeId, SortedMap<Long, Receipts>> receipts) {}
+      SortedMap<NodeId, SortedMap<Long, Receipts>> receipts,
+      Rules rules) {}
 
   /** An outcome to send. */
   public record Reply(NodeId gateway, ToGateway.Settled message) {}
@@ -71,6 +80,7 @@ public final class ClusterState {
     stoppedSources = image.stoppedSources();
     builds = image.builds();
     receipts = image.receipts();
+    rules = image.rules();
   }
 
   public static ClusterState empty() {
@@ -82,7 +92,8 @@ public final class ClusterState {
             Membership.UNCHANGED,
             new TreeMap<>(),
             new TreeMap<>(),
-            new TreeMap<>()));
+            new TreeMap<>(),
+            Rules.V1));
   }
 
   public static ClusterState restore(byte[] snapshot) {
@@ -99,7 +110,8 @@ public final class ClusterState {
             membership,
             stoppedSources,
             builds,
-            receipts));
+            receipts,
+            rules));
   }
 
   public ReadableEpochs history() {
@@ -133,7 +145,10 @@ public final class ClusterState {
         .getOrDefault(id.client(), Receipts.NONE);
   }
 
-  /** Applies a committed record, and returns the outcomes that it decided. */
+  /**
+   * Applies a committed record, and returns the outcomes that it decided. It must not throw, since
+   * it would again at each restart.
+   */
   public List<Reply> apply(CommitLogRecord record) {
     List<Reply> replies = new ArrayList<>();
     switch (record) {
@@ -144,6 +159,7 @@ public final class ClusterState {
         }
       }
       case CommitLogRecord.Place place -> place(place);
+      case CommitLogRecord.Adopt adopt -> adopt(adopt.rules(), replies);
       case CommitLogRecord.Restore(RestorePoint origin) -> {
         if (placement().version() == 0) {
           history.startFrom(origin);
@@ -177,14 +193,36 @@ public final class ClusterState {
     return replies;
   }
 
+  /** A new generation follows, so no writes of the epochs that were under way can commit. */
+  private void adopt(Rules adopted, List<Reply> replies) {
+    rules = adopted;
+    for (Optional<Soundness.Flaw> found = Soundness.flawOf(history.newestCatalog());
+        found.isPresent();
+        found = Soundness.flawOf(history.newestCatalog())) {
+      Soundness.Flaw flaw = found.get();
+      CommitLogRecord.Submitted request = builds.get(flaw.build().id());
+      discard(flaw.build());
+      if (request != null && !flaw.build().mayBeWritten()) {
+        replies.add(settle(request, Outcome.Failed.of(flaw.error())));
+      }
+    }
+    for (RelationId view : Soundness.danglingViews(history.newestCatalog())) {
+      history.define(Soundness.withoutDanglingScans(history.newestCatalog(), view));
+      suspend(view, "its plan reads a relation that no longer exists", replies);
+    }
+    history.define(CatalogGuard.withFootprints(history.newestCatalog()));
+  }
+
   private void commit(CommitLogRecord.Commit commit, List<Reply> replies) {
     for (RelationId id : commit.written()) {
       Catalog catalog = history.newestCatalog();
-      Build build = catalog.buildOf(id).orElseThrow();
-      publish(build, Transactions.commit(catalog, build));
-      builds.remove(id);
-      history.withhold();
-      failDroppedBuilds(replies);
+      Build build = catalog.buildOf(id).orElse(null);
+      if (build != null) {
+        publish(build, Transactions.commitWritten(catalog, build, rules));
+        builds.remove(id);
+        history.withhold();
+        failDroppedBuilds(replies);
+      }
     }
     history.commit(commit);
     // No later epoch runs the writes of a transaction that was abandoned in this one's catalog.
@@ -236,22 +274,38 @@ public final class ClusterState {
         case Command.Report _, Command.Administer _ ->
             throw new InvariantViolation(request.command() + " was logged as it came");
       };
-    } catch (SqlException e) {
-      return Outcome.Failed.of(e);
+    } catch (RuntimeException e) {
+      return failure(e);
     }
+  }
+
+  /**
+   * A change is worked out before any of it is kept, so even a bug in that fails only its request.
+   */
+  private static Outcome failure(RuntimeException cause) {
+    if (cause instanceof SqlException refusal) {
+      return Outcome.Failed.of(refusal);
+    }
+    LOG.error("A command could not be applied, and has no effect", cause);
+    return new Outcome.Failed(
+        SqlState.INTERNAL_ERROR, "internal error; the coordinators' logs have its cause");
   }
 
   private Outcome define(CommitLogRecord.Submitted request, Statement.Ddl ddl) {
     Catalog before = history.newestCatalog();
-    Catalog after = CatalogChanges.apply(before, ddl, history.latest().errors());
-    Transactions.requireRoom(before, after);
+    Catalog after = CatalogChanges.apply(before, ddl, history.latest().errors(), rules);
+    CatalogGuard.check(before, after, rules);
     Build build =
         after.builds().stream()
             .filter(each -> each.id().value() >= before.nextId())
             .findAny()
             .orElse(null);
     if (build == null) {
-      publish(ddl.parts(), after);
+      publish(
+          ddl instanceof Statement.Steps transaction
+              ? transaction.steps()
+              : List.of(Transactions.step(before, ddl, after)),
+          after);
       return done(after.version());
     }
     history.define(after);
@@ -264,17 +318,21 @@ public final class ClusterState {
 
   private void publish(Build build, Catalog after) {
     StagedTransaction staged = build.transaction();
-    publish(
-        staged == null ? List.of() : staged.steps().stream().map(Statement.Step::ddl).toList(),
-        after);
+    publish(staged == null ? List.of() : staged.steps(), after);
   }
 
-  private void publish(List<Statement.Ddl> statements, Catalog after) {
+  private void publish(List<Statement.Step> steps, Catalog after) {
     history.define(after);
     stoppedSources.keySet().removeIf(source -> after.find(source).isEmpty());
-    for (Statement.Ddl ddl : statements) {
-      if (ddl instanceof Statement.PauseSource(String name, boolean paused, _) && !paused) {
-        after.find(name).ifPresent(source -> stoppedSources.remove(source.id()));
+    for (Statement.Step step : steps) {
+      if (step.ddl() instanceof Statement.PauseSource(String name, boolean paused, _) && !paused) {
+        RelationId source = step.targets().get(name);
+        if (source == null) {
+          after.find(name).ifPresent(named -> stoppedSources.remove(named.id()));
+        } else if (source.value() < steps.getFirst().firstId()) {
+          // Any other is the transaction's own, whose id may be provisional.
+          stoppedSources.remove(source);
+        }
       }
     }
   }
@@ -284,19 +342,17 @@ public final class ClusterState {
     Catalog catalog = history.newestCatalog();
     try {
       if (build.transaction() != null && build.transaction().writes()) {
-        Catalog after = Transactions.advance(catalog, build, StagedTransaction.Phase.WRITING);
-        Transactions.requireRoom(catalog, after);
-        history.define(after);
+        history.define(CatalogGuard.admitWrites(catalog, build, rules));
       } else {
-        Catalog after = Transactions.commit(catalog, build);
-        Transactions.requireRoom(catalog, after);
+        Catalog after = Transactions.commit(catalog, build, rules);
+        CatalogGuard.check(catalog, after, rules);
         publish(build, after);
         builds.remove(build.id());
       }
       return done(history.newestCatalog().version());
-    } catch (SqlException e) {
+    } catch (RuntimeException e) {
       discard(build);
-      return Outcome.Failed.of(e);
+      return failure(e);
     }
   }
 
@@ -400,7 +456,7 @@ public final class ClusterState {
       Catalog now = history.newestCatalog();
       if (build.mayBeWritten()
           && (!Collections.disjoint(build.adds(), doomed)
-              || Transactions.tryCommit(now, build.id()).isEmpty())) {
+              || Transactions.tryCommit(now, build.id(), rules).isEmpty())) {
         discard(build);
       }
     }

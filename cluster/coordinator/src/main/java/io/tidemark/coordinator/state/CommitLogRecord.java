@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.plan.Rules;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
@@ -47,6 +48,12 @@ public sealed interface CommitLogRecord {
    */
   record Place(PlacementChange change, long author) implements CommitLogRecord {}
 
+  /**
+   * A leader's first record. Those after it are applied by these rules, and it repairs what earlier
+   * ones have left broken.
+   */
+  record Adopt(Rules rules) implements CommitLogRecord {}
+
   /** Starts a cluster from a backup. It is ignored once the cluster has been formed. */
   record Restore(RestorePoint origin) implements CommitLogRecord {}
 
@@ -78,7 +85,7 @@ public sealed interface CommitLogRecord {
   /** Stops keeping a view up to date, and those over it, and fails the builds that they are in. */
   record SuspendView(RelationId view, String reason) implements CommitLogRecord {}
 
-  /** A request to resume a source, with the events that the leader has found it must skip. */
+  /** How release 0.2.0 logged a request to resume a source, with the events that it must skip. */
   record SkipGaps(Submitted request, RelationId source, SourceGaps gaps)
       implements CommitLogRecord {}
 

@@ -188,6 +188,11 @@ public final class ReadableEpochs {
 
   void commit(CommitLogRecord.Commit commit) {
     epochs.put(commit.epoch().epoch(), commit.epoch());
+    // Release 0.2.0 counted a DROP USER of 0.1.0 twice, and went on if no commit had named it yet.
+    long version = commit.epoch().catalogVersion();
+    if (version > newestCatalog().version()) {
+      define(newestCatalog().asVersion(version));
+    }
     holds = commit.holds();
     floor = Math.clamp(commit.floor(), floor, served().epoch());
     if (withheld != null && commit.epoch().catalogVersion() >= withheld.untilVersion()) {

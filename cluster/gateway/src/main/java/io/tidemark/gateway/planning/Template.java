@@ -86,6 +86,10 @@ public final class Template {
   }
 
   private @Nullable CompletableFuture<Plan> planLocally() {
+    if (parsed.isDefinition()) {
+      // With IF EXISTS it would find nothing to do in the empty catalog.
+      return null;
+    }
     try {
       BoundStatement bound = parsed.bind(Catalog.EMPTY, declaredTypes);
       return Plan.isLocal(bound.statement())

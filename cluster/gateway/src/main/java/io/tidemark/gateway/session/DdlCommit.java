@@ -24,10 +24,7 @@ record DdlCommit(Services services, CompletableFuture<?> cancel) {
     }
     long token = ThreadLocalRandom.current().nextLong();
     if (writes == null || writes.isEmpty()) {
-      return apply(
-          pending.steps().size() == 1
-              ? pending.steps().getFirst().ddl()
-              : new Statement.Steps(token, pending.steps(), false));
+      return apply(pending.withoutWrites(token));
     }
     Statement.Steps steps = new Statement.Steps(token, pending.steps(), true);
     return validate(steps)

@@ -9,7 +9,9 @@ import io.tidemark.plan.Transactions;
 import io.tidemark.query.planning.RelationsRead;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
@@ -33,12 +35,19 @@ public final class PendingDdl {
   /** Adds a statement, or throws what the cluster would say to it at the transaction's epoch. */
   void add(Statement.Ddl ddl) {
     Catalog after = Transactions.applyAtOnce(catalog, ddl, List.of());
-    steps.add(new Statement.Step(ddl, catalog.nextId(), after.nextId() - catalog.nextId(), null));
+    steps.add(Transactions.step(catalog, ddl, after));
     catalog = after.asVersion(LAST_VERSION.decrementAndGet());
   }
 
   List<Statement.Step> steps() {
     return steps;
+  }
+
+  /** Returns what to send if there are no writes. Only a step ties a name to its relation. */
+  Statement.Ddl withoutWrites(long token) {
+    return steps.size() == 1 && steps.getFirst().targets().isEmpty()
+        ? steps.getFirst().ddl()
+        : new Statement.Steps(token, steps, false);
   }
 
   /** Returns the catalog that later statements are bound against. */
@@ -56,7 +65,7 @@ public final class PendingDdl {
 
   /** Returns whether a statement's result would depend on these statements having taken effect. */
   boolean mustPrecede(Plan plan) {
-    if (needsNewColumns(plan.statement())) {
+    if (needsNewColumns(plan.statement()) || meetsAlteredSource(plan.statement())) {
       return true;
     }
     if (plan.statement() instanceof Statement.Insert insert) {
@@ -91,6 +100,46 @@ public final class PendingDdl {
             step.ddl() instanceof Statement.AddColumns(Relation widened, _)
                 && used.contains(widened.id())
                 && (!isProvisional(widened.id()) || !(statement instanceof Statement.Ddl)));
+  }
+
+  /**
+   * A backfill reads a source of the cluster as it is before the commit, and one of this
+   * transaction as it is at the end. Either may not be what the view's statement has seen.
+   */
+  private boolean meetsAlteredSource(Statement statement) {
+    if (!(statement instanceof Statement.Ddl ddl)) {
+      return false;
+    }
+    Set<RelationId> read = readByViewsOf(ddl);
+    if (steps.stream()
+        .filter(step -> changesReading(step.ddl()))
+        .flatMap(step -> step.targets().values().stream())
+        .anyMatch(source -> !isProvisional(source) && read.contains(source))) {
+      return true;
+    }
+    return ddl instanceof Statement.PauseSource(String name, boolean paused, _)
+        && paused
+        && catalog
+            .find(name)
+            .map(Relation::id)
+            .filter(this::isProvisional)
+            .filter(catalog::hasPublishedReader)
+            .isPresent();
+  }
+
+  private static boolean changesReading(Statement.Ddl ddl) {
+    return ddl instanceof Statement.ReconnectSource
+        || (ddl instanceof Statement.PauseSource pause && !pause.paused());
+  }
+
+  private static Set<RelationId> readByViewsOf(Statement.Ddl ddl) {
+    Set<RelationId> read = new HashSet<>();
+    for (Relation relation : ddl.added()) {
+      if (relation instanceof Relation.View view) {
+        read.addAll(view.reads());
+      }
+    }
+    return read;
   }
 
   private boolean isProvisional(RelationId id) {

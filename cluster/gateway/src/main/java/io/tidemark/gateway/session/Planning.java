@@ -121,8 +121,9 @@ public final class Planning implements AutoCloseable {
         }
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED,
-            "a query after CREATE, ALTER or DROP, or the use of a relation after ADD COLUMN, in the same"
-                + " transaction block is not supported; commit first, or turn on autocommit");
+            "a query after CREATE, ALTER or DROP, the use of a relation after ADD COLUMN, or a view"
+                + " beside ALTER SOURCE, in the same transaction block is not supported; commit first, or"
+                + " turn on autocommit");
       }
       close();
       earlyCommit = session.commit();

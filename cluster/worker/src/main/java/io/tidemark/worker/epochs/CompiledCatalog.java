@@ -1,12 +1,14 @@
 package io.tidemark.worker.epochs;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.types.RelationId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +29,30 @@ final class CompiledCatalog {
       LongSupplier clockNanos,
       @Nullable CompiledCatalog earlier) {
     this.catalog = catalog;
-    this.plan = DataflowPlan.of(catalog, shards, clockNanos, earlier == null ? null : earlier.plan);
+    try {
+      plan = DataflowPlan.of(catalog, shards, clockNanos, earlier == null ? null : earlier.plan);
+    } catch (RuntimeException | StackOverflowError e) {
+      throw ViewFailure.blaming(firstThatFails(catalog, shards), e);
+    }
     this.forSources = new Dataflow[lanes];
     this.forStages = new Dataflow[lanes];
+  }
+
+  /** Finds by bisection the relation with which a catalog ceases to compile. */
+  private static RelationId firstThatFails(Catalog catalog, int shards) {
+    List<Relation> relations = catalog.userRelations();
+    int low = 0;
+    int high = relations.size() - 1;
+    while (low < high) {
+      int middle = (low + high) / 2;
+      try {
+        var _ = DataflowPlan.of(catalog.upTo(middle + 1), shards);
+        low = middle + 1;
+      } catch (RuntimeException | StackOverflowError _) {
+        high = middle;
+      }
+    }
+    return relations.get(low).id();
   }
 
   Catalog catalog() {

@@ -100,7 +100,14 @@ public final class EpochPipeline {
     if (barrier.next().stamp().epoch() > opened) {
       earlyBarriers.put(barrier.next().stamp().epoch(), barrier);
     }
-    for (ToWorker.Barrier due = takeDueBarrier(); due != null; due = takeDueBarrier()) {
+    // A barrier may bring a catalog that does not compile.
+    context.scope().contained(this::openDueEpochs).run();
+  }
+
+  private void openDueEpochs() {
+    for (ToWorker.Barrier due = takeDueBarrier();
+        due != null && !context.scope().hasEnded();
+        due = takeDueBarrier()) {
       open(due);
     }
   }

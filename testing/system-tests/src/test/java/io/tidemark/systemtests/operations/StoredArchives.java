@@ -28,7 +28,8 @@ final class StoredArchives {
 
   static void pack(Path dir, Path archive, String... others) throws IOException {
     Files.createDirectories(archive.toAbsolutePath().getParent());
-    ProcessBuilder tar = new ProcessBuilder("tar", "-czSf", archive.toString(), "-C", dir.toString());
+    ProcessBuilder tar =
+        new ProcessBuilder("tar", "-czSf", archive.toString(), "-C", dir.toString());
     // The ballast for a full disk is many megabytes of noise, and a node writes it again.
     tar.command().addAll(List.of("--exclude=reserve", "backup"));
     Stream.of("cluster.json", "node1", "node2", "node3")

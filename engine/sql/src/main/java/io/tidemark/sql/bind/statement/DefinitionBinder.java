@@ -138,7 +138,7 @@ final class DefinitionBinder {
           }
           options.compute(option, (_, _) -> value.isEmpty() ? null : value);
         });
-    return new Statement.ReconnectSource(source.with(options, source.paused()));
+    return new Statement.ReconnectSource(source.with(options, source.paused()), source);
   }
 
   private static Relation table(CreateTableContext create, Binding binding) {

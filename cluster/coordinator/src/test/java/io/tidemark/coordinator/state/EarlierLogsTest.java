@@ -1,0 +1,114 @@
+package io.tidemark.coordinator.state;
+
+import static io.tidemark.coordinator.state.LoggedDdl.byName;
+import static io.tidemark.coordinator.state.LoggedDdl.drop;
+import static io.tidemark.coordinator.state.LoggedDdl.ifNotExists;
+import static io.tidemark.coordinator.state.LoggedDdl.plainView;
+import static io.tidemark.coordinator.state.LoggedDdl.rename;
+import static io.tidemark.coordinator.state.LoggedDdl.replace;
+import static io.tidemark.coordinator.state.LoggedDdl.table;
+import static io.tidemark.coordinator.state.LoggedDdl.view;
+import static io.tidemark.plan.Statement.ObjectKind.MATERIALIZED_VIEW;
+import static io.tidemark.plan.Statement.ObjectKind.TABLE;
+import static io.tidemark.types.SqlState.OBJECT_IN_USE;
+import static io.tidemark.types.SqlState.SERIALIZATION_FAILURE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.plan.Statement;
+import io.tidemark.protocol.RequestId;
+import io.tidemark.types.RelationId;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** The logs of earlier releases replay as they did then, and what they broke is repaired. */
+class EarlierLogsTest {
+  private final LoggedDdl log = new LoggedDdl();
+
+  @Test
+  void dropUserRaisesTheVersionAsItsReleaseDid() {
+    for (Boolean needsGrants : new Boolean[] {null, false}) {
+      log.submit(user(Statement.ChangeUser.Verb.CREATE, needsGrants));
+      long before = log.catalog().version();
+      log.submit(user(Statement.ChangeUser.Verb.DROP, needsGrants));
+
+      assertThat(log.catalog().version()).isEqualTo(before + (needsGrants == null ? 1 : 2));
+    }
+  }
+
+  @Test
+  void whatIsRefusedTodayStillTakesEffect() {
+    log.define(table("t"));
+    Statement.Steps stale = byName(log.transaction(false, drop(TABLE, "t"), table("u")));
+    log.define(rename("t", "old"), table("t"));
+    log.submit(stale);
+
+    assertThat(log.published()).containsExactly("old", "u");
+  }
+
+  @Test
+  void theRulesAreInTheSnapshot() {
+    log.adopt().define(table("t"));
+    log.start(view("v", "t"));
+    log.state = ClusterState.restore(log.state.snapshot());
+
+    assertThat(log.failureOf(log.start(ifNotExists(view("v", "t"))))).isEqualTo(OBJECT_IN_USE);
+  }
+
+  @Test
+  void aBuildWhoseInputWasReplacedUnderItIsDropped() {
+    log.define(table("t"), view("totals", "t"), view("report", "totals"));
+    log.start(replace("totals", "t"));
+    RequestId migration =
+        log.submit(
+            byName(
+                log.transaction(
+                    false, drop(MATERIALIZED_VIEW, "report"), view("report", "totals"))));
+    log.finish(log.catalog().builds().getFirst());
+    assertThat(log.catalog().builds()).hasSize(1);
+
+    log.adopt();
+
+    assertThat(log.failureOf(migration)).isEqualTo(SERIALIZATION_FAILURE);
+    assertThat(log.catalog().builds()).isEmpty();
+    assertThat(log.published()).containsExactly("t", "totals", "report");
+  }
+
+  @Test
+  void aViewThatScansItsOldVersionIsSuspendedWithThoseAboveIt() {
+    log.define(table("t"), view("v", "t"), view("above", "v"), replace("v", "v"));
+
+    log.adopt();
+
+    assertThat(log.catalog().suspended()).containsOnlyKeys(log.id("v"), log.id("above"));
+    assertThat(log.catalog().get(log.id("v")).dependencies()).isEmpty();
+    log.define(replace("v", "t"));
+    assertThat(log.catalog().suspended()).isEmpty();
+  }
+
+  @Test
+  void writtenTransactionsThatFitOnlyInPairsKeepTheirTables() {
+    log.define(table("a"), table("b"), plainView("c"));
+    log.submit(byName(log.transaction(true, rename("b", "x"), rename("c", "b"), rename("x", "c"))));
+    log.submit(byName(log.transaction(true, rename("a", "x"), rename("b", "a"), rename("x", "b"))));
+    log.submit(byName(log.transaction(true, drop(TABLE, "a"), table("a"))));
+    RelationId loaded = log.catalog().builds().getLast().id();
+
+    log.commitEpoch();
+
+    assertThat(log.catalog().builds()).isEmpty();
+    assertThat(log.published()).containsExactlyInAnyOrder("a", "b", "c", "a_" + loaded);
+  }
+
+  @Test
+  void aTransactionThatIsBeingWrittenAtTheUpgradeStaysProtected() {
+    log.submit(byName(log.transaction(true, table("t"))));
+
+    log.adopt();
+
+    assertThat(log.failureOf(log.start(table("t")))).isEqualTo(SERIALIZATION_FAILURE);
+  }
+
+  private static Statement.Ddl user(Statement.ChangeUser.Verb verb, @Nullable Boolean needsGrants) {
+    return new Statement.ChangeUser(verb, "intern", false, null, null, needsGrants);
+  }
+}
