@@ -2,6 +2,7 @@ package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Definition;
+import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewOptions;
@@ -9,7 +10,6 @@ import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
-import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.sql.syntax.ScriptParser;
@@ -20,6 +20,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.antlr.v4.runtime.tree.Trees;
@@ -59,12 +61,24 @@ final class Replacements {
       successors.put(dependent.id(), after.userRelations().getLast().id());
     }
     List<Relation> all = after.userRelations();
+    Relation.Derived before = (Relation.Derived) old;
     boolean discards = ViewOptions.discardHistory(Options.of(with));
+    boolean sameText = isSameText(before, version);
+    boolean samePlan = isSamePlan(before, version, catalog);
+    // The option asks to start afresh, but a script that has it loses nothing when it runs again.
+    boolean hasDiscarded = (sameText || samePlan) && hasDiscarded(before, version);
+    boolean repeats =
+        sameText
+            && samePlan
+            && before.columns().equals(version.columns())
+            && shaping(before).equals(shaping(version))
+            && (!discards || hasDiscarded);
     return new Statement.Replace(
         List.copyOf(all.subList(all.size() - replaced.size(), all.size())),
         replaced,
-        discards,
-        repeats((Relation.Derived) old, version, discards));
+        // A repetition is carried out only for a view that has stopped.
+        discards && (repeats || !hasDiscarded),
+        repeats);
   }
 
   /** Replaces a view with its own definition, which does nothing unless the view has stopped. */
@@ -79,34 +93,55 @@ final class Replacements {
     return of((Relation.Derived) bindAgain((Relation.Derived) old, catalog, old), null, catalog);
   }
 
-  /**
-   * Returns whether a version is the old one again. Adding {@code history = 'discard'} asks to
-   * start afresh, but a script that has it can run twice without losing anything the second time.
-   */
-  private static boolean repeats(Relation.Derived old, Relation.Derived version, boolean discards) {
-    if (!old.columns().equals(version.columns())
-        || !old.dependencies().equals(version.dependencies())) {
-      return false;
-    }
-    if (old instanceof Relation.View before && version instanceof Relation.View after) {
-      // The stored plan may have been fitted to state that the view took over.
-      return (before.plan().equals(after.plan()) || isSameQuery(before, after))
-          && ViewOptions.shaping(before.options()).equals(ViewOptions.shaping(after.options()))
-          && (!discards || ViewOptions.discardHistory(before.options()));
-    }
-    CreatePlainViewContext before = (CreatePlainViewContext) parse(old.definition());
-    CreatePlainViewContext after = (CreatePlainViewContext) parse(version.definition());
-    return words(before.query()).equals(words(after.query()))
-        && old.definition().timeZone().equals(version.definition().timeZone())
-        && (!discards || ViewOptions.discardHistory(Options.of(before.withOptions())));
+  private static boolean hasDiscarded(Relation.Derived old, Relation.Derived version) {
+    return ViewOptions.discardHistory(optionsOf(old)) && shaping(old).equals(shaping(version));
   }
 
-  private static boolean isSameQuery(Relation.View before, Relation.View after) {
-    return parse(before.definition()) instanceof CreateViewContext first
-        && parse(after.definition()) instanceof CreateViewContext second
-        && words(first.query()).equals(words(second.query()))
-        && before.definition().timeZone().equals(after.definition().timeZone())
-        && before.definition().inputs().equals(after.definition().inputs());
+  private static Map<String, String> shaping(Relation.Derived view) {
+    return ViewOptions.shaping(optionsOf(view));
+  }
+
+  private static Map<String, String> optionsOf(Relation.Derived view) {
+    return view instanceof Relation.View materialized
+        ? materialized.options()
+        : Options.of(((CreatePlainViewContext) parse(view.definition())).withOptions());
+  }
+
+  /** Returns whether the queries have the same words, and their names mean the same relations. */
+  private static boolean isSameText(Relation.Derived old, Relation.Derived version) {
+    try {
+      return words(ViewBinder.queryOf(parse(old.definition())))
+              .equals(words(ViewBinder.queryOf(parse(version.definition()))))
+          && meanings(old.definition()).equals(meanings(version.definition()));
+    } catch (SqlException _) {
+      // An earlier release accepted the old text.
+      return false;
+    }
+  }
+
+  private static Set<List<Object>> meanings(Definition definition) {
+    return definition.inputs().stream()
+        .map(input -> List.<Object>of(input.name(), input.relation()))
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Binds both texts as they were meant. The stored plan would not do: it may have been fitted to
+   * kept state, or made before a column was added.
+   */
+  private static boolean isSamePlan(
+      Relation.Derived old, Relation.Derived version, Catalog catalog) {
+    try {
+      return planOf(old.definition(), catalog).equals(planOf(version.definition(), catalog));
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  private static Rel planOf(Definition definition, Catalog catalog) {
+    DefinitionContext statement = parse(definition);
+    return ViewBinder.planOf(
+        statement, new Binding(catalog, new Parameters(List.of()), statement, definition));
   }
 
   private static DefinitionContext parse(Definition definition) {

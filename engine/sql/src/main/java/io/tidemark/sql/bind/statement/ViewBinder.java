@@ -39,6 +39,15 @@ final class ViewBinder {
     };
   }
 
+  /** Returns the query of a plain or materialized view. */
+  static QueryContext queryOf(DefinitionContext view) {
+    return view.getRuleContext(QueryContext.class, 0);
+  }
+
+  static Rel planOf(DefinitionContext view, Binding binding) {
+    return query("", view.getRuleContext(NameListContext.class, 0), queryOf(view), binding).plan();
+  }
+
   private static Relation.View materialized(CreateViewContext create, String sql, Binding binding) {
     Map<String, String> options = ViewOptions.checked(Options.of(create.withOptions()));
     String name = DefinitionBinder.userName(create.qualifiedName());

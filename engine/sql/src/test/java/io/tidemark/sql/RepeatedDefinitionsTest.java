@@ -1,0 +1,92 @@
+package io.tidemark.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.Transactions;
+import io.tidemark.types.text.Zone;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When CREATE OR REPLACE does nothing, and when it discards history. */
+class RepeatedDefinitionsTest {
+  private static final String DISCARDING =
+      "CREATE OR REPLACE MATERIALIZED VIEW v WITH (history = 'discard') AS ";
+
+  private Catalog catalog = Catalog.EMPTY;
+
+  RepeatedDefinitionsTest() {
+    run("CREATE TABLE a (x int, ts timestamptz); CREATE TABLE b (x int, ts timestamptz)");
+  }
+
+  @Test
+  void anotherTextIsStoredAlthoughItsPlanIsTheSame() {
+    run("CREATE VIEW prices AS SELECT x AS gross, x AS net FROM a");
+    run("CREATE MATERIALIZED VIEW v AS SELECT gross AS amount FROM prices");
+
+    run("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT net AS amount FROM prices");
+
+    assertThat(((Relation.View) catalog.find("v").orElseThrow()).definition().sql())
+        .contains("net");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"VIEW", "MATERIALIZED VIEW"})
+  void theSameTextIsNewWhenItsNamesMeanOtherThings(String kind) {
+    String except = "CREATE OR REPLACE %s v AS SELECT x FROM a EXCEPT SELECT x FROM b";
+    String distinct = "CREATE OR REPLACE %s w AS SELECT count(*) FROM (SELECT DISTINCT * FROM a) d";
+    run(except.formatted(kind));
+    run(distinct.formatted(kind));
+    assertThat(replacement(except.formatted(kind), Zone.UTC).repeats()).isTrue();
+
+    run("ALTER TABLE a ADD COLUMN y int");
+    assertThat(replacement(except.formatted(kind), Zone.UTC).repeats()).isTrue();
+    assertThat(replacement(distinct.formatted(kind), Zone.UTC).repeats()).isFalse();
+
+    run("ALTER TABLE a RENAME TO c; ALTER TABLE b RENAME TO a; ALTER TABLE c RENAME TO b");
+    assertThat(replacement(except.formatted(kind), Zone.UTC).repeats()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SELECT count(*) FROM a", "SELECT * FROM a", "SELECT ts::date AS day FROM a"})
+  void oneQueryDiscardsHistoryOnlyOnce(String query) {
+    run("CREATE MATERIALIZED VIEW v AS " + query);
+    assertThat(discards(DISCARDING + query, Zone.UTC)).isTrue();
+    run(DISCARDING + query);
+
+    assertThat(discards(DISCARDING + query, Zone.named("Asia/Tokyo"))).isFalse();
+    run("ALTER TABLE a ADD COLUMN y int");
+    assertThat(discards(DISCARDING + query, Zone.UTC)).isFalse();
+    assertThat(discards(DISCARDING + query + " WHERE x > 0", Zone.UTC)).isTrue();
+  }
+
+  @Test
+  void anotherSpellingOfAQueryDoesNotDiscardAgain() {
+    run(DISCARDING + "SELECT count(*) FROM a");
+    run("ALTER TABLE a RENAME TO c");
+
+    assertThat(discards(DISCARDING + "select count(*) from c", Zone.UTC)).isFalse();
+  }
+
+  private boolean discards(String sql, Zone zone) {
+    Statement.Replace replace = replacement(sql, zone);
+    return replace.discards() && !replace.repeats();
+  }
+
+  private Statement.Replace replacement(String sql, Zone zone) {
+    return (Statement.Replace)
+        ParsedStatement.parseAll(sql).getFirst().bind(catalog, List.of(), zone).statement();
+  }
+
+  private void run(String script) {
+    for (ParsedStatement statement : ParsedStatement.parseAll(script)) {
+      Statement.Ddl ddl = (Statement.Ddl) statement.bind(catalog, List.of()).statement();
+      catalog = Transactions.applyAtOnce(catalog, ddl, List.of());
+    }
+  }
+}
