@@ -12,9 +12,30 @@ import java.util.stream.IntStream;
  *
  * @param spared the inputs that only the kept operators read, so that the build need not
  * @param skipped examples of the events that earlier versions failed on, and this one goes without
+ * @param provisos what must hold up to the switch for the state to be right
+ * @param shardCount that for which the operators' positions hold, or 0 if release 0.2.0 planned it
  */
 public record KeptState(
-    RelationId predecessor, List<Kept> kept, List<RelationId> spared, List<ViewError> skipped) {
+    RelationId predecessor,
+    List<Kept> kept,
+    List<RelationId> spared,
+    List<ViewError> skipped,
+    List<Proviso> provisos,
+    int shardCount) {
+  /**
+   * Says that no row fails at an operator of the predecessor.
+   *
+   * @param onlyConfined whether rows may fail that leave no trace in the operator's state
+   */
+  public record Proviso(int earlierOperator, boolean onlyConfined) {
+    /** Takes an error of the predecessor. */
+    public boolean isBrokenBy(ViewError error) {
+      return error.isOfRows()
+          && error.operator() == earlierOperator + 1
+          && (error.confined() || !onlyConfined);
+    }
+  }
+
   /** One operator, with its position in the view's graph and in the predecessor's. */
   public record Kept(int operator, int earlierOperator, Tables tables) {}
 
@@ -35,6 +56,18 @@ public record KeptState(
     }
   }
 
+  public boolean predatesProvisos() {
+    return shardCount == 0;
+  }
+
+  /** Returns an error that has made the state wrong for the view, if an epoch has one. */
+  public Optional<ViewError> spoiltBy(List<ViewError> errors) {
+    return errors.stream()
+        .filter(error -> error.view().equals(predecessor))
+        .filter(error -> provisos.stream().anyMatch(proviso -> proviso.isBrokenBy(error)))
+        .findFirst();
+  }
+
   public Optional<Kept> of(int operator) {
     return kept.stream().filter(each -> each.operator == operator).findAny();
   }
@@ -49,6 +82,7 @@ public record KeptState(
   }
 
   KeptState renumbered(UnaryOperator<RelationId> ids) {
-    return new KeptState(predecessor, kept, spared.stream().map(ids).toList(), skipped);
+    return new KeptState(
+        predecessor, kept, spared.stream().map(ids).toList(), skipped, provisos, shardCount);
   }
 }

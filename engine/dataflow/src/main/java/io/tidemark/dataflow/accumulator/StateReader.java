@@ -73,6 +73,11 @@ public final class StateReader {
     return kept > 0;
   }
 
+  /** Returns where in {@link #data} a cursor's state ends. */
+  int end(int cursor) {
+    return ends[cursor];
+  }
+
   long unsigned(int cursor) {
     int at = positions[cursor];
     int length = Varint.length(data, at);

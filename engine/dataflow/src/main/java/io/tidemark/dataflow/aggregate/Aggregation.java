@@ -69,7 +69,8 @@ public final class Aggregation {
       table.addEmptyKey();
     }
     if (decoder == null) {
-      decoder = new GroupDecoder(spec, ExprTrees.allColumns(spec.outputs().size()), false);
+      decoder =
+          new GroupDecoder(spec, ExprTrees.allColumns(spec.outputs().size()), FailedGroups.FAIL);
     }
     Batch rows = decoder.decode(table.keys(), table.states());
     table.clear();

@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.aggregate;
 
 import io.tidemark.dataflow.accumulator.Accumulator;
+import io.tidemark.dataflow.accumulator.EventErrors;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.pipeline.RowFailure;
 import io.tidemark.plan.AggregateCall;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns groups' keys and states into an aggregate's output rows. It belongs to one thread. */
 public final class GroupDecoder {
   private final AggregateSpec spec;
+  private final FailedGroups failedGroups;
   private final Groups groups;
   private final KeyCodec keyCodec;
   private final BitSet wantedStates = new BitSet();
@@ -37,11 +39,12 @@ public final class GroupDecoder {
   private int[] stateGroups = {};
 
   /** Makes a decoder of some output columns. The others come as empty vectors. */
-  public GroupDecoder(AggregateSpec spec, BitSet wanted, boolean skipsFailedRows) {
+  public GroupDecoder(AggregateSpec spec, BitSet wanted, FailedGroups failedGroups) {
     this.spec = spec;
+    this.failedGroups = failedGroups;
     groups = new Groups(spec);
     // Where rows can be retracted, the failed ones are part of the group's count.
-    emptyState = skipsFailedRows && !spec.retractable() ? emptyState(spec) : null;
+    emptyState = failedGroups != FailedGroups.FAIL && !spec.retractable() ? emptyState(spec) : null;
     keyCodec = KeyCodec.of(spec.keyTypes());
     keyColumns = Batch.vectorsOf(spec.keyTypes());
     stateColumns = Batch.vectorsOf(spec.states().stream().map(AggregateCall::type).toList());
@@ -59,13 +62,18 @@ public final class GroupDecoder {
   }
 
   /** Returns the states with NULL for each group that has nothing but errors. */
-  private static BytesVector withoutFailedGroups(BytesVector states, byte[] empty) {
+  private BytesVector withoutFailedGroups(BytesVector states, byte[] empty) {
     BytesVector sound = states;
     for (int row = 0; row < states.size; row++) {
       int start = states.starts[row];
       if (!states.nulls[row]
           && states.lengths[row] > empty.length
-          && Arrays.equals(states.data, start, start + empty.length, empty, 0, empty.length)) {
+          && Arrays.equals(states.data, start, start + empty.length, empty, 0, empty.length)
+          && EventErrors.lacksSoundRow(
+              states.data,
+              start + empty.length,
+              start + states.lengths[row],
+              failedGroups == FailedGroups.SKIP_AS_FIRST_KEPT)) {
         if (sound == states) {
           sound = new BytesVector();
           sound.gather(states, IntStream.range(0, states.size).toArray(), states.size);

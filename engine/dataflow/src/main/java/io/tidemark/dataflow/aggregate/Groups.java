@@ -3,6 +3,7 @@ package io.tidemark.dataflow.aggregate;
 import io.tidemark.dataflow.accumulator.Accumulator;
 import io.tidemark.dataflow.accumulator.Accumulators;
 import io.tidemark.dataflow.accumulator.Count;
+import io.tidemark.dataflow.accumulator.EventErrors;
 import io.tidemark.dataflow.accumulator.Selection;
 import io.tidemark.dataflow.accumulator.StateReader;
 import io.tidemark.dataflow.accumulator.StateWriter;
@@ -43,6 +44,9 @@ final class Groups {
   private boolean hasErrors;
   private int size;
 
+  /** The groups below this have got a row or a state. */
+  private int filled;
+
   Groups(AggregateSpec spec) {
     this.spec = spec;
     accumulators =
@@ -50,7 +54,8 @@ final class Groups {
             .map(call ->
                 Accumulators.of(call, spec.inputTypes(), spec.retractable(), spec.hashesExtremes()))
             .toArray(Accumulator[]::new);
-    errors = Accumulators.extreme(SqlType.TEXT, false, spec.retractable());
+    errors =
+        spec.retractable() ? Accumulators.extreme(SqlType.TEXT, false, true) : new EventErrors();
   }
 
   void growTo(int groupCount) {
@@ -70,6 +75,7 @@ final class Groups {
     }
     hasErrors = false;
     size = 0;
+    filled = 0;
   }
 
   void add(Batch rows, int[] rowGroups, AggregateInput feed) {
@@ -84,6 +90,12 @@ final class Groups {
       selection.keepPresent(argument);
       accumulators[binding.state()].add(selection, argument);
     }
+    if (hasErrors && errors instanceof EventErrors events) {
+      for (int row = 0; row < rows.size(); row++) {
+        events.addSound(rowGroups[row]);
+      }
+    }
+    filled = size;
   }
 
   /** Adds rows whose arguments could not be computed, with one error for each. */
@@ -92,7 +104,8 @@ final class Groups {
     rowErrors.forEach(error -> errorTexts.add(error.toText()));
     selection.reset(rows.size(), rowGroups, rows.weights());
     errors.add(selection, errorTexts);
-    hasErrors = true;
+    beginErrors();
+    filled = size;
     if (spec.retractable()) {
       accumulators[0].add(selection, NO_ARGUMENT);
     }
@@ -104,7 +117,7 @@ final class Groups {
     for (Accumulator accumulator : accumulators) {
       accumulator.merge(reader);
     }
-    mergeErrors();
+    mergeErrors(states, stateGroups);
   }
 
   /** As {@link #merge}, for each group's stored state. Only a spill and a write may follow. */
@@ -113,7 +126,7 @@ final class Groups {
     for (Accumulator accumulator : accumulators) {
       accumulator.mergeStored(reader);
     }
-    mergeErrors();
+    mergeErrors(states, stateGroups);
   }
 
   /** Reads one state into each empty group, as far as the wanted accumulators' results need it. */
@@ -126,14 +139,32 @@ final class Groups {
         accumulators[state].skip(reader);
       }
     }
-    mergeErrors();
+    mergeErrors(states, stateGroups);
   }
 
-  private void mergeErrors() {
+  private void mergeErrors(BytesVector states, int[] stateGroups) {
     if (reader.dropFinished()) {
       errors.merge(reader);
-      hasErrors = true;
+      beginErrors();
     }
+    if (hasErrors && errors instanceof EventErrors events) {
+      for (int row = 0; row < states.size; row++) {
+        if (!states.nulls[row]) {
+          events.addSound(stateGroups[row]);
+        }
+      }
+    }
+    filled = size;
+  }
+
+  /** Up to the first error all is sound, so nothing has to be noted for each row. */
+  private void beginErrors() {
+    if (!hasErrors && errors instanceof EventErrors events) {
+      for (int group = 0; group < filled; group++) {
+        events.addSound(group);
+      }
+    }
+    hasErrors = true;
   }
 
   /** Moves large sets to their side tables, which are numbered from the given one on. */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * the other plan's columns.
  */
 record Derivation(List<Expr> conditions, List<Expr> outputs) {
+  private static final Set<String> COMPARISONS =
+      Set.of("=", "<>", "<", "<=", ">", ">=", "in", "is null", "is not null");
+
   /** Returns how to get the wanted rows from those of a known plan, if that is plain to see. */
   static Optional<Derivation> of(Rel wanted, Rel known) {
     return Match.of(wanted, known).flatMap(Match::derivation);
@@ -80,14 +84,35 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
       if (want == null || have == null || core == null) {
         return Optional.empty();
       }
-      List<Expr> conditions = new ArrayList<>(core.conditions);
-      conditions.addAll(ExprTrees.substitute(want.conditions, core.outputs));
-      if (!conditions.containsAll(have.conditions)) {
+      List<Expr> all = joined(core.conditions, ExprTrees.substitute(want.conditions, core.outputs));
+      List<Expr> columns = withOneOfEqualKeys(have.core);
+      List<Expr> conditions =
+          new ArrayList<>(new LinkedHashSet<>(ExprTrees.substitute(all, columns)));
+      List<Expr> applied = ExprTrees.substitute(have.conditions, columns);
+      if (!conditions.containsAll(applied)) {
         return Optional.empty();
       }
-      conditions.removeAll(have.conditions);
+      conditions.removeAll(applied);
       return Optional.of(
-          new Match(conditions, ExprTrees.substitute(want.outputs, core.outputs), have.outputs));
+          new Match(
+              conditions,
+              ExprTrees.substitute(ExprTrees.substitute(want.outputs, core.outputs), columns),
+              ExprTrees.substitute(have.outputs, columns)));
+    }
+
+    /** The planner repeats a condition on an inner join's key for the other side's. */
+    private static List<Expr> withOneOfEqualKeys(Rel core) {
+      List<Expr> columns = new ArrayList<>(ExprTrees.columnsOf(core.types()));
+      if (core instanceof Rel.Join join && join.kind() == Rel.JoinKind.INNER) {
+        for (int key = 0; key < join.leftKeys().size(); key++) {
+          Expr left = columns.get(join.leftKeys().get(key));
+          int right = join.left().types().size() + join.rightKeys().get(key);
+          if (KeyCodec.isLossless(left.type()) && left.type().equals(columns.get(right).type())) {
+            columns.set(right, left);
+          }
+        }
+      }
+      return columns;
     }
 
     Optional<Derivation> derivation() {
@@ -157,9 +182,19 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
     boolean whole =
         conditions != null
             && (conditions.isEmpty() || !keys.isEmpty())
-            && ExprTrees.columnsRead(conditions).stream()
-                .allMatch(key -> KeyCodec.isLossless(rows.known.get(keys.get(key)).type()));
+            && conditions.stream().allMatch(Derivation::treatsEqualValuesAlike);
     return whole ? positions.apply(requireNonNull(conditions)) : null;
+  }
+
+  /** Returns whether an expression cannot tell values of one group apart, such as 1.0 and 1.00. */
+  static boolean treatsEqualValuesAlike(Expr expr) {
+    if (expr instanceof Expr.ColumnRef) {
+      return KeyCodec.isLossless(expr.type());
+    }
+    boolean compares = expr instanceof Expr.Call call && COMPARISONS.contains(call.function());
+    return expr.children().stream()
+        .allMatch(child ->
+            (compares && child instanceof Expr.ColumnRef) || treatsEqualValuesAlike(child));
   }
 
   private static @Nullable Derivation ofRankings(Rel.TopN want, Rel.TopN have, Match rows) {

@@ -3,7 +3,6 @@ package io.tidemark.dataflow.graph;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.aggregate.AggregateSpec;
-import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
@@ -15,6 +14,7 @@ import io.tidemark.types.RelationId;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +36,44 @@ record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> ea
     return alike(fresh, old, true);
   }
 
+  /**
+   * Returns whether the same rows fail in two nodes that compute alike, and leave the same behind.
+   *
+   * @param skips whether the new version sets failed rows aside
+   */
+  boolean failAlike(OperatorNode fresh, OperatorNode old, boolean skips) {
+    List<Edge> edges = edgesOf(fresh);
+    List<Edge> oldEdges = edgesOf(old);
+    boolean storesFailedRows = !skips && StateReuse.holdsOnlyRows(fresh);
+    return edges.size() == oldEdges.size()
+        && IntStream.range(0, edges.size())
+            .allMatch(i -> edgesFailAlike(edges.get(i), oldEdges.get(i), storesFailedRows))
+        && Objects.equals(conditionOf(fresh), conditionOf(old));
+  }
+
+  private boolean edgesFailAlike(Edge fresh, Edge old, boolean storesFailedRows) {
+    if (!(fresh.origin() instanceof Edge.Stored(RelationId id)
+            && old.origin() instanceof Edge.Stored(RelationId oldId))
+        || id.equals(oldId)) {
+      return fresh.pipeline().steps().equals(old.pipeline().steps());
+    }
+    Pipeline output = graphs.of((Relation.View) catalog.get(id)).output();
+    Pipeline oldOutput = graphs.of((Relation.View) catalog.get(oldId)).output();
+    // A sum can overflow, and a stored row that has failed is named by its input's columns in
+    // order.
+    return output.then(fresh.pipeline()).equals(oldOutput.then(old.pipeline()))
+        && output.columnsRead().equals(oldOutput.columnsRead())
+        && (!storesFailedRows || fresh.pipeline().steps().equals(old.pipeline().steps()));
+  }
+
+  private static List<Edge> edgesOf(OperatorNode node) {
+    return node.inputs().stream().flatMap(input -> input.edges().stream()).toList();
+  }
+
+  private static @Nullable Expr conditionOf(OperatorNode node) {
+    return node instanceof OperatorNode.Joining joining ? joining.join().condition() : null;
+  }
+
   private boolean alike(@Nullable Object fresh, @Nullable Object old, boolean strictly) {
     if (fresh == null || old == null) {
       return fresh == null && old == null;
@@ -44,6 +82,9 @@ record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> ea
       return first.size() == second.size()
           && IntStream.range(0, first.size())
               .allMatch(i -> alike(first.get(i), second.get(i), strictly));
+    }
+    if (fresh instanceof Expr expr && old instanceof Expr oldExpr && strictly) {
+      return Leniency.covers(expr, oldExpr);
     }
     if (!fresh.getClass().equals(old.getClass())) {
       return false;
@@ -76,7 +117,11 @@ record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> ea
   }
 
   private boolean inputsAlike(NodeInput fresh, NodeInput old, boolean strictly) {
-    return alike(fresh.edges(), old.edges(), strictly)
+    // Severed rows stand for whatever else the old node has got.
+    boolean severed = SeveredRows.are(fresh.edges().getLast());
+    int common = fresh.edges().size() - (severed ? 1 : 0);
+    return (severed ? old.edges().size() > common : old.edges().size() == common)
+        && alike(fresh.edges().subList(0, common), old.edges().subList(0, common), strictly)
         && (!strictly || (fresh.key().equals(old.key()) && fresh.traits().equals(old.traits())));
   }
 
@@ -117,19 +162,8 @@ record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> ea
     return fresh.steps().size() == old.steps().size()
         && IntStream.range(0, fresh.steps().size())
             .allMatch(i ->
-                fresh.steps().get(i).conditions().equals(old.steps().get(i).conditions())
-                    && exprsAlike(fresh.steps().get(i).outputs(), old.steps().get(i).outputs()));
-  }
-
-  /** Lets pass what {@link PlanFitter} does to columns that nothing reads any more. */
-  private static boolean exprsAlike(List<Expr> fresh, List<Expr> old) {
-    return fresh.size() == old.size()
-        && IntStream.range(0, fresh.size()).allMatch(i -> exprAlike(fresh.get(i), old.get(i)));
-  }
-
-  private static boolean exprAlike(Expr fresh, Expr old) {
-    return (PlanFitter.isCaught(fresh) && exprAlike(fresh.children().getFirst(), old))
-        || (fresh.mapChildren(_ -> ExprTrees.TRUE).equals(old.mapChildren(_ -> ExprTrees.TRUE))
-            && exprsAlike(fresh.children(), old.children()));
+                Leniency.cover(fresh.steps().get(i).conditions(), old.steps().get(i).conditions())
+                    && Leniency.cover(
+                        fresh.steps().get(i).outputs(), old.steps().get(i).outputs()));
   }
 }

@@ -7,6 +7,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
 import io.tidemark.plan.EventNotes;
 import io.tidemark.plan.KeptState;
+import io.tidemark.plan.KeptState.Proviso;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -39,16 +41,32 @@ public final class StateReuse {
   private final ViewCompiler oldCompiler;
   private final List<OperatorNode> oldNodes;
   private final List<ViewError> oldErrors;
+  private final KeptFailures failures;
 
-  private StateReuse(Catalog catalog, int shardCount, Relation.View old, List<ViewError> errors) {
+  /** Whether to leave alone the nodes that are {@linkplain KeptFailures#isRisky risky}. */
+  private final boolean cautious;
+
+  private boolean tookRisks;
+
+  private StateReuse(
+      Catalog catalog,
+      int shardCount,
+      Relation.View old,
+      List<ViewError> errors,
+      boolean cautious) {
     this.catalog = catalog;
     this.shardCount = shardCount;
     this.old = old;
+    this.cautious = cautious;
     graphs = new ViewGraphs(catalog, shardCount);
     oldCompiler = compile(old);
     oldNodes = oldCompiler.nodes();
     oldErrors = errors.stream().filter(error -> error.view().equals(old.id())).toList();
+    failures = new KeptFailures(catalog, old, oldNodes, oldErrors);
   }
+
+  /** A catalog in which a build's views keep some state. */
+  private record Heirs(Catalog catalog, long replays, boolean tookRisks) {}
 
   /**
    * Returns a statement whose new versions of views keep all the state that they can.
@@ -66,15 +84,32 @@ public final class StateReuse {
       return ddl;
     }
     Build build = catalog.builds().getLast();
+    Heirs heirs = heirs(catalog, build, shardCount, errors, false);
+    if (heirs.tookRisks) {
+      Heirs cautious = heirs(catalog, build, shardCount, errors, true);
+      heirs = cautious.replays <= heirs.replays ? cautious : heirs;
+    }
+    return withVersions(ddl, heirs.catalog, build);
+  }
+
+  private static Heirs heirs(
+      Catalog staged, Build build, int shardCount, List<ViewError> errors, boolean cautious) {
+    Catalog catalog = staged;
+    long replays = 0;
+    boolean tookRisks = false;
     for (Relation.View view :
-        catalog.views().filter(each -> build.adds().contains(each.id())).toList()) {
+        staged.views().filter(each -> build.adds().contains(each.id())).toList()) {
       RelationId oldId = build.predecessorOf(view.id()).orElse(null);
       if (oldId != null && !catalog.suspended().containsKey(oldId)) {
         Relation.View old = (Relation.View) catalog.get(oldId);
-        catalog = catalog.updating(new StateReuse(catalog, shardCount, old, errors).heirOf(view));
+        StateReuse reuse = new StateReuse(catalog, shardCount, old, errors, cautious);
+        Relation.View heir = reuse.heirOf(view);
+        replays += reuse.replaysOf(heir);
+        tookRisks |= reuse.tookRisks;
+        catalog = catalog.updating(heir);
       }
     }
-    return withVersions(ddl, catalog, build);
+    return new Heirs(catalog, replays, tookRisks);
   }
 
   /** Puts the build's relations back into the statement, under the ids that they had there. */
@@ -107,7 +142,7 @@ public final class StateReuse {
         }
         part = replace.with(versions);
       }
-      steps.add(new Statement.Step(part, step.firstId(), step.idCount(), step.gaps()));
+      steps.add(step.with(part));
     }
     return new Statement.Steps(transaction.token(), steps, transaction.writes());
   }
@@ -122,25 +157,19 @@ public final class StateReuse {
         || (SkippedRows.areKept(old) && !skips)) {
       return view;
     }
-    List<Rel> plans =
-        List.of(
-            view.plan(),
-            new PlanFitter(old.plan(), false).fit(view.plan()),
-            new PlanFitter(old.plan(), true).fit(view.plan()),
-            PlanFitter.overRows(view.plan(), storedPlans()));
+    Disarming disarming = new Disarming(view.reads(), this::retracts);
     Relation.View best = view;
     long leastReplays = Long.MAX_VALUE;
-    for (Rel plan : plans.stream().distinct().toList()) {
+    for (PlanFitter.Fit fit :
+        PlanFitter.fits(view.plan(), old.plan(), storedPlans(), disarming, cautious)) {
       for (int layout :
           IntStream.of(view.layoutVersion(), old.layoutVersion()).distinct().toArray()) {
-        Relation.View candidate = view.inheriting(plan, layout, null);
+        Relation.View candidate = view.inheriting(fit.plan(), layout, null);
         try {
-          SortedMap<Integer, Integer> kept = keep(candidate, !plan.equals(view.plan()));
+          // The failures of rows that the view hides would be counted for good.
+          SortedMap<Integer, Integer> kept = keep(candidate, fit.hidesRows() && !skips);
           Relation.View successor = kept.isEmpty() ? view : successor(candidate, kept);
-          long replays =
-              edgesOfNewNodes(compile(successor).nodes(), kept)
-                  .filter(edge -> edge.origin() instanceof Edge.Events)
-                  .count();
+          long replays = replaysOf(successor);
           if (replays < leastReplays && !storesAnew(successor, kept)) {
             best = successor;
             leastReplays = replays;
@@ -151,6 +180,23 @@ public final class StateReuse {
       }
     }
     return best;
+  }
+
+  /** Returns how many of a version's edges have to read a source again. */
+  private long replaysOf(Relation.View view) {
+    Map<Integer, Integer> kept = new HashMap<>();
+    Optional.ofNullable(view.inheritance())
+        .ifPresent(state ->
+            state.kept().forEach(each -> kept.put(each.operator(), each.earlierOperator())));
+    return edgesOfNewNodes(compile(view).nodes(), kept)
+        .filter(edge -> edge.origin() instanceof Edge.Events)
+        .count();
+  }
+
+  /** Returns whether the rows of a part of the old plan can be retracted. */
+  private boolean retracts(Rel part) {
+    return new ViewCompiler(old.inheriting(part, old.layoutVersion(), null), graphs, shardCount)
+        .edges(part).stream().anyMatch(edge -> edge.atOrigin().retractable());
   }
 
   /** Returns the plans whose rows the old version stores apart from any operator's state. */
@@ -168,26 +214,27 @@ public final class StateReuse {
         .anyMatch(node -> holdsOnlyRows(nodes.get(node)) && !kept.containsKey(node));
   }
 
-  private static boolean holdsOnlyRows(OperatorNode node) {
+  static boolean holdsOnlyRows(OperatorNode node) {
     return node instanceof OperatorNode.Storing || node instanceof OperatorNode.Appending;
   }
 
   /** Returns, for each node that can be kept, the position of the old one. */
-  private SortedMap<Integer, Integer> keep(Relation.View view, boolean fitted) {
+  private SortedMap<Integer, Integer> keep(Relation.View view, boolean onlyUnfailed) {
     SortedMap<Integer, Integer> kept = new TreeMap<>();
     Set<List<Integer>> refused = new HashSet<>();
     NodeLikeness likeness = new NodeLikeness(catalog, graphs, kept);
     // Each node that is kept can change how those above it are compiled.
     while (true) {
-      ViewCompiler compiler = compile(keeping(view, kept, List.of(), List.of()));
+      ViewCompiler compiler = compile(keeping(view, kept, List.of(), List.of(), List.of()));
       List<OperatorNode> nodes = compiler.nodes();
       List<Integer> pair = null;
       for (int i = kept.isEmpty() ? 0 : kept.lastKey() + 1; pair == null && i < nodes.size(); i++) {
         for (int j = 0; pair == null && j < oldNodes.size(); j++) {
           if (!kept.containsValue(j)
               && !refused.contains(List.of(i, j))
-              && isSound(view, j, fitted)
-              && likeness.computeAlike(compiler.asWritten(i), oldCompiler.asWritten(j))) {
+              && !(onlyUnfailed && failures.hasFailed(j))
+              && likeness.computeAlike(compiler.asWritten(i), oldCompiler.asWritten(j))
+              && isSound(view, j, provisos(view, compiler.asWritten(i), j, likeness))) {
             pair = List.of(i, j);
           }
         }
@@ -211,22 +258,24 @@ public final class StateReuse {
     }
   }
 
+  private List<Proviso> provisos(
+      Relation.View view, OperatorNode fresh, int oldNode, NodeLikeness likeness) {
+    return failures.provisos(
+        view,
+        oldNode,
+        likeness.failAlike(fresh, oldCompiler.asWritten(oldNode), SkippedRows.areKept(view)));
+  }
+
   /**
    * Returns false if rows have failed at an old node that would not fail, or not so, in the view.
    */
-  private boolean isSound(Relation.View view, int node, boolean fitted) {
-    List<ViewError> failures =
-        oldErrors.stream()
-            .filter(error -> error.isOfRows() && error.operator() == node + 1)
-            .toList();
-    if (fitted) {
-      return failures.isEmpty();
+  private boolean isSound(Relation.View view, int node, List<Proviso> provisos) {
+    if (!provisos.stream().allMatch(failures::holds)) {
+      return false;
     }
-    // Such a group counts its failed rows among the others.
-    return SkippedRows.areKept(view) == SkippedRows.areKept(old)
-        || !(oldNodes.get(node) instanceof OperatorNode.Grouping grouping
-            && grouping.spec().retractable())
-        || failures.stream().noneMatch(ViewError::confined);
+    boolean risky = failures.isRisky(view, node, provisos);
+    tookRisks |= risky;
+    return !(cautious && risky);
   }
 
   private static boolean canBeLoaded(OperatorNode node) {
@@ -251,10 +300,17 @@ public final class StateReuse {
   }
 
   private Relation.View successor(Relation.View view, SortedMap<Integer, Integer> kept) {
+    ViewCompiler compiler = compile(keeping(view, kept, List.of(), List.of(), List.of()));
     Set<Edge.Origin> read =
-        edgesOfNewNodes(compile(keeping(view, kept, List.of(), List.of())).nodes(), kept)
-            .map(Edge::origin)
-            .collect(Collectors.toSet());
+        edgesOfNewNodes(compiler.nodes(), kept).map(Edge::origin).collect(Collectors.toSet());
+    NodeLikeness likeness = new NodeLikeness(catalog, graphs, kept);
+    List<Proviso> provisos =
+        kept.entrySet().stream()
+            .flatMap(pair ->
+                provisos(view, compiler.asWritten(pair.getKey()), pair.getValue(), likeness)
+                    .stream())
+            .distinct()
+            .toList();
     List<RelationId> spared =
         view.reads().stream()
             .filter(
@@ -265,23 +321,27 @@ public final class StateReuse {
             .filter(error ->
                 SkippedRows.areKept(view)
                     && kept.containsValue(error.operator() - 1)
-                    && !EventNotes.eventOf(error.example()).isEmpty())
+                    && (!EventNotes.eventOf(error.example()).isEmpty()
+                        || !failures.retracts(error.operator() - 1)))
             .toList();
     Map<RelationId, List<Long>> starts = new TreeMap<>(old.starts());
     starts.keySet().retainAll(spared);
-    return keeping(view, kept, spared, skipped).startingAt(starts);
+    return keeping(view, kept, spared, skipped, provisos).startingAt(starts);
   }
 
   private Relation.View keeping(
       Relation.View view,
       Map<Integer, Integer> kept,
       List<RelationId> spared,
-      List<ViewError> skipped) {
+      List<ViewError> skipped,
+      List<Proviso> provisos) {
     List<KeptState.Kept> nodes = new ArrayList<>();
     kept.forEach((node, oldNode) ->
         nodes.add(new KeptState.Kept(node, oldNode, oldCompiler.tablesOf(oldNode))));
     return view.inheriting(
-        view.plan(), view.layoutVersion(), new KeptState(old.id(), nodes, spared, skipped));
+        view.plan(),
+        view.layoutVersion(),
+        new KeptState(old.id(), nodes, spared, skipped, provisos, shardCount));
   }
 
   private ViewCompiler compile(Relation.View view) {

@@ -58,6 +58,11 @@ final class ViewCompiler {
     return tables.of(node, node == nodes.size() - 1);
   }
 
+  /** Returns whether each kept operator has met a node that takes as many tables. */
+  boolean fitsKeptState() {
+    return tables.fitKeptState(nodes.size());
+  }
+
   /** Returns the compiled nodes without what only makes them faster, and changes no state. */
   List<OperatorNode> nodes() {
     return nodes;
@@ -235,6 +240,9 @@ final class ViewCompiler {
   }
 
   List<Edge> edges(Rel rel) {
+    if (SeveredRows.are(rel)) {
+      return List.of(SeveredRows.edge(rel));
+    }
     Optional<Rel> kept = KeptRows.under(rel);
     if (kept.isPresent()) {
       Traits traits = storedApart(edges(kept.get())).traits();

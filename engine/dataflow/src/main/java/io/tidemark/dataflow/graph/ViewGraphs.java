@@ -3,6 +3,7 @@ package io.tidemark.dataflow.graph;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.KeptState;
 import io.tidemark.plan.Placeholders;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
@@ -65,10 +66,22 @@ public final class ViewGraphs {
   public ViewGraph of(Relation.View view) {
     ViewGraph graph = compiled.get(view.id());
     if (graph == null) {
-      graph = new ViewCompiler(view, this, shardCount).compile();
+      graph = compile(view);
       compiled.put(view.id(), graph);
     }
     return graph;
+  }
+
+  /** Kept state goes by the nodes' positions, and a top-N has other nodes on very many shards. */
+  private ViewGraph compile(Relation.View view) {
+    KeptState state = view.inheritance();
+    boolean isRecorded = state != null && !state.predatesProvisos();
+    ViewCompiler compiler =
+        new ViewCompiler(view, this, state != null && isRecorded ? state.shardCount() : shardCount);
+    ViewGraph graph = compiler.compile();
+    return isRecorded || shardCount > 1 || compiler.fitsKeptState()
+        ? graph
+        : new ViewCompiler(view, this, Integer.MAX_VALUE).compile();
   }
 
   /** Returns the graphs that keep a relation's rows, if the dataflow keeps them. */

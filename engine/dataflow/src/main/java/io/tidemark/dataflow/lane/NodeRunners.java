@@ -2,6 +2,7 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Operator;
+import io.tidemark.dataflow.aggregate.FailedGroups;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.NodeInput;
@@ -115,7 +116,7 @@ record NodeRunners(
               node.spec(),
               Pipeline.identity(types),
               ExprTrees.allColumns(types.size()),
-              SkippedRows.areKept(task.graph().relation())));
+              FailedGroups.in(task.graph().relation())));
     }
     if (!task.isStored() && task.node() instanceof OperatorNode.Listing node) {
       return new StoredRows(node.table(), new ListReader(node.topN(), node.table())::read);

@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.layout;
 
 import io.tidemark.dataflow.aggregate.AggregateSpec;
+import io.tidemark.dataflow.aggregate.FailedGroups;
 import io.tidemark.dataflow.aggregate.GroupDecoder;
 import io.tidemark.dataflow.pipeline.PartialPipeline;
 import io.tidemark.dataflow.pipeline.Pipeline;
@@ -31,17 +32,17 @@ public final class GroupReader implements RowReader.OfSingleRows {
   private @Nullable PartialPipeline byKey;
 
   public GroupReader(AggregateSpec spec, Pipeline output, BitSet wanted) {
-    this(spec, output, wanted, false);
+    this(spec, output, wanted, FailedGroups.FAIL);
   }
 
   /**
    * Makes a reader that perhaps goes without the failed rows that an earlier version has stored.
    */
-  public GroupReader(AggregateSpec spec, Pipeline output, BitSet wanted, boolean skips) {
+  public GroupReader(AggregateSpec spec, Pipeline output, BitSet wanted, FailedGroups failed) {
     keyTypes = spec.keyTypes();
     this.output = output;
     Pipeline narrowed = output.select(wanted.stream().boxed().toList());
-    decoder = new GroupDecoder(spec, narrowed.columnsRead(), skips);
+    decoder = new GroupDecoder(spec, narrowed.columnsRead(), failed);
     runner = new PipelineRunner(narrowed);
     this.wanted = wanted.stream().toArray();
     columns = Batch.vectorsOf(output.types());

@@ -1,0 +1,103 @@
+package io.tidemark.dataflow.graph;
+
+import io.tidemark.dataflow.pipeline.ExprTrees;
+import io.tidemark.dataflow.time.TimeCondition;
+import io.tidemark.expression.function.Functions;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Rels;
+import io.tidemark.types.SqlType;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Lets an expression of a kept operator give NULL where it would fail a row for nothing. For all
+ * other rows it gives what it gave before, so the operator's state still fits.
+ */
+final class Leniency {
+  private static final Expr FALSE = new Expr.Literal("f", SqlType.BOOLEAN);
+
+  private Leniency() {}
+
+  /** Returns an expression that fails no row. */
+  static Expr caught(Expr expr) {
+    return canFail(expr) ? valueOrNull(expr) : expr;
+  }
+
+  /** Returns an expression that fails no row which one of the conditions is sure to drop later. */
+  static Expr guarded(Expr expr, List<Expr> conditions) {
+    if (conditions.isEmpty() || !canFail(expr)) {
+      return expr;
+    }
+    if (TimeCondition.mentionsNow(expr)
+        || EagerAggregation.isTotal(expr.mapChildren(child -> ExprTrees.nullOf(child.type())))) {
+      // The compiler knows such expressions by their form.
+      return expr.mapChildren(child -> guarded(child, conditions));
+    }
+    List<Expr> drops = conditions.stream().map(Leniency::surelyDrops).toList();
+    Expr dropped =
+        drops.size() == 1 ? drops.getFirst() : new Expr.Call("or", drops, SqlType.BOOLEAN);
+    return new Expr.Case(List.of(dropped), List.of(valueOrNull(expr)), expr, expr.type());
+  }
+
+  private static Expr surelyDrops(Expr condition) {
+    return valueOrNull(
+        ExprTrees.predicate("not", ExprTrees.predicate("coalesce", condition, FALSE)));
+  }
+
+  static Rel withoutGuards(Rel plan) {
+    return Rels.map(plan, id -> id, Leniency::withoutGuards);
+  }
+
+  private static Expr withoutGuards(Expr expr) {
+    return isGuarded(expr)
+        ? withoutGuards(((Expr.Case) expr).otherwise())
+        : expr.mapChildren(Leniency::withoutGuards);
+  }
+
+  static boolean canFail(Expr expr) {
+    return !isCaught(expr)
+        && (!EagerAggregation.isTotal(expr.mapChildren(child -> ExprTrees.nullOf(child.type())))
+            || expr.children().stream().anyMatch(Leniency::canFail));
+  }
+
+  /** Returns whether an expression gives the same as an old one, for all rows that passed that. */
+  static boolean covers(Expr fresh, Expr old) {
+    if (fresh.equals(old)) {
+      return true;
+    }
+    if (isCaught(fresh) && covers(withoutGuards(fresh.children().getFirst()), withoutGuards(old))) {
+      return true;
+    }
+    if (isGuarded(fresh)) {
+      return (!isGuarded(old) || guardsOf(fresh).containsAll(guardsOf(old)))
+          && covers(
+              ((Expr.Case) fresh).otherwise(),
+              isGuarded(old) ? ((Expr.Case) old).otherwise() : old);
+    }
+    return fresh.mapChildren(_ -> ExprTrees.TRUE).equals(old.mapChildren(_ -> ExprTrees.TRUE))
+        && cover(fresh.children(), old.children());
+  }
+
+  static boolean cover(List<Expr> fresh, List<Expr> old) {
+    return fresh.size() == old.size()
+        && IntStream.range(0, fresh.size()).allMatch(i -> covers(fresh.get(i), old.get(i)));
+  }
+
+  private static List<Expr> guardsOf(Expr guarded) {
+    return withoutGuards(guarded.children().getFirst()).operands("or").toList();
+  }
+
+  private static boolean isGuarded(Expr expr) {
+    return expr instanceof Expr.Case choice
+        && choice.results().equals(List.of(valueOrNull(choice.otherwise())));
+  }
+
+  private static boolean isCaught(Expr expr) {
+    return expr instanceof Expr.Call call && call.function().equals(Functions.VALUE_OR_NULL);
+  }
+
+  private static Expr valueOrNull(Expr expr) {
+    return new Expr.Call(Functions.VALUE_OR_NULL, List.of(expr), expr.type());
+  }
+}
