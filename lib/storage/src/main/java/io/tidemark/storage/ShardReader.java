@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the tables of one shard. A table that was never written is empty. */
 public interface ShardReader {
+  /** About how long the keys of a page may be together, and so may its values. */
+  int PAGE_BYTES = 2 << 20;
+
   /**
    * Appends to {@code values} the value of each key, or NULL where there is none. Memory accesses
    * for the keys overlap, so large batches are much cheaper for each key than small ones.
@@ -43,10 +46,11 @@ public interface ShardReader {
     for (int rows = limit; ; rows = Math.max(1, rows / 4)) {
       keys.clear();
       values.clear();
-      keys.maxBytes = rows == 1 ? Integer.MAX_VALUE : 2 << 20;
+      keys.maxBytes = rows == 1 ? Integer.MAX_VALUE : PAGE_BYTES;
       values.maxBytes = keys.maxBytes;
       try {
-        return scan(table, range, after, rows, keys, values) == rows;
+        boolean more = scan(table, range, after, rows, keys, values) == rows;
+        return shorten(keys, values) || more;
       } catch (SqlException e) {
         if (rows == 1 || e.state() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
           throw e;
@@ -56,6 +60,24 @@ public interface ShardReader {
         values.maxBytes = Integer.MAX_VALUE;
       }
     }
+  }
+
+  /**
+   * Vectors that have once grown take any page, so this cuts one, and returns whether it had to.
+   */
+  private static boolean shorten(BytesVector keys, BytesVector values) {
+    long keyBytes = 0;
+    long valueBytes = 0;
+    for (int row = 0; row < keys.size; row++) {
+      keyBytes += keys.lengths[row];
+      valueBytes += values.isNull(row) ? 0 : values.lengths[row];
+      if (row > 0 && Math.max(keyBytes, valueBytes) > PAGE_BYTES) {
+        keys.size = row;
+        values.size = row;
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -80,7 +80,7 @@ final class AppendOnlySide implements SideTable {
 
   @Override
   public @Nullable Position read(
-      @Nullable Position from, ShardWriter state, Predicate<JoinPage> pages) {
+      JoinChanges changes, @Nullable Position from, ShardWriter state, Predicate<JoinPage> pages) {
     readsChunk = false;
     for (int key = 0; from == null && key < joinKeys.size; key++) {
       select(key);

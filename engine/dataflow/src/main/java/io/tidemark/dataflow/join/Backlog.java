@@ -88,12 +88,10 @@ public final class Backlog {
     progress = null;
   }
 
-  /** Adds a side's changes. Retractions go first, so that unique keys stay unique. */
-  void add(int side, JoinChanges changes, ShardWriter state) {
-    add(side, changes, _ -> 0, Long.MAX_VALUE, state);
-  }
-
-  /** Does the same, and also ends an entry once its changes have reached some cost. */
+  /**
+   * Adds a side's net changes, retractions first. An entry also ends once its changes have reached
+   * some cost.
+   */
   void add(
       int side, JoinChanges changes, IntToLongFunction costs, long maxCost, ShardWriter state) {
     BytesVector entry = new BytesVector();

@@ -156,10 +156,10 @@ public final class BoundFilter {
       }
       int sign = cuts.hasPassed(next.from()) ? -1 : 1;
       byte[] end = next.to() == null ? KeyRange.prefixed(key).to() : next.to();
-      page.clear();
-      counts.clear();
-      int found =
-          state.scan(tables.rows, new KeyRange(next.from(), end), null, PAGE_ROWS, page, counts);
+      boolean more =
+          state.scanPage(
+              tables.rows, new KeyRange(next.from(), end), null, PAGE_ROWS, page, counts);
+      int found = page.size;
       if (found > 0) {
         Batch passed = rows.decode(page, counts);
         long[] weights = new long[found];
@@ -169,9 +169,7 @@ public final class BoundFilter {
       }
       cuts.flip(
           next.from(),
-          found < PAGE_ROWS
-              ? next.to()
-              : Arrays.copyOf(page.bytes(found - 1), page.lengths[found - 1] + 1));
+          !more ? next.to() : Arrays.copyOf(page.bytes(found - 1), page.lengths[found - 1] + 1));
     }
     return true;
   }

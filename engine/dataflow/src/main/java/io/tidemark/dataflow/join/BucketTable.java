@@ -76,7 +76,7 @@ final class BucketTable implements SideTable {
 
   @Override
   public @Nullable Position read(
-      @Nullable Position from, ShardWriter state, Predicate<JoinPage> pages) {
+      JoinChanges changes, @Nullable Position from, ShardWriter state, Predicate<JoinPage> pages) {
     readsOverflow = false;
     overflowing.clear();
     for (int key = 0; key < askedKeys.size; key++) {
@@ -96,7 +96,7 @@ final class BucketTable implements SideTable {
         key = overflowing.nextSetBit(key + 1)) {
       byte[] stop =
           overflow.read(
-              askedKeys,
+              changes,
               key,
               from != null && from.key() == key ? from.after() : null,
               page,

@@ -62,7 +62,12 @@ public final class Expansion {
       expand(output);
       return false;
     }
-    backlog.add(0, changes, state);
+    backlog.add(
+        0,
+        changes,
+        row -> (long) copies * (changes.rows().lengths[row] + Allowance.ROW_OVERHEAD_BYTES),
+        MAX_BYTES_AT_ONCE,
+        state);
     while (!backlog.isEmpty() && allowance.isLeft()) {
       changes.load(backlog.peek(state).changes());
       expand(output);

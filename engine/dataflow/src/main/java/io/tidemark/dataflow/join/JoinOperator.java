@@ -167,6 +167,7 @@ public final class JoinOperator {
     }
     SideTable.Position pause =
         other.table.read(
+            changes,
             from == null ? null : from.position(),
             state,
             page -> goesOn.test(meet(side, other, page, state)));

@@ -18,6 +18,9 @@ final class JoinPage {
   long[] storedMatches = {};
   long[] matches = {};
 
+  /** The size of the pairs that the rows make, for a reader that counts it. */
+  long pairBytes;
+
   int size() {
     return rows.size;
   }
@@ -49,6 +52,7 @@ final class JoinPage {
   boolean handOver(Predicate<JoinPage> reader) {
     boolean wantsMore = size() == 0 || reader.test(this);
     rows.clear();
+    pairBytes = 0;
     return wantsMore;
   }
 }

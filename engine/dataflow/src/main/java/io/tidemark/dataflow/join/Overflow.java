@@ -2,6 +2,7 @@ package io.tidemark.dataflow.join;
 
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -20,6 +21,9 @@ final class Overflow {
   /** Pairing can stop only between pages. */
   private static final int PAGE_ROWS = 256;
 
+  /** A page ends early once its pairs take this much. */
+  private static final long PAGE_PAIR_BYTES = 1 << 20;
+
   /** Counting on costs little beside storing the changes, and shows a join that is hopeless. */
   private static final int SURVEYED_ROWS_PER_CHANGE = 16;
 
@@ -28,6 +32,7 @@ final class Overflow {
   private final BytesVector keys = new BytesVector();
   private final BytesVector oldValues = new BytesVector();
   private final BytesVector values = new BytesVector();
+  private final Records scanned = new Records();
   private final BitSet shrunk = new BitSet();
   private int[] written = {};
 
@@ -42,11 +47,9 @@ final class Overflow {
     byte[] after = null;
     long extraRows = (long) SURVEYED_ROWS_PER_CHANGE * changes.countOf(key);
     while (fanOut.bytes() <= maxBytes || (extraRows -= PAGE_ROWS) >= 0) {
-      oldValues.clear();
-      int found = state.scan(table, range, after, PAGE_ROWS, keys, oldValues);
-      fanOut.add(changes, key, found, keys.used);
-      after = found < PAGE_ROWS ? null : keys.bytes(found - 1);
-      keys.clear();
+      boolean more = state.scanPage(table, range, after, PAGE_ROWS, scanned.keys, scanned.values);
+      fanOut.add(changes, key, scanned.size(), scanned.keys.used);
+      after = more ? scanned.keys.bytes(scanned.size() - 1) : null;
       if (after == null) {
         return;
       }
@@ -59,29 +62,35 @@ final class Overflow {
    * @return the last row of the page after which no more were wanted, or null
    */
   byte @Nullable [] read(
-      BytesVector joinKeys,
+      JoinChanges changes,
       int key,
       byte @Nullable [] from,
       JoinPage page,
       ShardWriter state,
       Predicate<JoinPage> pages) {
-    KeyRange range = KeyRange.prefixed(joinKeys.bytes(key));
-    byte[] after = from;
-    do {
-      int first = page.size();
-      oldValues.clear();
-      int found = state.scan(table, range, after, PAGE_ROWS - first, page.rows, oldValues);
-      for (int i = 0; i < found; i++) {
-        long matches =
-            Varints.read(oldValues.data, Varints.skip(oldValues.data, oldValues.starts[i]));
-        page.describe(first + i, key, oldCount(i), matches);
+    KeyRange range = KeyRange.prefixed(changes.keys().bytes(key));
+    BytesVector rows = scanned.keys;
+    BytesVector counts = scanned.values;
+    for (byte[] after = from; ; after = rows.bytes(rows.size - 1)) {
+      boolean more = state.scanPage(table, range, after, PAGE_ROWS - page.size(), rows, counts);
+      for (int row = 0; row < rows.size; row++) {
+        int at = counts.starts[row];
+        page.describe(
+            page.size(),
+            key,
+            Varints.read(counts.data, at),
+            Varints.read(counts.data, Varints.skip(counts.data, at)));
+        page.rows.addFrom(rows, row);
+        page.pairBytes += (long) changes.countOf(key) * rows.lengths[row] + changes.bytesOf(key);
+        if ((page.size() == PAGE_ROWS || page.pairBytes >= PAGE_PAIR_BYTES)
+            && !page.handOver(pages)) {
+          return rows.bytes(row);
+        }
       }
-      if (page.size() < PAGE_ROWS) {
+      if (!more) {
         return null;
       }
-      after = page.rows.bytes(PAGE_ROWS - 1);
-    } while (page.handOver(pages));
-    return after;
+    }
   }
 
   /** Stores or deletes a page's row at the next {@link #flush}. */

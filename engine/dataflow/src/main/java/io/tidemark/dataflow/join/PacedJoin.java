@@ -23,6 +23,9 @@ public final class PacedJoin {
   /** Pairs with fewer copies than this are too light to add up to an overflow. */
   private static final long HEAVY_COPIES = 1 << 20;
 
+  /** A join cannot pause before each change of a backlog's entry has met one row. */
+  private static final long MAX_STEP_BYTES = 1 << 20;
+
   private final JoinOperator join;
   private final Backlog backlog;
   private final RelationId view;
@@ -112,7 +115,7 @@ public final class PacedJoin {
     } else if (fanOut.pairs() <= MAX_PAIRS) {
       Side late = join.sides().get(side);
       late.table.putOff(late.changes, state);
-      backlog.add(side, late.changes, state);
+      backlog.add(side, late.changes, _ -> fanOut.widestRowBytes(), MAX_STEP_BYTES, state);
     } else {
       backlog.stop();
       errors.accept(ViewError.joinTooLarge(view, MAX_PAIRS));

@@ -21,7 +21,8 @@ sealed interface SideTable permits BucketTable, AppendOnlySide, SharedTable {
    *
    * @return where to go on, or null at the end
    */
-  @Nullable Position read(@Nullable Position from, ShardWriter state, Predicate<JoinPage> pages);
+  @Nullable Position read(
+      JoinChanges changes, @Nullable Position from, ShardWriter state, Predicate<JoinPage> pages);
 
   /** Stores the numbers of matches that changed in a page that is being handed over. */
   void writeMatches(JoinPage changed, ShardWriter state);

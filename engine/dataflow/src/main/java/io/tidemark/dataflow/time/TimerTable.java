@@ -52,10 +52,9 @@ public abstract sealed class TimerTable permits RowTimerTable, ChunkTimerTable {
         new KeyRange(new byte[] {1}, Arrays.copyOf(end, Varints.write(end, 0, nowMicros + 1)));
     byte[] after = lastTaken.length == 0 ? null : lastTaken;
     do {
-      keys.clear();
-      values.clear();
-      int count = state.scan(table, range, after, pageSize, keys, values);
-      after = count == pageSize ? keys.bytes(count - 1) : null;
+      boolean more = state.scanPage(table, range, after, pageSize, keys, values);
+      int count = keys.size;
+      after = more ? keys.bytes(count - 1) : null;
       if (count > 0 && !page.getAsBoolean() && after != null) {
         return false;
       }

@@ -24,6 +24,9 @@ public final class ListedTopN {
   private static final int MAX_SPARE = 512;
   private static final int ROWS_PER_SPARE = 256;
 
+  /** A list is one value, so it has fewer spare rows if they are wide. */
+  private static final int MAX_SPARE_BYTES = 1 << 20;
+
   private final TableId table;
   private final @Nullable Losers reserve;
   private final long lastPlace;
@@ -104,7 +107,8 @@ public final class ListedTopN {
     List<LeaderList.Entry> old = LeaderList.read(lists, partition);
     list.entries.addAll(old);
     long total = list.settle(table, reserve == null);
-    list.spare = Math.max(list.spare, minSpare);
+    int widest = list.entries.stream().mapToInt(LeaderList.Entry::length).max().orElse(0);
+    list.spare = Math.clamp(list.spare, minSpare, maxSpareOf(widest));
     if (total < lastPlace && list.cut && reserve != null) {
       refill(partition, reserve, state);
     } else if (total >= lastPlace + 2L * list.spare) {
@@ -119,8 +123,12 @@ public final class ListedTopN {
     list.appendTo(changedLists);
   }
 
+  private int maxSpareOf(int rowBytes) {
+    return Math.clamp(MAX_SPARE_BYTES / Math.max(1, rowBytes), minSpare, MAX_SPARE);
+  }
+
   private void refill(int partition, Losers from, ShardWriter state) {
-    long wanted = lastPlace + MAX_SPARE;
+    int[] maxSpare = {MAX_SPARE};
     long[] size = {0};
     list.entries.clear();
     list.cut = false;
@@ -131,14 +139,16 @@ public final class ListedTopN {
           size[0]++;
           if (list.admits(data, start, length)) {
             list.offer(Arrays.copyOfRange(data, start, start + length), 0, length, 1);
+            maxSpare[0] = Math.min(maxSpare[0], maxSpareOf(length));
           }
+          long wanted = lastPlace + maxSpare[0];
           if (list.entries.size() > 2 * wanted) {
             list.settle(table, false);
             list.cutAfter(wanted);
           }
         });
     list.settle(table, false);
-    list.spare = (int) Math.min(MAX_SPARE, Math.max(2L * list.spare, size[0] / ROWS_PER_SPARE));
+    list.spare = (int) Math.min(maxSpare[0], Math.max(2L * list.spare, size[0] / ROWS_PER_SPARE));
     list.cutAfter(lastPlace + list.spare);
   }
 }

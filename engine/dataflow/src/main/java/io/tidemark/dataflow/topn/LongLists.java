@@ -28,6 +28,11 @@ public final class LongLists {
   /** A change may read its whole segment, and each turn reads all summaries. */
   public static final int SEGMENT_ROWS = 256;
 
+  /** Segments of wide rows have fewer, but not so few that their summaries would be the burden. */
+  private static final int SEGMENT_BYTES = 1 << 20;
+
+  private static final int MIN_SEGMENT_ROWS = 16;
+
   private final Rel.TopN topN;
   private final long lastPlace;
   private final TableId rows;
@@ -64,9 +69,15 @@ public final class LongLists {
     leadingRows = new TopNReader(topN, rows, new SortedFormat(topN));
   }
 
-  /** Returns how many distinct leaders a partition may have without being long. */
-  int maxShortRows() {
-    return 4 * segmentRows;
+  /** Returns whether a partition may have so many distinct leaders without being long. */
+  boolean isShort(long leaders, long bytes) {
+    return leaders <= 4L * segmentRowsOf(bytes / Math.max(1, leaders));
+  }
+
+  /** Returns how many rows of some size make a segment. */
+  private int segmentRowsOf(long rowBytes) {
+    return (int)
+        Math.min(segmentRows, Math.max(MIN_SEGMENT_ROWS, SEGMENT_BYTES / Math.max(1, rowBytes)));
   }
 
   /** Starts a turn, which {@link #finish} ends. */
@@ -213,7 +224,7 @@ public final class LongLists {
     }
     edits.store(rows, state);
     segment.resize(edits.moreRows, moreCopies);
-    if (segment.distinctRows > 2 * segmentRows) {
+    if (segment.distinctRows > 2 * segmentRowsOf(edits.keys.used / edits.keys.size)) {
       summarize(partition, after, segment, 0, state);
     } else {
       segments.save(segment, state);
@@ -258,7 +269,8 @@ public final class LongLists {
     PartitionRanker ranker = leadingRows.newRanker(old.shown);
     RankSummary piece = new RankSummary(topN.ranking(), old.shown, old.lastKey);
     for (int row = 0; row < page.size; row++) {
-      if (piece.distinctRows == segmentRows && page.size - row >= segmentRows) {
+      int full = segmentRowsOf(page.lengths[row]);
+      if (piece.distinctRows >= full && page.size - row >= full) {
         piece.lastKey = page.bytes(row - 1);
         segments.save(piece, state);
         piece = new RankSummary(topN.ranking(), ranker.position(), old.lastKey);
@@ -304,7 +316,11 @@ public final class LongLists {
         || (forgetsLosers && !forgetTail(partition, kept, state))) {
       return false;
     }
-    if (kept.stream().mapToLong(segment -> segment.distinctRows).sum() <= maxShortRows() / 2) {
+    if (isShort(
+        kept.stream().mapToLong(segment -> 2L * segment.distinctRows).sum(),
+        kept.stream()
+            .mapToLong(segment -> 2L * segment.distinctRows * segment.lastKey.length)
+            .sum())) {
       kept.forEach(segment -> segments.delete(segment, state));
       segments.setLong(partition, false, state);
     }
@@ -338,14 +354,16 @@ public final class LongLists {
     if (!covered.isEmpty()) {
       covered.getLast().shown = lastStart;
     }
-    for (int limit = 1; !ranker.isDone(); limit = segmentRows) {
+    for (int limit = 1; !ranker.isDone(); limit = segmentRowsOf(page.used / page.size)) {
       if (limit > 1 && sign != 0 && !allowance.isLeft()) {
         return false;
       }
       PartitionRanker.Position start = ranker.position();
-      readAfter(partition, lastKeyOf(covered), limit, state);
+      boolean more = readAfter(partition, lastKeyOf(covered), limit, state);
       RankSummary open =
-          covered.isEmpty() || covered.getLast().distinctRows >= segmentRows
+          covered.isEmpty()
+                  || covered.getLast().distinctRows
+                      >= segmentRowsOf(covered.getLast().lastKey.length)
               ? new RankSummary(topN.ranking(), start, partition)
               : covered.getLast();
       boolean isNew = open.distinctRows == 0;
@@ -366,7 +384,7 @@ public final class LongLists {
       if (sign != 0) {
         payForPage();
       }
-      if (taken < limit) {
+      if (!more || taken < page.size) {
         break;
       }
     }
@@ -375,26 +393,27 @@ public final class LongLists {
 
   private boolean forgetTail(byte[] partition, List<RankSummary> covered, ShardWriter state) {
     byte[] after = lastKeyOf(covered);
+    boolean more;
     do {
-      readAfter(partition, after, segmentRows, state);
+      more = readAfter(partition, after, segmentRows, state);
       after = page.size == 0 ? null : page.bytes(page.size - 1);
       for (int row = 0; row < page.size; row++) {
         counts.setNull(row);
       }
       state.put(rows, page, counts);
       payForPage();
-    } while (page.size == segmentRows && allowance.isLeft());
-    return page.size < segmentRows;
+    } while (more && allowance.isLeft());
+    return !more;
   }
 
   private static byte @Nullable [] lastKeyOf(List<RankSummary> covered) {
     return covered.isEmpty() ? null : covered.getLast().lastKey;
   }
 
-  private void readAfter(byte[] partition, byte @Nullable [] after, int limit, ShardWriter state) {
-    page.clear();
-    counts.clear();
-    state.scan(rows, KeyRange.prefixed(partition), after, limit, page, counts);
+  /** Reads a page, and returns whether more may follow. */
+  private boolean readAfter(
+      byte[] partition, byte @Nullable [] after, int limit, ShardWriter state) {
+    return state.scanPage(rows, KeyRange.prefixed(partition), after, limit, page, counts);
   }
 
   private void payForPage() {
@@ -403,7 +422,7 @@ public final class LongLists {
   }
 
   private void flushIfFull() {
-    if (leadingRows.size() >= WeightSums.BATCH_ROWS) {
+    if (leadingRows.fillsABatch()) {
       flush();
     }
   }

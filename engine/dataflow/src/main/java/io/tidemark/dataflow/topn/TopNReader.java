@@ -34,6 +34,8 @@ final class TopNReader {
   private final WeightSums difference = new WeightSums();
   private final BytesVector page = new BytesVector();
   private final BytesVector counts = new BytesVector();
+  private final BytesVector moreRows = new BytesVector();
+  private final BytesVector moreCounts = new BytesVector();
   private byte[] placed = {};
   private long[] places = {};
 
@@ -48,9 +50,10 @@ final class TopNReader {
     difference.clear();
   }
 
-  /** Counts the distinct rows that have been tallied. */
-  int size() {
-    return difference.size();
+  /** Returns whether enough has been tallied to be worth emitting. */
+  boolean fillsABatch() {
+    return difference.size() >= WeightSums.BATCH_ROWS
+        || difference.strings().used >= WeightSums.BATCH_BYTES;
   }
 
   PartitionRanker newRanker() {
@@ -76,10 +79,10 @@ final class TopNReader {
       Visitor visitor) {
     byte[] key = partitions.key(partition);
     if (lists == null) {
-      return tallyStored(state, key, Integer.MAX_VALUE, -1, visitor);
+      return tallyStored(state, key, null, -1, visitor);
     }
     if (!lists.has(key, state)) {
-      if (tallyStored(state, key, lists.maxShortRows(), -1, visitor)) {
+      if (tallyStored(state, key, lists, -1, visitor)) {
         return true;
       }
       lists.adoptShown(key, state);
@@ -95,18 +98,18 @@ final class TopNReader {
 
   /** Adds a partition's stored leaders to the output, or leaves that to the long lists. */
   void show(byte[] partition, @Nullable LongLists lists, ShardWriter state) {
-    int maxRows = lists == null ? Integer.MAX_VALUE : lists.maxShortRows();
-    if (!tallyStored(state, partition, maxRows, 1, (_, _, _) -> {})) {
+
+    if (!tallyStored(state, partition, lists, 1, (_, _, _) -> {})) {
       requireNonNull(lists).adoptHidden(partition, state);
     }
   }
 
   /**
    * Tallies a partition's stored leaders with this sign, and shows each to the visitor. If there
-   * are too many distinct ones it does neither, and returns false.
+   * are too many for a short list it does neither, and returns false.
    */
   private boolean tallyStored(
-      ShardWriter state, byte[] partition, int maxRows, int sign, Visitor visitor) {
+      ShardWriter state, byte[] partition, @Nullable LongLists lists, int sign, Visitor visitor) {
     KeyRange range = KeyRange.prefixed(partition);
     PartitionRanker ranker = newRanker();
     page.clear();
@@ -116,17 +119,24 @@ final class TopNReader {
         Math.clamp(lastPlace, 1, MAX_PAGE_ROWS)
             + (topN.ranking() == Rel.Ranking.ROW_NUMBER ? 0 : 1);
     int leaders = 0;
+    long bytes = 0;
     for (boolean more = true;
         more && !ranker.isDone();
         limit = Math.min(2 * limit, MAX_PAGE_ROWS)) {
       byte[] after = page.size == 0 ? null : page.bytes(page.size - 1);
-      more = state.scan(table, range, after, limit, page, counts) == limit;
+      more = state.scanPage(table, range, after, limit, moreRows, moreCounts);
+      for (int row = 0; row < moreRows.size; row++) {
+        page.addFrom(moreRows, row);
+        counts.addFrom(moreCounts, row);
+      }
       places = Scratch.atLeast(places, page.size);
       while (leaders < page.size && !ranker.isDone()) {
         places[leaders] = ranker.place(page, leaders, Counts.read(counts, leaders));
-        leaders += places[leaders] <= lastPlace ? 1 : 0;
+        if (places[leaders] <= lastPlace) {
+          bytes += page.lengths[leaders++];
+        }
       }
-      if (leaders > maxRows) {
+      if (lists != null && !lists.isShort(leaders, bytes)) {
         return false;
       }
     }

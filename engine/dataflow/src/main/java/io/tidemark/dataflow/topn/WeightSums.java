@@ -18,7 +18,7 @@ final class WeightSums {
   static final int BATCH_ROWS = 1024;
 
   /** A batch is copied several times on its way to the next node. */
-  private static final int BATCH_BYTES = 256 << 10;
+  static final int BATCH_BYTES = 256 << 10;
 
   private final KeyTable strings = new KeyTable();
   private long[] weights = {};
