@@ -7,6 +7,7 @@ import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewError;
 import io.tidemark.query.write.Requests;
 import io.tidemark.router.Cluster;
+import io.tidemark.router.Cluster.Confirmation;
 import io.tidemark.router.Pressure;
 import io.tidemark.router.Snapshot;
 import io.tidemark.storage.ShardReader;
@@ -150,7 +151,7 @@ final class FakeCluster implements Cluster {
   public CompletableFuture<byte[]> write(byte[] request) {
     writes.add(request);
     return changeOutcome.thenApply(
-        _ -> Requests.create().write(request, catalog, shard(), (_, _) -> {}));
+        _ -> Requests.create().write(request, catalog, shard(), epoch.get() + 1, (_, _) -> {}));
   }
 
   @Override

@@ -31,10 +31,17 @@ public interface ShardRequests {
   /** Does an epoch's part of the writes that are too large for one. Every epoch must call it. */
   void resumeWrites(WriteTarget target, WriteAdmission admission);
 
-  /** Runs a write however long it takes. */
+  /** Runs a write in an epoch, however long it takes. */
   default byte[] write(
-      byte[] request, Catalog catalog, ShardWriter shard, WriteTarget.Listener changes) {
+      byte[] request,
+      Catalog catalog,
+      ShardWriter shard,
+      long epoch,
+      WriteTarget.Listener changes) {
     return write(
-        request, null, new WriteTarget(catalog, shard, 0, changes), WriteAdmission.UNLIMITED);
+        request,
+        null,
+        new WriteTarget(catalog, shard, epoch, 0, changes),
+        WriteAdmission.UNLIMITED);
   }
 }

@@ -27,6 +27,11 @@ public interface WriteAdmission {
 
         @Override
         public void requireDisk() {}
+
+        @Override
+        public long elapsedNanos() {
+          return 0;
+        }
       };
 
   /**
@@ -56,4 +61,7 @@ public interface WriteAdmission {
 
   /** Throws if there is no disk space for keeping a large write until it is complete. */
   void requireDisk();
+
+  /** Returns for how long the epoch's writes have been running. */
+  long elapsedNanos();
 }

@@ -8,7 +8,8 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 
 /** The shard of users' tables in one epoch, and those who hear of its changes. */
-public record WriteTarget(Catalog catalog, ShardWriter shard, long timeMicros, Listener listener) {
+public record WriteTarget(
+    Catalog catalog, ShardWriter shard, long epoch, long timeMicros, Listener listener) {
   /** Hears what writes do. */
   @FunctionalInterface
   public interface Listener {

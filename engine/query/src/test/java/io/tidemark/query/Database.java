@@ -87,6 +87,10 @@ public final class Database {
     return this;
   }
 
+  void define(Catalog other) {
+    catalog = other;
+  }
+
   void drop(String name) {
     List<Relation> relations = new ArrayList<>(catalog.userRelations());
     relations.remove(relation(name));
@@ -118,6 +122,7 @@ public final class Database {
             request,
             catalog,
             shards.get(Dataflow.SINGLETON_SHARD),
+            epoch + 1,
             (table, changes) ->
                 dataflow.tableChanged(
                     table, changes, shards.getFirst(), new Dataflow.EpochContext(0, this::phase)));
@@ -131,6 +136,7 @@ public final class Database {
         new WriteTarget(
             catalog,
             shards.getFirst(),
+            epoch + 1,
             timeMicros,
             new WriteTarget.Listener() {
               @Override
@@ -158,6 +164,7 @@ public final class Database {
         request,
         catalog,
         shards.get(Dataflow.SINGLETON_SHARD),
+        epoch + 1,
         (_, _) -> {
           throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "too large");
         });

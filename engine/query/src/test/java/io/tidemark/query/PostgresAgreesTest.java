@@ -2,6 +2,7 @@ package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.query.write.TablesRead;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.query.write.Upload;
 import io.tidemark.testkit.PostgresServer;
@@ -92,7 +93,7 @@ class PostgresAgreesTest {
   }
 
   private void compareTransaction(List<String> writes) throws SQLException {
-    Transaction transaction = Transaction.begin(_ -> {}, Upload.none());
+    Transaction transaction = Transaction.begin(_ -> {}, Upload.none(), new TablesRead());
     postgres.execute("BEGIN");
     for (String write : writes) {
       Object expected = expectedOutcome(write);

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.dataflow.heap.HeapShard;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewError;
+import io.tidemark.query.write.TablesRead;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.query.write.Upload;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
@@ -44,6 +49,9 @@ class StagedWritesTest {
   private long timeMicros;
   private boolean diskFull;
 
+  /** How much time seems to pass between two looks at the clock. */
+  private Duration slowness = Duration.ZERO;
+
   @AfterEach
   void nothingIsLeftBehind() {
     uploads.forEach(Upload::abandon);
@@ -56,7 +64,7 @@ class StagedWritesTest {
       idle();
     }
     // Only the list of staged writes is new.
-    assertThat(storedRows()).isEqualTo(rowsAtFirst + 1);
+    assertThat(storedRows() - historyEntries()).isEqualTo(rowsAtFirst + 1);
   }
 
   @ParameterizedTest
@@ -81,7 +89,7 @@ class StagedWritesTest {
   @Test
   void aLateDuplicateTakesBackTheTruncationAndAllRows() {
     commit(client.request(upload(), LOAD.formatted("keyed", 1, 60_000)));
-    Transaction transaction = Transaction.begin(_ -> {}, upload());
+    Transaction transaction = Transaction.begin(_ -> {}, upload(), new TablesRead());
     client.write(transaction, "TRUNCATE keyed");
     client.write(transaction, LOAD.formatted("keyed", 30_001, 100_000));
     client.write(transaction, LOAD.formatted("other", 1, 3));
@@ -119,6 +127,29 @@ class StagedWritesTest {
   }
 
   @Test
+  void aLongUpdateDoesNotTakeItsOwnRowsForThoseThatOthersHaveDeleted() {
+    commit(client.request(upload(), LOAD.formatted("keyed", 1, 60_000)));
+    commit(client.request("INSERT INTO keyed VALUES (100001, 0)"));
+    byte[] update = client.scan(upload(), "UPDATE keyed SET id = id + 100000");
+    commit(client.request("DELETE FROM keyed WHERE id = 100001"));
+    assertThat(failureOf(() -> commit(update))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(client.query("SELECT max(id) FROM keyed")).containsExactly("60000");
+  }
+
+  @Test
+  void aTruncateTakesAnyNumberOfCopiesOfARow() {
+    database.create("CREATE TABLE pages (url text)");
+    for (int load = 0; load < 4; load++) {
+      commit(
+          client.request(
+              upload(),
+              "INSERT INTO pages SELECT repeat('x', 2000) FROM generate_series(1, 9000)"));
+    }
+    commit(client.request("TRUNCATE pages"));
+    assertThat(client.query("SELECT count(*) FROM pages")).containsExactly("0");
+  }
+
+  @Test
   void aLargeUpsertMergesPieceByPiece() {
     commit(client.request(upload(), LOAD.formatted("keyed", 1, 60_000)));
     String upsert =
@@ -127,6 +158,57 @@ class StagedWritesTest {
 
     assertThat(commit(client.request(upload(), upsert)).number()).isEqualTo(60_000);
     assertHolds("keyed", "90000|540000");
+  }
+
+  @Test
+  void aCostlyStatementIsSentOutOfTheEpoch() {
+    commit(client.request(LOAD.formatted("keyed", 1, 6000)));
+    commit(client.request(upload(), LOAD.formatted("other", 1, 100)));
+    slowness = Duration.ofMillis(60);
+    assertThat(send(client.request("DELETE FROM other WHERE n < 0")))
+        .isEqualTo(WriteResult.NEEDS_SCAN);
+    assertThat(send(client.request("UPDATE keyed SET n = 1 WHERE id = 7")).number()).isOne();
+    slowness = Duration.ZERO;
+  }
+
+  @Test
+  void aStatementOnAFewKeysOfALargeTableRunsInTheEpoch() {
+    commit(client.request(upload(), LOAD.formatted("keyed", 1, 60_000)));
+    assertThat(send(client.request("DELETE FROM keyed WHERE id BETWEEN 11 AND 20 AND n < 5")))
+        .isEqualTo(WriteResult.done(5));
+  }
+
+  @Test
+  void aCostlyUpsertIsMergedOverManyEpochs() {
+    commit(client.request(LOAD.formatted("keyed", 1, 50)));
+    slowness = Duration.ofMillis(200);
+    WriteResult begun =
+        send(
+            client.request(
+                LOAD.formatted("keyed", 1, 100)
+                    + " ON CONFLICT (id) DO UPDATE SET n = keyed.n + 1"));
+    assertThat(begun.kind()).isEqualTo(WriteResult.Kind.RUNNING);
+    assertThat(finish(begun).number()).isEqualTo(100);
+    slowness = Duration.ZERO;
+    assertHolds("keyed", "100|500");
+  }
+
+  @Test
+  void aSmallUpsertMayRewriteManyLongRows() {
+    database.create("CREATE TABLE products (id int PRIMARY KEY, price int, description text)");
+    for (int first = 0; first < 4000; first += 500) {
+      commit(
+          client.request(
+              "INSERT INTO products SELECT n, 0, repeat('x', 9000) FROM generate_series(%d, %d) n"
+                  .formatted(first, first + 499)));
+    }
+    commit(
+        client.request(
+            "INSERT INTO products (id) SELECT generate_series(0, 3999)"
+                + " ON CONFLICT (id) DO UPDATE SET price = products.price + 1"));
+    assertThat(client.query("SELECT sum(price), max(price) FROM products"))
+        .containsExactly("4000|1");
+    commit(client.request("TRUNCATE products"));
   }
 
   @Test
@@ -158,6 +240,21 @@ class StagedWritesTest {
 
   private int storedRows() {
     return ((HeapShard) database.shards().getFirst()).rowCount();
+  }
+
+  /** Counts what the shard remembers of the tables' latest writes. */
+  private int historyEntries() {
+    BytesVector keys = new BytesVector();
+    for (Relation relation : database.catalog().userRelations()) {
+      if (relation instanceof Relation.Table) {
+        TableId history = new TableId(relation.id(), 1, false);
+        database
+            .shards()
+            .getFirst()
+            .scan(history, KeyRange.ALL, null, 10_000, keys, new BytesVector());
+      }
+    }
+    return keys.size;
   }
 
   private Upload upload() {
@@ -205,6 +302,7 @@ class StagedWritesTest {
   private final class FewRows implements WriteAdmission {
     private long left = ROWS_PER_EPOCH;
     private long scanned;
+    private long nanos;
 
     @Override
     public boolean mayScan(int rows, int bytes) {
@@ -225,7 +323,13 @@ class StagedWritesTest {
     @Override
     public boolean spend(long rows, long bytes) {
       left -= rows;
-      return left > 0;
+      return left > 0 && nanos < Duration.ofMillis(400).toNanos();
+    }
+
+    @Override
+    public long elapsedNanos() {
+      nanos += slowness.toNanos();
+      return nanos;
     }
 
     @Override

@@ -145,7 +145,7 @@ final class FixedCluster implements Cluster, Snapshot {
   @Override
   public CompletableFuture<byte[]> write(byte[] request) {
     return CompletableFuture.supplyAsync(
-        () -> Requests.create().write(request, catalog, new HeapShard(), (_, _) -> {}),
+        () -> Requests.create().write(request, catalog, new HeapShard(), 1, (_, _) -> {}),
         Runnable::run);
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.Step;
 import io.tidemark.query.planning.PreparedQuery;
+import io.tidemark.query.write.TablesRead;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.query.write.Upload;
 import io.tidemark.router.Cluster;
@@ -24,7 +25,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -95,7 +95,7 @@ final class Session {
       catalog = after;
     }
     Catalog defined = catalog;
-    Transaction writes = Transaction.begin(_ -> {}, Upload.none());
+    Transaction writes = Transaction.begin(_ -> {}, Upload.none(), new TablesRead());
     Snapshot.Hold hold = snapshot.hold();
     CompletableFuture<?> written = CompletableFuture.completedFuture(true);
     for (String sql : inserts) {
@@ -110,7 +110,8 @@ final class Session {
             cluster.commit(
                 new Statement.Steps(token, steps, true),
                 ids -> {
-                  writes.retarget(table -> Optional.of(ids.getOrDefault(table, table)));
+                  writes.follow(snapshot.catalog(), defined);
+                  writes.retarget(ids);
                   return CompletableFuture.completedFuture(writes.request());
                 },
                 cancel));

@@ -13,7 +13,7 @@ final class Definitions {
     Statement.Ddl ddl =
         Defaults.filledIn(
             bound, planning.snapshot().timeMicros(), session.variables().current().zone());
-    if (last && !session.inBlock() && session.transaction().isUnchanged()) {
+    if (last && !session.inBlock() && session.transaction().leavesAlone(ddl)) {
       planning.close();
       return Pending.after(
           session.changes().apply(ddl),

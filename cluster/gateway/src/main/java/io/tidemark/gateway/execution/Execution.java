@@ -8,6 +8,11 @@ public interface Execution extends Cursor {
   /** Returns the command tag of the finished statement, given how many rows the client got. */
   String tag(long rowsSent);
 
+  /** Returns whether it can take its next step, and otherwise has the session wait. */
+  default boolean isReady() {
+    return true;
+  }
+
   @Override
   default void close() {}
 

@@ -44,6 +44,7 @@ final class Reads {
     if (session.inBlock()) {
       session.transaction().keep(snapshot);
     }
+    session.transaction().reads().note(query.reads(), snapshot.catalog(), snapshot.epoch());
     Restriction restriction =
         Restriction.of(session.services().cluster(), session.user(), planning.plan());
     PendingDdl ddl = session.transaction().ddl();

@@ -2,7 +2,6 @@ package io.tidemark.gateway.execution;
 
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyReader;
-import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.session.OpenTransaction;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
@@ -11,21 +10,16 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.write.Transaction;
-import io.tidemark.query.write.Upload;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Runs INSERT, UPDATE, DELETE and COPY FROM. */
 final class Writes {
-  /** A long statement starts again so often if others delete its rows before it commits. */
-  private static final int MAX_SCANS = 8;
-
   private Writes() {}
 
   static Execution start(
@@ -35,22 +29,14 @@ final class Writes {
       Vector[] parameters,
       boolean last) {
     checkWritable(session);
+    OpenTransaction transaction = session.transaction();
+    if (last && !session.inBlock() && transaction.leavesAlone(write)) {
+      return new LoneWrite(session, planning, parameters);
+    }
     Snapshot snapshot = planning.snapshot();
-    Catalog catalog = session.transaction().catalogForWrites(snapshot);
+    Catalog catalog = transaction.catalogForWrites(snapshot);
     QueryContext context = Reads.context(snapshot, parameters);
     Executor background = session.services().background();
-    OpenTransaction transaction = session.transaction();
-    if (last && !session.inBlock() && transaction.isUnchanged()) {
-      // On its own, a statement runs on the latest state and cannot conflict.
-      planning.holdEpoch();
-      LongConsumer memory = transaction.memory();
-      Upload upload = transaction.newLoneUpload();
-      return Pending.afterCancellable(
-          startOn(
-              background,
-              () -> Transaction.autocommit(write, catalog, context, background, memory, upload)),
-          request -> send(session, write, parameters, request, 0));
-    }
     transaction.keep(snapshot);
     Transaction writes = transaction.writes();
     return Pending.afterCancellable(
@@ -89,50 +75,7 @@ final class Writes {
     }
   }
 
-  private static Execution send(
-      Session session, Statement.Write write, Vector[] parameters, byte[] request, int scans) {
-    CompletableFuture<byte[]> outcome = session.changes().write(request);
-    return Pending.after(
-        outcome.handle((_, _) -> true),
-        _ -> {
-          try {
-            byte[] result = ClientFutures.result(outcome);
-            if (!Transaction.needsScan(result)) {
-              session.changes().settle();
-              return done(write, Transaction.rowCount(result));
-            }
-          } catch (SqlException e) {
-            if (e.state() != SqlState.SERIALIZATION_FAILURE || scans == 0 || scans == MAX_SCANS) {
-              throw e;
-            }
-          }
-          session.changes().settle();
-          return Pending.afterCancellable(
-              session.services().cluster().confirmed(session.services().background()),
-              latest ->
-                  Pending.afterCancellable(
-                      scan(session, write, parameters, latest),
-                      scanned -> send(session, write, parameters, scanned, scans + 1)));
-        });
-  }
-
-  /** Finds a long statement's rows outside any epoch, so that no view waits for it. */
-  private static CompletableFuture<byte[]> scan(
-      Session session, Statement.Write write, Vector[] parameters, Snapshot latest) {
-    Executor background = session.services().background();
-    LongConsumer memory = session.transaction().memory();
-    QueryContext context = Reads.context(latest, parameters);
-    Upload upload = session.transaction().newLoneUpload();
-    Snapshot.Hold hold = latest.hold();
-    CompletableFuture<byte[]> request =
-        startOn(
-            background,
-            () -> Transaction.scan(write, latest.catalog(), context, background, memory, upload));
-    var _ = request.whenComplete((_, _) -> hold.close());
-    return request;
-  }
-
-  private static Execution done(Statement.Write write, long count) {
+  static Execution done(Statement.Write write, long count) {
     String verb =
         switch (write) {
           case Statement.Insert _ -> "INSERT 0 ";
@@ -145,8 +88,7 @@ final class Writes {
 
   /** Starts work on another thread. Cancelling the result cancels the work's own future. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  private static <T> CompletableFuture<T> startOn(
-      Executor executor, Supplier<CompletableFuture<T>> work) {
+  static <T> CompletableFuture<T> startOn(Executor executor, Supplier<CompletableFuture<T>> work) {
     CompletableFuture<CompletableFuture<T>> started = CompletableFuture.supplyAsync(work, executor);
     CompletableFuture<T> result = started.thenCompose(running -> running);
     result.whenComplete((_, _) -> started.thenAccept(running -> running.cancel(false)));

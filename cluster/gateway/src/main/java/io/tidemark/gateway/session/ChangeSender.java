@@ -31,6 +31,18 @@ public final class ChangeSender {
   }
 
   /**
+   * Notes that the latest change had no effect. Throws if the client has cancelled it meanwhile.
+   */
+  public void settleWithoutEffect() {
+    boolean cancelled = cancel != null && cancel.isDone();
+    settle();
+    if (cancelled) {
+      throw new SqlException(
+          SqlState.QUERY_CANCELED, "the statement was cancelled and had no effect");
+    }
+  }
+
+  /**
    * Asks the cluster to stop the DDL that is on its way, whose outcome then tells whether it did.
    * Returns false if there is none, or if that was asked before.
    */

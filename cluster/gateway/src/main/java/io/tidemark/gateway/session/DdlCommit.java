@@ -6,7 +6,6 @@ import io.tidemark.plan.Statement;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.types.RelationId;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +18,6 @@ record DdlCommit(Services services, CompletableFuture<?> cancel) {
   }
 
   CompletableFuture<?> commit(PendingDdl pending, @Nullable Transaction writes) {
-    if (writes != null) {
-      writes.retarget(table -> pending.catalog().find(table).map(Relation::id));
-    }
     long token = ThreadLocalRandom.current().nextLong();
     if (writes == null || writes.isEmpty()) {
       return apply(pending.withoutWrites(token));
@@ -35,7 +31,7 @@ record DdlCommit(Services services, CompletableFuture<?> cancel) {
   private CompletableFuture<byte[]> request(Transaction writes, Map<RelationId, RelationId> ids) {
     return CompletableFuture.supplyAsync(
         () -> {
-          writes.retarget(table -> Optional.of(ids.getOrDefault(table, table)));
+          writes.retarget(ids);
           return writes.request();
         },
         services.background());

@@ -1,8 +1,11 @@
 package io.tidemark.gateway.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
+import io.tidemark.query.write.TablesRead;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.query.write.Upload;
 import io.tidemark.router.Snapshot;
@@ -28,8 +31,13 @@ public final class OpenTransaction implements AutoCloseable {
   private Snapshot.@Nullable Hold hold;
   private long heldEpoch;
   private @Nullable Transaction writes;
+  private TablesRead reads = new TablesRead();
   private @Nullable Upload loneUpload;
   private @Nullable PendingDdl ddl;
+
+  /** The catalog that its DDL starts from. */
+  private @Nullable Catalog committed;
+
   private final List<String> savepoints = new ArrayList<>();
 
   OpenTransaction(Services services) {
@@ -77,13 +85,21 @@ public final class OpenTransaction implements AutoCloseable {
 
   public Transaction writes() {
     if (writes == null) {
-      writes = Transaction.begin(memory(), new Upload(services.cluster()::write));
+      writes = Transaction.begin(memory(), new Upload(services.cluster()::write), reads);
     }
     return writes;
   }
 
+  public TablesRead reads() {
+    return reads;
+  }
+
   /** Hands its writes, if it has any, to the caller, who must close them. */
   @Nullable Transaction takeWrites() {
+    if (ddl != null) {
+      // Without any rows, they may still have to check a table that the DDL gives up.
+      writes().follow(requireNonNull(committed), ddl.catalog());
+    }
     Transaction taken = writes;
     writes = null;
     return taken;
@@ -115,6 +131,7 @@ public final class OpenTransaction implements AutoCloseable {
   public void defer(Statement.Ddl statement, Snapshot epoch) {
     keep(epoch);
     if (ddl == null) {
+      committed = epoch.catalog();
       ddl = new PendingDdl(epoch.catalog());
     }
     ddl.add(statement);
@@ -125,9 +142,9 @@ public final class OpenTransaction implements AutoCloseable {
     return ddl == null ? epoch.catalog() : ddl.catalogForWrites();
   }
 
-  /** Returns whether it has nothing to commit so far. */
-  public boolean isUnchanged() {
-    return writes == null && ddl == null;
+  /** Returns whether a statement, if it is the last, can run as if nothing had come before it. */
+  public boolean leavesAlone(Statement statement) {
+    return writes == null && ddl == null && !reads.bearOn(statement);
   }
 
   /** Only notes the name: nothing can roll back to it. */
@@ -172,6 +189,8 @@ public final class OpenTransaction implements AutoCloseable {
     hold = null;
     writes = null;
     ddl = null;
+    committed = null;
+    reads = new TablesRead();
     savepoints.clear();
   }
 }

@@ -93,13 +93,19 @@ public final class Planning implements AutoCloseable {
   }
 
   private void awaitLaterEpoch() {
-    close();
+    startAgain();
     polls++;
+    session.waiter().pause(TableWaits.POLL);
+  }
+
+  /** Forgets the epoch and the plan, so that {@link #advance} finds the newest. */
+  public void startAgain() {
+    close();
     turn = null;
     snapshot = null;
     plan = null;
+    constants = null;
     session.confirmations().expire();
-    session.waiter().pause(TableWaits.POLL);
   }
 
   /**

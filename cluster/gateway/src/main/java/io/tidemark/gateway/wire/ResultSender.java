@@ -91,6 +91,9 @@ final class ResultSender implements AutoCloseable {
     if (receiving && execution instanceof CopyingIn copy && !receive(copy)) {
       return Progress.BLOCKED;
     }
+    if (!execution.isReady()) {
+      return Progress.BLOCKED;
+    }
     for (int sentThisTurn = 0; ; sentThisTurn++) {
       if (rowsSent == limit && !(execution instanceof CopyingOut)) {
         planning.holdEpoch();

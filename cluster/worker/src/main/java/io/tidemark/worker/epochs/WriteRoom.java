@@ -138,7 +138,12 @@ final class WriteRoom {
     @Override
     public boolean spend(long rows, long bytes) {
       writtenBytes += bytes + EXTRA_BYTES_PER_ROW * rows;
-      return usedBytes() < limitBytes && clock.nanos() - startNanos < limitNanos;
+      return usedBytes() < limitBytes && elapsedNanos() < limitNanos;
+    }
+
+    @Override
+    public long elapsedNanos() {
+      return clock.nanos() - startNanos;
     }
 
     @Override

@@ -138,7 +138,8 @@ final class WriteSequencer {
         Dataflow views,
         Dataflow.EpochContext context) {
       WriteTarget target =
-          new WriteTarget(catalog, shard, context.timeMicros(), listener(shard, views, context));
+          new WriteTarget(
+              catalog, shard, epoch, context.timeMicros(), listener(shard, views, context));
       for (Queued queued : writes) {
         RequestId id = queued.write.id();
         Receipts known = receipts.computeIfAbsent(id.client(), client -> load(shard, client));

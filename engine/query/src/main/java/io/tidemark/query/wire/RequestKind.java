@@ -19,6 +19,8 @@ public enum RequestKind {
   COMMIT_STAGED(41),
   AWAIT_STAGED(42),
   DISCARD_STAGED(43),
+  /** The terms of a commit, which another request follows. */
+  ON_TERMS(44),
   BACKUP_PAGE(6);
 
   private static final List<RequestKind> ALL = List.of(values());
@@ -41,6 +43,10 @@ public enum RequestKind {
 
   /** Starts a request of this kind. */
   public WireWriter begin() {
-    return new WireWriter().writeLong(tag);
+    return writeTo(new WireWriter());
+  }
+
+  public WireWriter writeTo(WireWriter out) {
+    return out.writeLong(tag);
   }
 }

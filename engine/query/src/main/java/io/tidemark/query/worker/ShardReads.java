@@ -64,7 +64,8 @@ public final class ShardReads {
           STAGE,
           COMMIT_STAGED,
           AWAIT_STAGED,
-          DISCARD_STAGED ->
+          DISCARD_STAGED,
+          ON_TERMS ->
           throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a write was sent as a read");
     };
   }

@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 
 /** Checks changes of one table against its constraints and its stored rows. */
 final class Constraints {
+  /** Stored rows may be far longer than a request's, so only this many are fetched at once. */
+  static final int FETCHED_ROWS = 32;
+
   private final Relation.Table table;
   private final StoredLayout layout;
   private final KeyCodec keyCodec;
@@ -65,12 +68,22 @@ final class Constraints {
     BitSet taken = new BitSet();
     added.forEach(rows -> {
       BytesVector keys = keysOf(rows);
-      BytesVector existing = get(stored, keys);
+
       int[] keyNumbers = new int[rows.size()];
       numbers.intern(keys, keyNumbers);
+      BytesVector some = new BytesVector();
+      BytesVector existing = new BytesVector();
       for (int row = 0; row < rows.size(); row++) {
+        if (row % FETCHED_ROWS == 0) {
+          some.clear();
+          existing.clear();
+          for (int i = row; i < Math.min(rows.size(), row + FETCHED_ROWS); i++) {
+            some.addFrom(keys, i);
+          }
+          stored.get(layout.table(), some, existing);
+        }
         int key = keyNumbers[row];
-        if (taken.get(key) || (key >= freed && !existing.isNull(row))) {
+        if (taken.get(key) || (key >= freed && !existing.isNull(row % FETCHED_ROWS))) {
           throw duplicateKey(rows, row);
         }
         taken.set(key);

@@ -25,6 +25,7 @@ public final class EditRequests {
   private final Upload upload;
   private final WriteBudget budget;
   private final TableChange found;
+  private final Terms terms;
   private int slot;
 
   private EditRequests(
@@ -36,14 +37,16 @@ public final class EditRequests {
     this.write = write;
     this.context = context;
     this.upload = upload;
-    edit = new RowEdit(write, table, context);
+    edit = new RowEdit(write, table, context, Pace.unhurried());
+    terms = Terms.of(table, context.epoch());
     budget = new WriteBudget(bytes -> memory.accept(bytes + upload.unsentBytes()));
     found = new TableChange(table, budget);
   }
 
   /** Returns the request that runs the statement on the latest state. */
-  static byte[] direct(Statement.Write write, QueryContext context) {
-    return beginWith(RequestKind.RUN_STATEMENT, write, context).toBytes();
+  static byte[] direct(Statement.Write write, Catalog catalog, QueryContext context) {
+    Terms terms = Terms.of(TableChange.tableIn(catalog, write.table()), context.epoch());
+    return withStatement(terms.begin(RequestKind.RUN_STATEMENT), write, context).toBytes();
   }
 
   /** Works as {@link Transaction#scan} does. */
@@ -67,7 +70,10 @@ public final class EditRequests {
   }
 
   private void add(Batch rows) {
-    edit.apply(rows, found);
+    edit.apply(rows, found, this::sendAheadIfLarge);
+  }
+
+  private void sendAheadIfLarge() {
     if (upload.isPossible() && (upload.isEmpty() ? found.exceeds(2) : found.exceeds(1))) {
       sendAhead();
     }
@@ -75,29 +81,27 @@ public final class EditRequests {
 
   private CompletableFuture<byte[]> finish() {
     if (upload.isEmpty()) {
-      return CompletableFuture.completedFuture(takeRequest());
+      return CompletableFuture.completedFuture(takeRequest(terms.begin(RequestKind.APPLY_SCANNED)));
     }
     sendAhead();
-    return upload.finish().thenApply(_ -> upload.commit(Map.of(slot, write.table())));
+    return upload.finish().thenApply(_ -> upload.commit(Map.of(slot, write.table()), terms));
   }
 
   private void sendAhead() {
     slot = upload.isEmpty() ? upload.newSlot() : slot;
-    upload.add(slot, takeRequest());
+    upload.add(slot, takeRequest(RequestKind.APPLY_SCANNED.begin()));
   }
 
-  private byte[] takeRequest() {
-    WireWriter out = beginWith(RequestKind.APPLY_SCANNED, write, context);
-    found.writeTo(out);
+  private byte[] takeRequest(WireWriter out) {
+    found.writeTo(withStatement(out, write, context));
     found.removed().discard();
     found.added().discard();
     return out.toBytes();
   }
 
-  private static WireWriter beginWith(
-      RequestKind kind, Statement.Write write, QueryContext context) {
-    return kind.begin()
-        .writeBytes(Codec.encode(write))
+  private static WireWriter withStatement(
+      WireWriter out, Statement.Write write, QueryContext context) {
+    return out.writeBytes(Codec.encode(write))
         .writeBytes(Bindings.encode(RowEdit.parametersOf(write), context));
   }
 }

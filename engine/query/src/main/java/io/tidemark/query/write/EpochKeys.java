@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 /** Finds the rows that a table has, at a transaction's epoch, under the keys of some new rows. */
 final class EpochKeys {
   private final PreparedQuery taken;
+  private final RelationId table;
   private final int width;
 
   EpochKeys(Relation.Table table) {
@@ -36,6 +37,7 @@ final class EpochKeys {
     Catalog catalog = new Catalog(0, newRows.id().value() + 1, List.of(table, newRows));
     Rel stored =
         new Rel.Project(plan, Expressions.references(table.columns().size(), table.types()));
+    this.table = table.id();
     width = table.columns().size();
     taken = new PlannedQuery(stored, catalog, QueryMemory.OF_PROCESS);
   }
@@ -48,7 +50,8 @@ final class EpochKeys {
             at.shards(),
             at.epoch(),
             at.timeMicros(),
-            at.errors(),
+            // The id that stands for the new rows may be a real relation's.
+            at.errors().stream().filter(error -> error.view().equals(table)).toList(),
             _ ->
                 CompletableFuture.completedFuture(
                     new Batch(Arrays.copyOf(rows.columns(), width), rows.size())));

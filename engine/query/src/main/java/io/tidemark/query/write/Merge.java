@@ -6,19 +6,23 @@ import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.expression.Condition;
 import io.tidemark.expression.Evaluator;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.OnConflict;
 import io.tidemark.plan.Relation;
+import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.operator.RowBuffer;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
+import io.tidemark.types.codec.Hashing;
 import io.tidemark.types.codec.RowCodec;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,7 +36,9 @@ final class Merge {
 
   private final Relation.Table table;
   private final UnaryOperator<BytesVector> stored;
-  private final WriteBudget budget;
+  private final Pace pace;
+  private final long maxBytes;
+  private final WriteBudget budget = new WriteBudget();
   private final StoredLayout layout;
   private final RowDecoder decoder;
   private final RowCodec codec;
@@ -47,43 +53,71 @@ final class Merge {
   private int[] latest = {};
   private long rowCount;
 
-  /** {@code stored} returns the stored values of some keys. */
-  Merge(Relation.Table table, UnaryOperator<BytesVector> stored, WriteBudget budget) {
+  /**
+   * Starts with no change.
+   *
+   * @param stored returns the stored values of some keys
+   * @param maxBytes it takes no more rows once it holds so much
+   */
+  Merge(Relation.Table table, UnaryOperator<BytesVector> stored, Pace pace, long maxBytes) {
     this.table = table;
     this.stored = stored;
-    this.budget = budget;
+    this.pace = pace;
+    this.maxBytes = maxBytes;
     layout = StoredLayout.of(table);
     decoder = layout.newDecoder(Shape.whole(table.types()).needed());
     codec = RowCodec.of(table.types());
   }
 
   /**
-   * Applies some rows.
+   * Applies statements' rows while it has time and room, and returns the first that it has left.
    *
+   * @param firstRow how many of their rows to pass over
    * @param oneStatement whether it is an error to write a key twice
    */
-  void apply(Proposals proposals, boolean oneStatement) {
-    OnConflict action = proposals.action();
-    if (action.updates()
-        ? action.newRow().size() != table.columns().size()
-        : action.proposedTypes().size() < table.columns().size()) {
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE, "a table was altered while it was being written");
+  long apply(List<Proposals> statements, long firstRow, boolean oneStatement) {
+    long passed = 0;
+    for (Proposals proposals : statements) {
+      Clause clause = new Clause(proposals.action(), oneStatement);
+      RowBuffer rows = new RowBuffer(Shape.whole(proposals.action().proposedTypes()));
+      RowBuffer run = new RowBuffer(Shape.whole(proposals.action().proposedTypes()));
+      for (Iterator<Supplier<Batch>> next = proposals.rows().deferred().iterator();
+          next.hasNext(); ) {
+        // Each statement of a client's batch has only a row or two.
+        rows.addAll(next.next().get());
+        if (rows.size() < Constraints.FETCHED_ROWS && next.hasNext()) {
+          continue;
+        }
+        int reached =
+            pace.run(
+                Math.clamp(firstRow - passed, 0, rows.size()),
+                rows.size(),
+                () -> versions.used <= maxBytes,
+                (from, to) -> {
+                  run.clear();
+                  run.addRange(rows.batch(), from, to);
+                  clause.apply(run.batch());
+                });
+        passed += reached;
+        if (reached < rows.size()) {
+          return passed;
+        }
+        rows.clear();
+      }
     }
-    Clause clause = new Clause(action, oneStatement);
-    RowBuffer rows = new RowBuffer(Shape.whole(action.proposedTypes()));
-    proposals
-        .rows()
-        .batches()
-        .forEach(batch -> {
-          // Each statement of a client's batch has only a row or two.
-          rows.addAll(batch);
-          if (rows.size() >= RowSource.BATCH_ROWS) {
-            clause.apply(rows.batch());
-            rows.clear();
-          }
-        });
-    clause.apply(rows.batch());
+    return passed;
+  }
+
+  /** Returns the keys that were written, also those that end as they began. */
+  WrittenKeys writtenKeys() {
+    return new WrittenKeys(WrittenKeys.NONE, written(true), written(false));
+  }
+
+  private long[] written(boolean wereStored) {
+    return WrittenKeys.sorted(
+        IntStream.range(0, keys.size())
+            .filter(key -> first[key] != latest[key] && (first[key] != ABSENT) == wereStored)
+            .mapToLong(key -> Hashing.hash(keys.keys(), key)));
   }
 
   /** Returns how many rows were inserted or updated. */
@@ -141,9 +175,18 @@ final class Merge {
   /** Returns the first of the new versions. */
   private int add(Batch rows) {
     int start = versions.size;
+    long bytes =
+        IntStream.range(0, rows.size()).mapToLong(row -> RowLog.variableBytes(rows, row)).sum();
+    budget.hold(versions.used + bytes);
+    if (bytes > Upload.PIECE_BYTES) {
+      pace.slowDown();
+    }
     codec.encode(rows, versions);
-    budget.hold(versions.used);
     return start;
+  }
+
+  private static List<Expr> concat(List<Expr> some, List<Expr> more) {
+    return Stream.concat(some.stream(), more.stream()).toList();
   }
 
   /** One ON CONFLICT clause at work. */
@@ -152,20 +195,40 @@ final class Merge {
     private final boolean oneStatement;
     private final Condition condition;
     private final Evaluator newRow;
+    private final Evaluator freshRow;
     private final RowBuffer chosen;
     private final RowBuffer matches;
     private final BitSet written = new BitSet();
 
+    /** How many columns the table had when the statement was bound. */
+    private final int width;
+
     Clause(OnConflict action, boolean oneStatement) {
       this.action = action;
       this.oneStatement = oneStatement;
+      width = action.updates() ? action.newRow().size() : action.proposedTypes().size();
       condition = Condition.strict(action.condition());
-      newRow = Evaluator.strict(action.newRow());
+      // A stored row keeps what it has in later columns, and a new one gets what all rows got.
+      List<Expr> all = Expressions.references(0, table.types());
+      List<Expr> added = List.copyOf(table.addedValues());
+      int later = all.size() - width;
+      List<Expr> kept =
+          Expressions.references(
+              width + action.proposedTypes().size(), table.types().subList(width, all.size()));
+      newRow = Evaluator.strict(concat(action.newRow(), kept));
+      freshRow =
+          Evaluator.strict(
+              concat(all.subList(0, width), added.subList(added.size() - later, added.size())));
       chosen = new RowBuffer(Shape.whole(action.proposedTypes()));
       matches =
           new RowBuffer(
               Shape.whole(
-                  Stream.concat(table.types().stream(), action.proposedTypes().stream()).toList()));
+                  Stream.of(
+                          table.types().subList(0, width),
+                          action.proposedTypes(),
+                          table.types().subList(width, all.size()))
+                      .flatMap(List::stream)
+                      .toList()));
     }
 
     /** Works in runs of rows whose keys differ, since a row must see what an earlier one wrote. */
@@ -179,7 +242,11 @@ final class Merge {
         IntStream.range(from, to).forEach(row -> inRun.clear(numbers[row]));
         int[] fresh = IntStream.range(from, to).filter(r -> latest[numbers[r]] == ABSENT).toArray();
         int[] taken = IntStream.range(from, to).filter(r -> latest[numbers[r]] != ABSENT).toArray();
-        write(pick(rows, fresh), Arrays.stream(fresh).map(row -> numbers[row]).toArray());
+        if (fresh.length > 0) {
+          write(
+              freshRow.evaluate(pick(rows, fresh)),
+              Arrays.stream(fresh).map(row -> numbers[row]).toArray());
+        }
         if (action.updates() && taken.length > 0) {
           update(pick(rows, taken), Arrays.stream(taken).map(row -> numbers[row]).toArray());
         }
@@ -199,8 +266,11 @@ final class Merge {
       Batch current = decode(Arrays.stream(numbers).map(key -> latest[key]));
       Batch pairs =
           new Batch(
-              Stream.of(current, proposed)
-                  .flatMap(side -> Arrays.stream(side.columns()))
+              Stream.of(
+                      Arrays.stream(current.columns(), 0, width),
+                      Arrays.stream(proposed.columns()),
+                      Arrays.stream(current.columns(), width, current.columns().length))
+                  .flatMap(side -> side)
                   .toArray(Vector[]::new),
               numbers.length);
       int count = condition.select(pairs);

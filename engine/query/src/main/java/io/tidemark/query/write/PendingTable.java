@@ -16,6 +16,7 @@ import io.tidemark.query.planning.PlannedQuery;
 import io.tidemark.query.planning.WriteCandidates;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.query.worker.OneShard;
+import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
@@ -63,6 +64,16 @@ final class PendingTable {
 
   private TableWrites.Mode mode;
 
+  private final boolean truncates;
+
+  /** The name that the table must have at the commit, or null if the transaction creates it. */
+  private @Nullable String committedName;
+
+  /** The epoch at which its statements have looked at stored rows, if any has. */
+  private long seenEpoch = Long.MAX_VALUE;
+
+  private boolean vacatesKeys;
+
   private final Upload upload;
 
   /** Names the table's pieces in the upload, once there are any. */
@@ -72,6 +83,8 @@ final class PendingTable {
     this.upload = upload;
     this.mode = mode;
     this.table = table;
+    truncates = mode == TableWrites.Mode.TRUNCATING;
+    committedName = table.name();
     this.budget = new WriteBudget(whole);
     this.constraints = new Constraints(table);
     this.rowCodec = RowCodec.of(table.types());
@@ -92,6 +105,29 @@ final class PendingTable {
 
   OptionalInt slot() {
     return slot;
+  }
+
+  /** Takes the catalog of the transaction's epoch, which lacks its own DDL. */
+  void nameAsIn(Catalog committed) {
+    committedName = committed.find(table.id()).map(Relation::name).orElse(null);
+  }
+
+  /**
+   * Returns what its writes rely on.
+   *
+   * @param id the one that the table has at the commit
+   * @param givenUp whether the transaction's DDL relies on all of its rows
+   */
+  Terms.Term term(RelationId id, TablesRead reads, boolean givenUp) {
+    TablesRead.Reading reading = reads.all().get(table.id());
+    long sinceEpoch = reading == null ? seenEpoch : Math.min(seenEpoch, reading.epoch());
+    return new Terms.Term(
+        id,
+        committedName,
+        sinceEpoch,
+        sinceEpoch != Long.MAX_VALUE && !truncates,
+        givenUp || (reading != null && truncates),
+        vacatesKeys);
   }
 
   void sendAheadIfLarge() {
@@ -133,14 +169,15 @@ final class PendingTable {
   CompletableFuture<Long> edit(
       Statement.Write write, Catalog catalog, QueryContext context, StatementRun run) {
     requireAllRows();
-    RowEdit edit = new RowEdit(write, table, context);
+    seenEpoch = context.epoch();
+    RowEdit edit = new RowEdit(write, table, context, Pace.unhurried());
     // The old forms of the transaction's own rows are not sent, so they are not counted.
     TableChange ofOwn =
         new TableChange(table, new RowLog(table, new WriteBudget()), new RowLog(table, budget));
     edit.applyTo(own, ofOwn);
     TableChange ofEpoch = new TableChange(table, budget);
     if (mode == TableWrites.Mode.TRUNCATING) {
-      return CompletableFuture.completedFuture(record(ofOwn, ofEpoch));
+      return CompletableFuture.completedFuture(record(edit, ofOwn, ofEpoch));
     }
     // The condition must not see rows that are gone, because it might fail on them.
     Rel plan = removedRows.isEmpty() ? edit.matching() : edit.candidates();
@@ -148,12 +185,13 @@ final class PendingTable {
             new PlannedQuery(plan, catalog, QueryMemory.OF_PROCESS),
             context,
             rows -> edit.apply(withoutRemoved(rows), ofEpoch))
-        .thenApply(_ -> record(ofOwn, ofEpoch));
+        .thenApply(_ -> record(edit, ofOwn, ofEpoch));
   }
 
   /**
    * Leaves a statement with ON CONFLICT to the shard, if its row count does not depend on what is
-   * stored and no other kind of write has come before it. Such statements never conflict.
+   * stored and no other kind of write has come before it. Such statements conflict only if the
+   * transaction has read the table.
    */
   boolean tryToDefer(Proposals statement) {
     if (slot.isPresent() && hasRows()) {
@@ -168,6 +206,8 @@ final class PendingTable {
     if (!deferred.isEmpty() && deferred.getLast().action().equals(statement.action())) {
       deferred.getLast().rows().addAll(statement.rows());
     } else {
+      // A clause with a literal differs from statement to statement, and outweighs its row.
+      budget.takeClause(Codec.encode(statement.action()).length);
       deferred.add(statement);
     }
     return true;
@@ -187,6 +227,7 @@ final class PendingTable {
   CompletableFuture<Long> merge(
       List<Proposals> statements, boolean oneStatement, QueryContext context, StatementRun run) {
     requireAllRows();
+    seenEpoch = context.epoch();
     HeapShard seen = new HeapShard();
     Consumer<Batch> see =
         rows -> {
@@ -201,8 +242,9 @@ final class PendingTable {
       }
     }
     return read.thenApply(_ -> {
-      Merge merge = new Merge(table, keys -> visibleValues(keys, seen), new WriteBudget());
-      statements.forEach(statement -> merge.apply(statement, oneStatement));
+      Merge merge =
+          new Merge(table, keys -> visibleValues(keys, seen), Pace.unhurried(), Long.MAX_VALUE);
+      var _ = merge.apply(statements, 0, oneStatement);
       budget.index(-seen.rowCount());
       statements.forEach(statement -> statement.rows().discard());
       // A row that was written must conflict with others' changes, even if it is as it was.
@@ -271,7 +313,8 @@ final class PendingTable {
     return new TableWrites(mode, deferred, new TableChange(target, removed, added));
   }
 
-  private long record(TableChange ofOwn, TableChange ofEpoch) {
+  private long record(RowEdit edit, TableChange ofOwn, TableChange ofEpoch) {
+    vacatesKeys |= edit.vacatesKeys();
     long count = ofOwn.rowCount() + ofEpoch.rowCount();
     ofOwn.removed().batches().forEach(this::removeOwn);
     ofEpoch.removed().batches().forEach(this::hide);

@@ -2,6 +2,7 @@ package io.tidemark.query.write;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.QueryMemory;
@@ -15,13 +16,11 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -31,7 +30,13 @@ public final class PendingWrites implements Transaction {
   private final Upload upload;
   private final SortedMap<RelationId, PendingTable> tables = new TreeMap<>();
 
-  public PendingWrites(LongConsumer memory, Upload upload) {
+  private final TablesRead reads;
+
+  /** The tables that the transaction has read, and that its DDL then gives up. */
+  private final SortedMap<RelationId, Terms.Term> givenUp = new TreeMap<>();
+
+  public PendingWrites(LongConsumer memory, Upload upload, TablesRead reads) {
+    this.reads = reads;
     this.upload = upload;
     budget = new WriteBudget(bytes -> memory.accept(bytes + upload.unsentBytes()));
   }
@@ -47,7 +52,7 @@ public final class PendingWrites implements Transaction {
     return StatementRun.start(
         executor,
         run -> {
-          PendingWrites writes = new PendingWrites(memory, upload);
+          PendingWrites writes = new PendingWrites(memory, upload, new TablesRead());
           if (write instanceof Statement.Insert insert) {
             writes.begin(insert.table(), catalog, TableWrites.Mode.ONE_STATEMENT);
             return writes
@@ -59,7 +64,7 @@ public final class PendingWrites implements Transaction {
             writes.truncate(truncate, catalog);
             return CompletableFuture.completedFuture(writes.request());
           }
-          return CompletableFuture.completedFuture(EditRequests.direct(write, context));
+          return CompletableFuture.completedFuture(EditRequests.direct(write, catalog, context));
         });
   }
 
@@ -119,15 +124,31 @@ public final class PendingWrites implements Transaction {
   }
 
   @Override
-  public void retarget(Function<RelationId, Optional<RelationId>> ids) {
+  public void follow(Catalog committed, Catalog defined) {
+    tables.keySet().removeIf(id -> defined.find(id).isEmpty());
+    tables.values().forEach(table -> table.nameAsIn(committed));
+    reads
+        .all()
+        .forEach((id, reading) -> {
+          Relation table = committed.find(id).orElse(null);
+          // A table that was read under its new name has been set aside, to be dropped later.
+          if (table != null
+              && (defined.find(id).isEmpty() || !reading.name().equals(table.name()))) {
+            givenUp.put(id, new Terms.Term(id, table.name(), reading.epoch(), false, true, false));
+          }
+        });
+  }
+
+  @Override
+  public void retarget(Map<RelationId, RelationId> ids) {
     SortedMap<RelationId, PendingTable> before = new TreeMap<>(tables);
     tables.clear();
-    before.forEach((id, table) -> ids.apply(id).ifPresent(target -> tables.put(target, table)));
+    before.forEach((id, table) -> tables.put(ids.getOrDefault(id, id), table));
   }
 
   @Override
   public boolean isEmpty() {
-    return tables.values().stream().allMatch(PendingTable::isEmpty);
+    return givenUp.isEmpty() && tables.values().stream().allMatch(PendingTable::isEmpty);
   }
 
   @Override
@@ -151,12 +172,15 @@ public final class PendingWrites implements Transaction {
 
   @Override
   public byte[] request() {
+    SortedMap<RelationId, Terms.Term> byTable = new TreeMap<>(givenUp);
+    tables.forEach((id, table) -> byTable.put(id, table.term(id, reads, givenUp.containsKey(id))));
+    Terms terms = new Terms(List.copyOf(byTable.values()));
     if (!upload.isEmpty()) {
       Map<Integer, RelationId> bySlot = new TreeMap<>();
       tables.forEach((id, table) -> bySlot.put(table.slot().orElseThrow(), id));
-      return upload.commit(bySlot);
+      return upload.commit(bySlot, terms);
     }
-    WireWriter out = RequestKind.CHANGE_ROWS.begin();
+    WireWriter out = terms.begin(RequestKind.CHANGE_ROWS);
     tables.forEach((id, table) -> table.writeTo(out, id));
     return out.toBytes();
   }
@@ -171,6 +195,7 @@ public final class PendingWrites implements Transaction {
                 .formatted(catalog.get(read).name()));
       }
     }
+    reads.note(Rels.scanned(insert.rows()), catalog, context.epoch());
     Relation.Table target = TableChange.tableIn(catalog, insert.table());
     PendingTable table = pending(target);
     PreparedQuery query = new PlannedQuery(insert.rows(), catalog, QueryMemory.OF_PROCESS);

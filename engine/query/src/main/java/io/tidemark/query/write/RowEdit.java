@@ -10,15 +10,18 @@ import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.operator.Formula;
 import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowBuffer;
+import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.RowTest;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.query.planning.WriteCandidates;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +32,20 @@ final class RowEdit {
   private final QueryContext context;
   private final RowTest test;
   private final @Nullable Formula newRow;
+  private final Pace pace;
+  private final Constraints constraints;
+  private final RowBuffer run;
   private final RowBuffer matches;
 
-  RowEdit(Statement.Write write, Relation.Table table, QueryContext context) {
+  // Gather the runs' results into batches.
+  private final RowBuffer removed;
+  private final RowBuffer added;
+  private long gatheredBytes;
+
+  private final boolean setsKey;
+  private boolean vacatesKeys;
+
+  RowEdit(Statement.Write write, Relation.Table table, QueryContext context, Pace pace) {
     List<Expr> expressions = expressionsOf(write);
     OperatorContext execution = new OperatorContext(QueryMemory.OF_PROCESS);
     execution.begin(context);
@@ -43,7 +57,19 @@ final class RowEdit {
         write instanceof Statement.Update update
             ? new Formula(execution, wholeRow(update, table))
             : null;
-    this.matches = new RowBuffer(Shape.whole(table.types()));
+    this.pace = pace;
+    constraints = new Constraints(table);
+    Shape shape = Shape.whole(table.types());
+    run = new RowBuffer(shape);
+    matches = new RowBuffer(shape);
+    removed = new RowBuffer(shape);
+    added = new RowBuffer(shape);
+    setsKey =
+        write instanceof Statement.Update update
+            && table.primaryKey().stream()
+                .anyMatch(column ->
+                    !(update.newRow().get(column) instanceof Expr.ColumnRef kept
+                        && kept.index() == column));
   }
 
   /** Columns that were added after the statement was bound stay as they are. */
@@ -63,6 +89,11 @@ final class RowEdit {
     return table;
   }
 
+  /** Returns whether it has deleted a row so far, or given one another key. */
+  boolean vacatesKeys() {
+    return vacatesKeys;
+  }
+
   /** Returns the plan of the rows that match. */
   Rel matching() {
     return new Rel.Filter(WriteCandidates.all(table), condition);
@@ -75,20 +106,22 @@ final class RowEdit {
 
   /** Adds the change of the matching rows of a shard that is at hand. */
   void applyTo(ShardReader shard, TableChange change) {
-    LocalQuery.run(table, matching(), context, shard, rows -> apply(rows, change));
+    LocalQuery.run(table, candidates(), context, shard, rows -> apply(rows, change));
   }
 
-  /** Adds the change of those rows that match. */
+  /**
+   * Adds the change of those rows that match.
+   *
+   * @throws MeteredReader.TooLong if its time is up
+   */
   void apply(Batch rows, TableChange change) {
-    int count = test.select(rows);
-    matches.clear();
-    matches.gather(rows, test.rows(), count);
-    change.removed().add(matches.batch());
-    if (newRow != null && count > 0) {
-      Batch updated = new Batch(newRow.evaluate(matches.batch()), count);
-      Constraints.checkNotNull(table, updated);
-      change.added().add(updated);
-    }
+    apply(rows, change, () -> {});
+  }
+
+  /** Does the same, and says whenever the change has grown, so that a part can be taken away. */
+  void apply(Batch rows, TableChange change, Runnable grown) {
+    edit(rows, change, grown);
+    handOver(change, grown);
   }
 
   /**
@@ -98,26 +131,89 @@ final class RowEdit {
    * @throws SqlException if a row is gone, since it may live on under another key
    */
   TableChange bringUpToDate(TableChange scanned, ShardReader shard) {
-    Constraints constraints = new Constraints(table);
     if (table.primaryKey().isEmpty()) {
       constraints.checkUnchanged(scanned.removed(), shard);
       return scanned;
     }
     TableChange change = new TableChange(table, new WriteBudget());
-    List<Supplier<Batch>> removed = scanned.removed().deferred();
-    for (int batch = 0; batch < removed.size(); batch++) {
-      Batch seen = removed.get(batch).get();
-      Batch current = constraints.currentVersions(seen, shard);
-      if (!constraints.areEqual(seen, current)) {
-        apply(current, change);
-        continue;
-      }
-      change.removed().addBatch(scanned.removed(), batch, seen.size());
-      if (newRow != null) {
-        change.added().addBatch(scanned.added(), batch, seen.size());
+    Batch seen = scanned.removed().whole();
+    Batch planned = scanned.added().whole();
+    RowBuffer before = new RowBuffer(Shape.whole(table.types()));
+    RowBuffer after = new RowBuffer(Shape.whole(table.types()));
+    for (int from = 0; from < seen.size(); from += Constraints.FETCHED_ROWS) {
+      int to = Math.min(seen.size(), from + Constraints.FETCHED_ROWS);
+      Batch current = constraints.currentVersions(copy(seen, from, to, before), shard);
+      if (constraints.areEqual(before.batch(), current)) {
+        gather(current, newRow == null ? null : copy(planned, from, to, after), change, () -> {});
+      } else {
+        edit(current, change, () -> {});
       }
     }
+    handOver(change, () -> {});
     return change;
+  }
+
+  private void edit(Batch rows, TableChange change, Runnable grown) {
+    Pace.Run some =
+        (from, to) -> {
+          Batch input = copy(rows, from, to, run);
+          int count = test.select(input);
+          if (count > 0) {
+            matches.clear();
+            matches.gather(input, test.rows(), count);
+            Batch updated =
+                newRow == null ? null : new Batch(newRow.evaluate(matches.batch()), count);
+            gather(matches.batch(), updated, change, grown);
+          }
+        };
+    if (pace.run(0, rows.size(), () -> true, some) < rows.size()) {
+      throw new MeteredReader.TooLong();
+    }
+  }
+
+  /** Takes some rows, and their new versions unless they are deleted. */
+  private void gather(Batch old, @Nullable Batch updated, TableChange change, Runnable grown) {
+    removed.addAll(old);
+    long bytes = variableBytes(old);
+    if (updated != null) {
+      Constraints.checkNotNull(table, updated);
+      added.addAll(updated);
+      bytes += variableBytes(updated);
+    }
+    vacatesKeys = vacatesKeys || updated == null || (setsKey && !haveSameKeys(old, updated));
+    if (bytes > Upload.PIECE_BYTES) {
+      pace.slowDown();
+    }
+    gatheredBytes += bytes;
+    if (gatheredBytes > Upload.PIECE_BYTES || removed.size() >= RowSource.BATCH_ROWS) {
+      handOver(change, grown);
+    }
+  }
+
+  private void handOver(TableChange change, Runnable grown) {
+    change.removed().add(removed.batch());
+    change.added().add(added.batch());
+    removed.clear();
+    added.clear();
+    gatheredBytes = 0;
+    grown.run();
+  }
+
+  private boolean haveSameKeys(Batch some, Batch others) {
+    BytesVector keys = constraints.keysOf(some);
+    BytesVector otherKeys = constraints.keysOf(others);
+    return IntStream.range(0, keys.size)
+        .allMatch(row -> Arrays.equals(keys.bytes(row), otherKeys.bytes(row)));
+  }
+
+  private static long variableBytes(Batch rows) {
+    return IntStream.range(0, rows.size()).mapToLong(row -> RowLog.variableBytes(rows, row)).sum();
+  }
+
+  private static Batch copy(Batch rows, int from, int to, RowBuffer into) {
+    into.clear();
+    into.addRange(rows, from, to);
+    return into.batch();
   }
 
   /** Returns the condition, and then the new row's expressions. */

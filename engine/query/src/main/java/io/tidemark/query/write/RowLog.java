@@ -2,6 +2,8 @@ package io.tidemark.query.write;
 
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Relation;
+import io.tidemark.query.operator.RowBuffer;
+import io.tidemark.query.operator.Shape;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.types.Batch;
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
 
 /** Rows of one table, kept as encoded batches. */
 final class RowLog {
+  private final List<SqlType> types;
   private final RowCodec codec;
   private final WriteBudget budget;
   private final List<byte[]> batches = new ArrayList<>();
@@ -30,13 +33,9 @@ final class RowLog {
   }
 
   RowLog(List<SqlType> types, WriteBudget budget) {
+    this.types = types;
     this.codec = RowCodec.of(types);
     this.budget = budget;
-  }
-
-  private RowLog(RowCodec codec) {
-    this.codec = codec;
-    this.budget = new WriteBudget();
   }
 
   /** Returns the rows in order, as logs of about the size of a piece. */
@@ -47,7 +46,7 @@ final class RowLog {
       if (pieces.isEmpty()
           || pieces.getLast().rowCount >= Upload.PIECE_ROWS
           || bytes + batch.length > Upload.PIECE_BYTES) {
-        pieces.add(new RowLog(codec));
+        pieces.add(new RowLog(types, new WriteBudget()));
         bytes = 0;
       }
       pieces.getLast().batches.add(batch);
@@ -62,26 +61,46 @@ final class RowLog {
     return table.addedValues().stream().map(Evaluator::valueOf).toList();
   }
 
-  /** Adds rows that have no weights. */
+  /** Adds rows that have no weights. Long ones are encoded a few at a time. */
   void add(Batch rows) {
-    if (rows.size() > 0) {
-      byte[] encoded = codec.encodeBatch(rows);
-      budget.take(rows.size(), encoded.length);
-      batches.add(encoded);
-      rowCount += rows.size();
+    long bytes = 0;
+    int from = 0;
+    for (int row = 0; row < rows.size(); row++) {
+      bytes += variableBytes(rows, row);
+      if (bytes > Upload.PIECE_BYTES || row == rows.size() - 1) {
+        addEncoded(from == 0 && row == rows.size() - 1 ? rows : slice(rows, from, row + 1));
+        from = row + 1;
+        bytes = 0;
+      }
     }
+  }
+
+  /** Returns about how much a row's strings, arrays and documents take. */
+  static long variableBytes(Batch rows, int row) {
+    long bytes = 0;
+    for (Vector column : rows.columns()) {
+      bytes += column.variableBytes(row);
+    }
+    return bytes;
+  }
+
+  private Batch slice(Batch rows, int from, int to) {
+    RowBuffer part = new RowBuffer(Shape.whole(types));
+    part.addRange(rows, from, to);
+    return part.batch();
+  }
+
+  private void addEncoded(Batch rows) {
+    byte[] encoded = codec.encodeBatch(rows);
+    budget.take(rows.size(), encoded.length);
+    batches.add(encoded);
+    rowCount += rows.size();
   }
 
   /** Adds the rows of another log, whose budget has counted them. */
   void addAll(RowLog other) {
     batches.addAll(other.batches);
     rowCount += other.rowCount;
-  }
-
-  /** Adds one of the batches that were added to another log. */
-  void addBatch(RowLog other, int number, int rows) {
-    batches.add(other.batches.get(number));
-    rowCount += rows;
   }
 
   /** Like {@link #addAll}, and empties the other log. */
@@ -109,6 +128,13 @@ final class RowLog {
   /** Returns the batches, each decoded only when it is reached. */
   Stream<Batch> batches() {
     return batches.stream().map(each -> codec.decodeBatch(each, added));
+  }
+
+  /** Returns all rows as one batch. */
+  Batch whole() {
+    RowBuffer all = new RowBuffer(Shape.whole(types));
+    batches().forEach(all::addAll);
+    return all.batch();
   }
 
   /** Returns a supplier of each batch. */

@@ -3,48 +3,33 @@ package io.tidemark.query.write;
 import io.tidemark.dataflow.layout.RowWriter;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteResult;
 import io.tidemark.query.WriteTarget;
-import io.tidemark.query.operator.Bindings;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
-import io.tidemark.query.worker.OneShard;
-import io.tidemark.query.write.TableWrites.Resolved;
-import io.tidemark.runtime.codec.Codec;
-import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs requests that write. All that can fail is checked before anything is changed. */
 public final class ShardWrites {
-  /** A statement that makes more of the rows that it finds runs outside the epoch. */
-  private static final int MAX_EDITED_BYTES = 4 << 20;
+  /** Writes that come after the others of their epoch have taken so long wait for the next. */
+  private static final long LATEST_START_NANOS = Duration.ofMillis(600).toNanos();
 
   private final WriteTarget target;
   private final WriteAdmission admission;
   private final StagingArea area;
   private final StagedWrites staged;
-
-  /** Ends a request, which has changed nothing so far. */
-  private static final class Locked extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    Locked() {
-      super(null, null, false, false);
-    }
-  }
 
   private ShardWrites(WriteTarget target, WriteAdmission admission) {
     this.target = target;
@@ -61,8 +46,6 @@ public final class ShardWrites {
       WriteResult result = writes.run(request, build);
       writes.area.save();
       return result;
-    } catch (Locked _) {
-      return WriteResult.LOCKED;
     } catch (SqlException e) {
       // A staged write that has failed may have left pieces to delete.
       writes.area.save();
@@ -79,35 +62,73 @@ public final class ShardWrites {
 
   private WriteResult run(byte[] request, @Nullable RelationId build) {
     WireReader in = new WireReader(request);
-    ShardReader shard = target.shard();
     return switch (RequestKind.read(in)) {
-      case CHANGE_ROWS ->
-          apply(
-              () -> readTables(request).stream().map(this::resolve).toList(),
-              () -> staged.applyUnchecked(readTables(request), build),
-              build);
-      case RUN_STATEMENT ->
-          apply(() -> List.of(runStatement(in)), () -> WriteResult.NEEDS_SCAN, build);
-      case APPLY_SCANNED ->
-          apply(
-              () -> List.of(readScanned(in, this::unlocked, shard)),
-              () -> WriteResult.NEEDS_SCAN,
-              build);
+      case ON_TERMS -> commit(Terms.readFrom(in), in, build);
       case STAGE -> staged.stage(in, request.length);
-      case COMMIT_STAGED -> staged.commit(in, build);
       case AWAIT_STAGED -> staged.await(in);
       case DISCARD_STAGED -> staged.discard(in);
-      default -> throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a read was sent as a write");
+      default -> throw noWrite();
     };
+  }
+
+  /** All requests that change rows pass through here. */
+  private WriteResult commit(Terms terms, WireReader in, @Nullable RelationId build) {
+    RequestKind kind = RequestKind.read(in);
+    if (!terms.check(target, area)) {
+      if (kind == RequestKind.COMMIT_STAGED) {
+        staged.touch(in.readLong());
+      }
+      return WriteResult.LOCKED;
+    }
+    if (admission.elapsedNanos() > LATEST_START_NANOS) {
+      return WriteResult.BUSY;
+    }
+    Resolver resolver =
+        new Resolver(target, admission, terms, id -> TableChange.tableIn(target.catalog(), id));
+    WriteResult result =
+        switch (kind) {
+          case CHANGE_ROWS -> {
+            List<TableWrites> tables = new ArrayList<>();
+            while (in.hasMore()) {
+              tables.add(TableWrites.readFrom(in, resolver.tables()));
+            }
+            yield apply(
+                () -> tables.stream().map(resolver::whole).toList(),
+                () -> staged.applyUnchecked(tables, terms, build),
+                terms,
+                build);
+          }
+          case RUN_STATEMENT ->
+              apply(
+                  () -> List.of(resolver.statement(in)),
+                  () -> WriteResult.NEEDS_SCAN,
+                  terms,
+                  build);
+          case APPLY_SCANNED ->
+              apply(
+                  () -> List.of(resolver.scanned(in)), () -> WriteResult.NEEDS_SCAN, terms, build);
+          case COMMIT_STAGED -> staged.commit(in, terms, build);
+          default -> throw noWrite();
+        };
+    if (build != null && !result.equals(WriteResult.BUSY)) {
+      terms.closeTables(target, build);
+    }
+    return result;
+  }
+
+  private static SqlException noWrite() {
+    return new SqlException(SqlState.PROTOCOL_VIOLATION, "a read was sent as a write");
   }
 
   private WriteResult apply(
       Supplier<List<Resolved>> resolver,
       Supplier<WriteResult> ifTooLong,
+      Terms terms,
       @Nullable RelationId build) {
     List<Resolved> resolved;
     try {
       resolved = resolver.get();
+      resolved.forEach(each -> each.change().checkUnique(target.shard()));
     } catch (MeteredReader.TooLong _) {
       return ifTooLong.get();
     } catch (HeapGuard.Exhausted e) {
@@ -118,11 +139,14 @@ public final class ShardWrites {
     if (!admission.admits(demand)) {
       return WriteResult.BUSY;
     }
-    changes.forEach(change -> change.checkUnique(target.shard()));
     if (!admission.fitsAtOnce(demand)) {
-      return staged.applyChecked(resolved, build);
+      return staged.applyChecked(resolved, terms, build);
     }
-    changes.forEach(change -> apply(change.table(), change::forEachBatch, target));
+    for (Resolved each : resolved) {
+      Relation.Table table = each.change().table();
+      apply(table, each.change()::forEachBatch, target);
+      new WriteHistory(target, table.id()).record(table, each.keys());
+    }
     var _ = admission.spend(demand.rows(), demand.bytes());
     if (build != null) {
       target.listener().completed(build);
@@ -174,57 +198,5 @@ public final class ShardWrites {
           new SqlException(
               SqlState.PROTOCOL_VIOLATION, "the write's rows cannot be read: " + failure);
     };
-  }
-
-  private Relation.Table unlocked(RelationId id) {
-    if (area.isLocked(id)) {
-      throw new Locked();
-    }
-    return TableChange.tableIn(target.catalog(), id);
-  }
-
-  private List<TableWrites> readTables(byte[] request) {
-    WireReader in = new WireReader(request);
-    var _ = RequestKind.read(in);
-    List<TableWrites> tables = new ArrayList<>();
-    while (in.hasMore()) {
-      tables.add(TableWrites.readFrom(in, this::unlocked));
-    }
-    return tables;
-  }
-
-  private Resolved resolve(TableWrites writes) {
-    return writes.resolve(
-        writes.mode() == TableWrites.Mode.TRUNCATING
-            ? new MeteredReader(target.shard(), admission)
-            : target.shard());
-  }
-
-  private Resolved runStatement(WireReader in) {
-    ShardReader shard = new MeteredReader(target.shard(), admission);
-    RowEdit edit = readEdit(in, this::unlocked, shard);
-    WriteBudget budget =
-        new WriteBudget(bytes -> {
-          if (bytes > MAX_EDITED_BYTES) {
-            throw new MeteredReader.TooLong();
-          }
-        });
-    TableChange change = new TableChange(edit.table(), budget);
-    edit.applyTo(shard, change);
-    return new Resolved(change);
-  }
-
-  /** Reads the rows that a long statement has found, and brings them up to date. */
-  static Resolved readScanned(
-      WireReader in, Function<RelationId, Relation.Table> tables, ShardReader shard) {
-    return new Resolved(
-        readEdit(in, tables, shard).bringUpToDate(TableChange.readFrom(in, tables), shard));
-  }
-
-  private static RowEdit readEdit(
-      WireReader in, Function<RelationId, Relation.Table> tables, ShardReader shard) {
-    Statement.Write write = Codec.decode(in.readBytes(), Statement.Write.class);
-    Bindings bindings = Bindings.decode(RowEdit.parametersOf(write), in.readBytes());
-    return new RowEdit(write, tables.apply(write.table()), bindings.contextOn(new OneShard(shard)));
   }
 }

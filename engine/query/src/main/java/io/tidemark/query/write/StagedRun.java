@@ -15,7 +15,6 @@ import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.query.write.StagedWrite.Phase;
 import io.tidemark.query.write.StagingArea.Entry;
-import io.tidemark.query.write.TableWrites.Resolved;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.types.Batch;
@@ -60,14 +59,17 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
         room = apply(write.nextStep++, false, admission);
       } else {
         checkNextPiece(admission);
+        room = admission.spend(0, 0);
       }
     }
   }
 
   /** Cuts a change that has been checked into steps. */
   void addSteps(Resolved resolved) {
+    Relation.Table table = resolved.change().table();
+    new WriteHistory(target, table.id()).recordPart(table, resolved.keys());
     write.rowCount += resolved.rowCount();
-    resolved.change().forEachBatch(rows -> addSteps(resolved.change().table(), rows));
+    resolved.change().forEachBatch(rows -> addSteps(table, rows));
   }
 
   private void addSteps(Relation.Table table, Batch rows) {
@@ -105,7 +107,8 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
     RelationId id = new RelationId(write.tables[piece.readInt()]);
     try {
       admission.requireDisk();
-      if (id.value() == 0 || check(new WireReader(piece.readBytes()), id)) {
+      if (id.value() == StagedWrite.PASSED_OVER
+          || check(new WireReader(piece.readBytes()), id, admission)) {
         var _ = area.delete(write, Entry.PIECE, write.nextPiece++);
       }
     } catch (StorageFailure e) {
@@ -117,22 +120,27 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
   }
 
   /** Adds a piece's steps, and returns whether those were its last. */
-  private boolean check(WireReader request, RelationId id) {
+  private boolean check(WireReader request, RelationId id, WriteAdmission admission) {
     Relation.Table table = TableChange.tableIn(target.catalog(), id);
+    Resolver resolver = new Resolver(target, admission, write.terms, _ -> table);
     Resolved resolved;
+    long unmergedRows = 0;
     if (RequestKind.read(request) == RequestKind.APPLY_SCANNED) {
-      resolved = ShardWrites.readScanned(request, _ -> table, target.shard());
+      resolved = resolver.scanned(request);
     } else {
       TableWrites writes = TableWrites.readFrom(request, _ -> table);
       if (writes.mode() == TableWrites.Mode.TRUNCATING) {
         write.truncatedUpTo = removeNextRows(table);
         return write.truncatedUpTo == null;
       }
-      resolved = writes.resolve(target.shard());
+      Resolver.Part part = resolver.partOf(writes, write.mergedRows);
+      resolved = part.resolved();
+      unmergedRows = writes.proposedRows() - part.mergedRows();
+      write.mergedRows = unmergedRows == 0 ? 0 : part.mergedRows();
     }
     resolved.change().checkUnique(target.shard());
     addSteps(resolved);
-    return true;
+    return unmergedRows == 0;
   }
 
   /** Adds steps that remove a piece's worth of rows. Returns the last key, or null at the end. */
@@ -150,6 +158,9 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
       int count = keys.size;
       if (count > 0) {
         addSteps(table, opposite(decoder.decode(keys, values)));
+        long[] vacated = WrittenKeys.sorted(WrittenKeys.hashes(keys));
+        new WriteHistory(target, table.id())
+            .recordPart(table, new WrittenKeys(vacated, WrittenKeys.NONE, WrittenKeys.NONE));
       }
       if (!more) {
         return null;

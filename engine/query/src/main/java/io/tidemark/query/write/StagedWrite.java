@@ -27,11 +27,19 @@ final class StagedWrite {
     OVER
   }
 
+  /** Stands before a write that has terms. No write has this number. */
+  private static final long WITH_TERMS = 0;
+
+  /** Stands for the table of a slot whose pieces the transaction has taken back. */
+  static final int PASSED_OVER = 0;
+
   final long number;
   Phase phase = Phase.STAGING;
 
-  /** The id of each slot's table, or 0 if its pieces are to be passed over. */
+  /** The id of each slot's table, or {@link #PASSED_OVER}. */
   int[] tables = {};
+
+  Terms terms = Terms.NONE;
 
   /** Has the transaction's DDL, if there is any. */
   @Nullable RelationId build;
@@ -43,6 +51,9 @@ final class StagedWrite {
 
   /** The last key that the next piece has removed, if that is a TRUNCATE and has begun. */
   byte @Nullable [] truncatedUpTo;
+
+  /** How many rows of the next piece have been merged, if that is an upsert. */
+  long mergedRows;
 
   long rowCount;
   @Nullable SqlException failure;
@@ -62,14 +73,19 @@ final class StagedWrite {
 
   List<RelationId> tableIds() {
     return Arrays.stream(tables)
-        .filter(id -> id != 0)
+        .filter(id -> id != PASSED_OVER)
         .distinct()
         .mapToObj(RelationId::new)
         .toList();
   }
 
   static StagedWrite readFrom(WireReader in) {
-    StagedWrite write = new StagedWrite(in.readLong());
+    long first = in.readLong();
+    StagedWrite write = new StagedWrite(first == WITH_TERMS ? in.readLong() : first);
+    if (first == WITH_TERMS) {
+      write.terms = Terms.readFrom(in);
+      write.mergedRows = in.readLong();
+    }
     write.phase = Phase.valueOf(new String(in.readBytes(), UTF_8));
     write.tables = in.readInts();
     write.build = in.readBoolean() ? new RelationId(in.readInt()) : null;
@@ -87,7 +103,8 @@ final class StagedWrite {
   }
 
   void writeTo(WireWriter out) {
-    out.writeLong(number).writeBytes(phase.name().getBytes(UTF_8)).writeInts(tables);
+    terms.writeTo(out.writeLong(WITH_TERMS).writeLong(number));
+    out.writeLong(mergedRows).writeBytes(phase.name().getBytes(UTF_8)).writeInts(tables);
     out.writeBoolean(build != null);
     if (build != null) {
       out.writeLong(build.value());

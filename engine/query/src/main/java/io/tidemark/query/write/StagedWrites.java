@@ -8,7 +8,6 @@ import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.query.write.StagedWrite.Phase;
 import io.tidemark.query.write.StagingArea.Entry;
-import io.tidemark.query.write.TableWrites.Resolved;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -59,41 +58,44 @@ final class StagedWrites {
     return WriteResult.done(write.number);
   }
 
-  WriteResult commit(WireReader in, @Nullable RelationId build) {
+  WriteResult commit(WireReader in, Terms terms, @Nullable RelationId build) {
     StagedWrite write = staging(in.readLong());
     write.tables = in.readInts();
     write.touchedMicros = target.timeMicros();
-    if (write.tableIds().stream().anyMatch(area::isLocked)) {
-      return WriteResult.LOCKED;
-    }
     return admission.admits(new WriteAdmission.Demand(Upload.PIECE_ROWS, 0, 0, false))
-        ? begin(write, build)
+        ? begin(write, terms, build)
         : WriteResult.BUSY;
   }
 
+  /** Keeps a write from being given up while its commit waits for a lock. */
+  void touch(long number) {
+    staging(number).touchedMicros = target.timeMicros();
+  }
+
   /** Begins to apply changes that have been checked, but may not fit this epoch. */
-  WriteResult applyChecked(List<Resolved> changes, @Nullable RelationId build) {
+  WriteResult applyChecked(List<Resolved> changes, Terms terms, @Nullable RelationId build) {
     StagedWrite write = open();
     write.tables = changes.stream().mapToInt(each -> each.change().table().id().value()).toArray();
     StagedRun run = new StagedRun(write, target, area);
     changes.forEach(run::addSteps);
-    return begin(write, build);
+    return begin(write, terms, build);
   }
 
-  /** Begins a request that truncates more rows than one epoch can. */
-  WriteResult applyUnchecked(List<TableWrites> tables, @Nullable RelationId build) {
+  /** Begins a request that truncates or merges more rows than one epoch can. */
+  WriteResult applyUnchecked(List<TableWrites> tables, Terms terms, @Nullable RelationId build) {
     admission.requireDisk();
     if (!admission.admits(new WriteAdmission.Demand(Upload.PIECE_ROWS, 0, 0, false))) {
       return WriteResult.BUSY;
     }
+    List<List<byte[]>> pieces = tables.stream().map(TableWrites::pieces).toList();
     StagedWrite write = open();
     write.tables = tables.stream().mapToInt(each -> each.change().table().id().value()).toArray();
     for (int slot = 0; slot < tables.size(); slot++) {
-      for (byte[] piece : tables.get(slot).pieces()) {
+      for (byte[] piece : pieces.get(slot)) {
         addPiece(write, write.pieces, slot, piece);
       }
     }
-    return begin(write, build);
+    return begin(write, terms, build);
   }
 
   WriteResult await(WireReader in) {
@@ -158,7 +160,8 @@ final class StagedWrites {
     write.pieces = Math.max(write.pieces, index + 1);
   }
 
-  private WriteResult begin(StagedWrite write, @Nullable RelationId build) {
+  private WriteResult begin(StagedWrite write, Terms terms, @Nullable RelationId build) {
+    write.terms = terms;
     write.phase = Phase.APPLYING;
     write.build = build;
     write.tableIds().forEach(table -> target.listener().note(ViewError.largeWrites(table, 1)));
@@ -173,6 +176,9 @@ final class StagedWrites {
     write.phase = Phase.OVER;
     write.touchedMicros = target.timeMicros();
     write.tableIds().forEach(table -> target.listener().note(ViewError.largeWrites(table, -1)));
+    write.tableIds().stream()
+        .filter(table -> target.catalog().find(table).isPresent())
+        .forEach(table -> new WriteHistory(target, table).settle());
     if (write.failure == null && write.build != null) {
       target.listener().completed(write.build);
     }

@@ -6,7 +6,6 @@ import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
-import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -35,20 +34,20 @@ final class StagingArea {
   }
 
   private record Key(long write, Entry entry, int index) {
-    BytesVector encoded() {
+    byte[] encoded() {
       ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(write);
-      return single(bytes.putInt(entry == Entry.PIECE ? index : ~index).array());
+      return bytes.putInt(entry == Entry.PIECE ? index : ~index).array();
     }
   }
 
-  private final ShardWriter shard;
+  private final Entries stored;
   private final List<StagedWrite> writes = new ArrayList<>();
   private final Map<Key, byte[]> unsaved = new LinkedHashMap<>();
   private final byte @Nullable [] storedList;
   private long lastNumber;
 
   StagingArea(ShardWriter shard) {
-    this.shard = shard;
+    stored = new Entries(shard, TABLE);
     storedList = read(LIST);
     if (storedList != null) {
       WireReader in = new WireReader(storedList);
@@ -96,33 +95,23 @@ final class StagingArea {
     if (unsaved.remove(key) != null) {
       return false;
     }
-    BytesVector none = new BytesVector();
-    none.addNull();
-    shard.put(TABLE, key.encoded(), none);
+    stored.put(key.encoded(), null);
     return true;
   }
 
   void save() {
-    unsaved.forEach((key, value) -> shard.put(TABLE, key.encoded(), single(value)));
+    unsaved.forEach((key, value) -> stored.put(key.encoded(), value));
     unsaved.clear();
     if (lastNumber > 0) {
       WireWriter out = new WireWriter().writeLong(lastNumber);
       writes.forEach(write -> write.writeTo(out));
       if (!Arrays.equals(out.toBytes(), storedList)) {
-        shard.put(TABLE, LIST.encoded(), single(out.toBytes()));
+        stored.put(LIST.encoded(), out.toBytes());
       }
     }
   }
 
   private byte @Nullable [] read(Key key) {
-    BytesVector value = new BytesVector();
-    shard.get(TABLE, key.encoded(), value);
-    return value.isNull(0) ? null : value.bytes(0);
-  }
-
-  private static BytesVector single(byte[] bytes) {
-    BytesVector vector = new BytesVector();
-    vector.add(bytes);
-    return vector;
+    return stored.get(key.encoded());
   }
 }

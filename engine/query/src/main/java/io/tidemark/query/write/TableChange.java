@@ -28,7 +28,7 @@ record TableChange(Relation.Table table, RowLog removed, RowLog added) {
 
   static SqlException dropped() {
     return new SqlException(
-        SqlState.UNDEFINED_TABLE, "a table was dropped while it was being written");
+        SqlState.SERIALIZATION_FAILURE, "a table was dropped while it was being written");
   }
 
   static TableChange readFrom(WireReader in, Function<RelationId, Relation.Table> tables) {

@@ -3,16 +3,10 @@ package io.tidemark.query.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.plan.Relation;
-import io.tidemark.query.operator.Bindings;
-import io.tidemark.query.planning.WriteCandidates;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
-import io.tidemark.query.worker.OneShard;
-import io.tidemark.storage.ShardReader;
 import io.tidemark.types.RelationId;
-import io.tidemark.types.SqlException;
-import io.tidemark.types.Vector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -33,13 +27,6 @@ record TableWrites(Mode mode, List<Proposals> proposals, TableChange change) {
     MERGED,
     /** All stored rows go. */
     TRUNCATING
-  }
-
-  /** A change of the stored rows, and how many rows its statement reports. */
-  record Resolved(TableChange change, long rowCount) {
-    Resolved(TableChange change) {
-      this(change, change.rowCount());
-    }
   }
 
   static TableWrites readFrom(WireReader in, Function<RelationId, Relation.Table> tables) {
@@ -88,32 +75,7 @@ record TableWrites(Mode mode, List<Proposals> proposals, TableChange change) {
     return out.toBytes();
   }
 
-  /** Returns what they mean for the rows that are stored now, or throws if they conflict. */
-  Resolved resolve(ShardReader shard) {
-    Relation.Table table = change.table();
-    Constraints constraints = new Constraints(table);
-    constraints.checkUnchanged(change.removed(), shard);
-    if (mode == Mode.TRUNCATING) {
-      LocalQuery.run(
-          table,
-          WriteCandidates.all(table),
-          new Bindings(new Vector[0], 0, 0).contextOn(new OneShard(shard)),
-          shard,
-          change.removed()::add);
-    } else if (mode == Mode.MERGED) {
-      try {
-        constraints.checkUnique(change.removed().batches(), change.added().batches(), shard);
-      } catch (SqlException _) {
-        throw Constraints.conflict();
-      }
-    }
-    if (proposals.isEmpty()) {
-      return new Resolved(change);
-    }
-    Merge merge = new Merge(table, keys -> constraints.get(shard, keys), new WriteBudget());
-    proposals.forEach(each -> merge.apply(each, mode == Mode.ONE_STATEMENT));
-    TableChange merged = merge.change(false);
-    merged.added().addAll(change.added());
-    return new Resolved(merged, merge.rowCount());
+  long proposedRows() {
+    return proposals.stream().mapToLong(each -> each.rows().rowCount()).sum();
   }
 }

@@ -7,10 +7,9 @@ import io.tidemark.query.QueryContext;
 import io.tidemark.query.WriteResult;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
-import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /**
@@ -34,15 +33,16 @@ public interface Transaction {
    *
    * @param memory is told, on any thread, how many bytes the writes take, and may throw to refuse
    *     them
+   * @param reads what its queries read, which its own statements add to
    */
-  static Transaction begin(LongConsumer memory, Upload upload) {
-    return new PendingWrites(memory, upload);
+  static Transaction begin(LongConsumer memory, Upload upload, TablesRead reads) {
+    return new PendingWrites(memory, upload, reads);
   }
 
   /**
    * Builds the request for a statement that is a transaction of its own. An UPDATE or DELETE will
-   * run on the latest state and cannot conflict, unless it {@link #needsScan}. {@link #rowCount}
-   * gives the statement's count.
+   * run on the latest state, unless it {@link #needsScan}. {@link #rowCount} gives the statement's
+   * count. After 40001 the statement can be bound and run again.
    */
   static CompletableFuture<byte[]> autocommit(
       Statement.Write write,
@@ -92,10 +92,13 @@ public interface Transaction {
   void insert(Relation.Table table, Batch rows);
 
   /**
-   * Moves each table's changes to the id that the table has at the commit, or forgets them if it
-   * has none. No statement may follow.
+   * Takes the catalog of its epoch, and what its DDL makes of that. It forgets the changes of
+   * tables that are dropped. No statement may follow.
    */
-  void retarget(Function<RelationId, Optional<RelationId>> ids);
+  void follow(Catalog committed, Catalog defined);
+
+  /** Moves the changes of its own tables from their provisional ids to the real ones. */
+  void retarget(Map<RelationId, RelationId> ids);
 
   /** Returns whether there is nothing to commit. */
   boolean isEmpty();

@@ -8,6 +8,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -107,11 +108,12 @@ public final class Upload {
   }
 
   /** Returns the request that commits the pieces of some slots, once {@link #finish} is done. */
-  synchronized byte[] commit(Map<Integer, RelationId> tablesBySlot) {
+  synchronized byte[] commit(Map<Integer, RelationId> tablesBySlot, Terms terms) {
     int[] tables = new int[slots];
+    Arrays.fill(tables, StagedWrite.PASSED_OVER);
     tablesBySlot.forEach((slot, table) -> tables[slot] = table.value());
-    return RequestKind.COMMIT_STAGED
-        .begin()
+    return terms
+        .begin(RequestKind.COMMIT_STAGED)
         .writeLong(Objects.requireNonNull(number).resultNow())
         .writeInts(tables)
         .toBytes();

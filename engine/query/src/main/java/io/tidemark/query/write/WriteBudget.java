@@ -18,6 +18,7 @@ final class WriteBudget {
   private static final int EXTRA_BYTES_PER_ROW = 16;
 
   private static final int BYTES_PER_INDEXED_ROW = 200;
+  private static final int HEAP_BYTES_PER_CLAUSE_BYTE = 2;
 
   /** Rows that later statements can find get a fifth of the heap. */
   private static final long MAX_INDEXED_ROWS = HEAP_BYTES / 5 / BYTES_PER_INDEXED_ROW;
@@ -52,6 +53,12 @@ final class WriteBudget {
       throw tooLargeForMemory((MAX_BYTES >> 20) + " MB of rows");
     }
     report();
+  }
+
+  /** Counts an ON CONFLICT clause by its encoded size. As objects it takes several times that. */
+  void takeClause(int bytes) {
+    take(0, bytes);
+    index(bytes * HEAP_BYTES_PER_CLAUSE_BYTE / BYTES_PER_INDEXED_ROW);
   }
 
   /** Fails if a statement holds more than twice what it could change, as old and new rows. */

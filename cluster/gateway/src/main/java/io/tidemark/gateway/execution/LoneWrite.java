@@ -1,0 +1,145 @@
+package io.tidemark.gateway.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.gateway.session.Planning;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.QueryContext;
+import io.tidemark.query.Step;
+import io.tidemark.query.write.Transaction;
+import io.tidemark.query.write.Upload;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An INSERT, UPDATE, DELETE or TRUNCATE that is a transaction of its own. Its client has seen
+ * nothing of it yet, so after a conflict it is bound and run again, at the newest epoch.
+ */
+final class LoneWrite implements Execution {
+  /** It gives up after so many conflicts, and this much time. */
+  private static final int LEAST_TRIES = 8;
+
+  private static final long LEAST_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final Session session;
+  private final Planning planning;
+  private final Vector[] parameters;
+  private final List<SqlType> parameterTypes;
+  private final long startNanos = System.nanoTime();
+
+  /** Whether it has proved too long for an epoch, and finds its rows as a query would. */
+  private boolean scans;
+
+  /** Whether the attempt has ended by finding that out. */
+  private boolean needsScan;
+
+  private int conflicts;
+
+  /** Null while the statement is being bound again. */
+  private @Nullable Execution attempt;
+
+  LoneWrite(Session session, Planning planning, Vector[] parameters) {
+    this.session = session;
+    this.planning = planning;
+    this.parameters = parameters;
+    parameterTypes = planning.plan().parameterTypes();
+    attempt = start(parameters);
+  }
+
+  @Override
+  public boolean isReady() {
+    if (attempt == null && planning.advance()) {
+      Privileges.check(session.services().cluster(), session.user(), planning.plan());
+      attempt = start(valuesForNewPlan());
+    }
+    return attempt != null;
+  }
+
+  @Override
+  public Step next() {
+    try {
+      Step step = requireNonNull(attempt).next();
+      return step instanceof Step.Done && needsScan ? startAgain() : step;
+    } catch (SqlException e) {
+      if (e.state() != SqlState.SERIALIZATION_FAILURE
+          || (++conflicts >= LEAST_TRIES && System.nanoTime() - startNanos > LEAST_NANOS)) {
+        throw e;
+      }
+      return startAgain();
+    }
+  }
+
+  @Override
+  public String tag(long rowsSent) {
+    return requireNonNull(attempt).tag(rowsSent);
+  }
+
+  @Override
+  public void close() {
+    if (attempt != null) {
+      attempt.close();
+    }
+  }
+
+  private Step startAgain() {
+    session.changes().settleWithoutEffect();
+    close();
+    attempt = null;
+    needsScan = false;
+    planning.startAgain();
+    return new Step.Wait(ClientFutures.NOW);
+  }
+
+  private Vector[] valuesForNewPlan() {
+    Vector[] constants = planning.constants();
+    List<SqlType> types = planning.plan().parameterTypes();
+    if (constants == null && !types.isEmpty() && !types.equals(parameterTypes)) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "a table was replaced by one of other types while it was being written");
+    }
+    return constants == null ? parameters : constants;
+  }
+
+  private Execution start(Vector[] values) {
+    Statement.Write write = (Statement.Write) planning.plan().statement();
+    Catalog catalog = planning.snapshot().catalog();
+    QueryContext context = Reads.context(planning.snapshot(), values);
+    Executor background = session.services().background();
+    LongConsumer memory = session.transaction().memory();
+    Upload upload = session.transaction().newLoneUpload();
+    planning.holdEpoch();
+    return Pending.afterCancellable(
+        Writes.startOn(
+            background,
+            scans
+                ? () -> Transaction.scan(write, catalog, context, background, memory, upload)
+                : () ->
+                    Transaction.autocommit(write, catalog, context, background, memory, upload)),
+        request -> send(write, request));
+  }
+
+  private Execution send(Statement.Write write, byte[] request) {
+    planning.close();
+    return Pending.after(
+        session.changes().write(request),
+        result -> {
+          needsScan = Transaction.needsScan(result);
+          scans |= needsScan;
+          if (!needsScan) {
+            session.changes().settle();
+          }
+          return Writes.done(write, Transaction.rowCount(result));
+        });
+  }
+}

@@ -1,0 +1,16 @@
+# L17: a long UPDATE passed over a row whose key another row had taken
+
+**Found by.** A tester of writes.
+
+**How it showed.** 60 confirmed increments left 18, while another session swapped two keys.
+
+**Cause.** `RowEdit` took whatever row had the scanned key for the row's new version.
+
+**Fix.** A write that deletes a row or gives it another key logs the key as vacated (see L16), even if another row takes it in the
+same write. A long statement starts again if one of its keys was vacated since its scan.
+
+**Test.** `WritesTest.aLongUpdateDoesNotTakeAnotherRowForTheOneThatHadItsKey` and
+`aLongUpdateFollowsARowThatATransactionHasUpdated`.
+
+**Cost.** All keys of a transaction that deletes or moves any row of a table count as vacated, and so do those of a large
+transaction. That can only make a long statement start again.
