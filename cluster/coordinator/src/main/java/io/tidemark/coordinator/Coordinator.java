@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.consensus.ReplicatedLogs;
+import io.tidemark.consensus.restart.Loss;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.placement.PlacementManager;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
@@ -34,8 +35,8 @@ import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,9 @@ public final class Coordinator {
   /** A longer gap between ticks means that this process stood still. */
   private static final long STANDSTILL_NANOS = Duration.ofMillis(300).toNanos();
 
+  /** Shorter waits are part of any start. */
+  private static final long LOGGED_WAIT_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final Platform platform;
   private final Network network;
   private final SortedMap<NodeId, String> firstCoordinators;
@@ -63,10 +67,23 @@ public final class Coordinator {
   private final GatewayLeases gateways;
   private final EpochWitness witness;
   private final ClusterReporter reporter;
+  private final HistoryCheck historyCheck;
+  private final Origins origins;
   private @Nullable ReplicatedLog log;
   private @Nullable NodeRegistry register;
   private ClusterState state = ClusterState.empty();
+
+  /**
+   * Whether this node leads the log. It has a {@link #leader} only if nothing else is in the way.
+   */
+  private boolean elected;
+
+  /** Whether a record on the workers that are ahead is on its way into the log. */
+  private boolean recordingAhead;
+
   private @Nullable Leader leader;
+  private String loggedObstacle = "";
+  private long obstacleSinceNanos;
   private long tickedNanos;
   private long heartbeatNanos;
 
@@ -86,7 +103,10 @@ public final class Coordinator {
     gateways = new GatewayLeases(platform.clock());
     witness = new EpochWitness(network, platform.clock());
     reporter = new ClusterReporter(platform, workers, gateways);
+    historyCheck = new HistoryCheck(network.self(), workers, formation.workers());
+    origins = new Origins(network.self(), platform.disk());
     tickedNanos = platform.clock().nanos();
+    obstacleSinceNanos = tickedNanos;
   }
 
   /**
@@ -98,21 +118,19 @@ public final class Coordinator {
   public static void start(
       Platform platform,
       SortedMap<NodeId, String> coordinators,
-      Set<NodeId> lost,
+      Loss lost,
       Connectors connectors,
       PlacementManager.Formation formation) {
     Coordinator coordinator = new Coordinator(platform, coordinators, connectors, formation);
     coordinator.loop.execute(() -> coordinator.open(lost));
   }
 
-  private void open(Set<NodeId> lost) {
+  private void open(Loss lost) {
     log =
         ReplicatedLogs.open(platform, loop, List.copyOf(firstCoordinators.keySet()), new Applier());
-    platform.offerProbe(loop, log::waitingFor);
+    platform.offerProbe(loop, this::waitingFor);
     register = new NodeRegistry(platform, log, firstCoordinators);
-    if (!lost.isEmpty()) {
-      log.proceedWithout(lost);
-    }
+    log.proceedWithout(lost);
     network.listen(Channel.COORDINATOR, ToCoordinator.class, loop, this::receive);
     network.listen(
         Channel.CONFIRM,
@@ -170,13 +188,79 @@ public final class Coordinator {
       workers.forget(_ -> true);
     }
     register().publish();
+    register().seekVoters();
     announce();
+    logWait();
+  }
+
+  /** Returns what keeps this node from answering gateways and from leading, or an empty string. */
+  private String obstacle() {
+    List<NodeId> voters = register().voters();
+    String history = historyCheck.obstacle(state, voters.size());
+    return history.isEmpty() && !isFormed() ? origins.obstacle(voters) : history;
+  }
+
+  private boolean isFormed() {
+    return state.placement().version() > 0;
+  }
+
+  private String waitingFor() {
+    String logWait = log().waitingFor();
+    return logWait.isEmpty() && log().isCaughtUp() ? obstacle() : logWait;
+  }
+
+  private void logWait() {
+    String obstacle = log().isCaughtUp() ? obstacle() : "";
+    if (obstacle.isEmpty()) {
+      obstacleSinceNanos = tickedNanos;
+      loggedObstacle = obstacle;
+    } else if (tickedNanos - obstacleSinceNanos > LOGGED_WAIT_NANOS
+        && !obstacle.equals(loggedObstacle)) {
+      LOG.warn("{} waits for {}", network.self(), obstacle);
+      loggedObstacle = obstacle;
+    }
+  }
+
+  /** Starts or ends the leader's work, as what the workers know of the log's history allows. */
+  private void reviewLead() {
+    if (!elected || recordingAhead) {
+      return;
+    }
+    List<NodeId> ahead = historyCheck.ahead(state);
+    if (!ahead.equals(state.workersAhead())) {
+      closeLeader();
+      recordingAhead = true;
+      log().append(Codec.encode(new CommitLogRecord.WorkersAhead(ahead)));
+    } else if (leader == null && obstacle().isEmpty()) {
+      leader =
+          new Leader(
+              platform,
+              log(),
+              state,
+              workers,
+              gateways,
+              register(),
+              connectors,
+              formation,
+              isFormed() ? Optional.empty() : origins.any());
+      ticker.within(TICK);
+    }
+  }
+
+  private void closeLeader() {
+    if (leader != null) {
+      leader.close();
+      leader = null;
+    }
   }
 
   private ToCoordinator status() {
     OptionalLong run = log().readyRun();
     return new ToCoordinator.CoordinatorStatus(
-        log().waitingFor(), run.isPresent() ? run.getAsLong() : null);
+        waitingFor(),
+        run.isPresent() ? run.getAsLong() : null,
+        workers.up().size(),
+        isFormed() ? null : origins.own());
   }
 
   private void receive(NodeId from, ToCoordinator message) {
@@ -208,6 +292,10 @@ public final class Coordinator {
       case ToCoordinator.CoordinatorStatus status -> {
         reporter.accept(from, status);
         register().accept(from, status);
+        if (!isFormed()) {
+          origins.accept(from, status.origin());
+          reviewLead();
+        }
       }
       case ToCoordinator.Presence presence -> register().accept(from, presence);
       case ToCoordinator.StandBy(int era) -> {
@@ -229,6 +317,12 @@ public final class Coordinator {
 
   private void accept(NodeId worker, WorkerStatus status, boolean direct) {
     workers.accept(worker, status, direct);
+    if (!historyCheck.isVouchedFor()) {
+      announce();
+    }
+    if (leader == null || historyCheck.hasNews(state, worker)) {
+      reviewLead();
+    }
     if (leader != null) {
       leader.notifier().heard(worker, status);
     }
@@ -291,8 +385,13 @@ public final class Coordinator {
 
   private void announce() {
     workers.setTimings(state.placement().grid().timings());
-    if (log != null && log.isCaughtUp()) {
-      witness.announce(log.era().number(), Announcement.of(state));
+    if (register == null || !log().isCaughtUp()) {
+      return;
+    }
+    if (obstacle().isEmpty()) {
+      witness.announce(log().era().number(), Announcement.of(state));
+    } else {
+      witness.withdraw();
     }
   }
 
@@ -305,6 +404,11 @@ public final class Coordinator {
           Codec.decodeStored(bytes, CommitLogRecord.class, "the coordinators' log");
       List<ClusterState.Reply> replies = state.apply(record);
       announce();
+      if (record instanceof CommitLogRecord.WorkersAhead) {
+        recordingAhead = false;
+        reviewLead();
+        return;
+      }
       if (leader == null) {
         return;
       }
@@ -359,14 +463,10 @@ public final class Coordinator {
 
     @Override
     public void leadershipChanged(boolean leading) {
-      if (leader != null) {
-        leader.close();
-      }
-      leader =
-          leading
-              ? new Leader(
-                  platform, log(), state, workers, gateways, register(), connectors, formation)
-              : null;
+      closeLeader();
+      elected = leading;
+      recordingAhead = false;
+      reviewLead();
       ticker.within(TICK);
     }
   }

@@ -12,6 +12,7 @@ import io.tidemark.coordinator.epochs.Resumptions;
 import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.coordinator.membership.MembershipManager;
 import io.tidemark.coordinator.membership.NodeRegistry;
+import io.tidemark.coordinator.membership.WorkerReach;
 import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.coordinator.placement.PlacementManager;
 import io.tidemark.coordinator.placement.ReplicaIndex;
@@ -93,6 +94,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final EpochSizer pacing = new EpochSizer();
   private final PartitionAssigner readers;
   private final StallDetector stalls;
+  private final WorkerReach reach;
   private final EarlyWarmUps rehearsals;
   private final long author;
   private final long startedNanos;
@@ -115,7 +117,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       GatewayLeases gateways,
       NodeRegistry register,
       Connectors connectors,
-      PlacementManager.Formation formation) {
+      PlacementManager.Formation formation,
+      Optional<RestorePoint> origin) {
     this.platform = platform;
     this.clock = platform.clock();
     pinTimers = new PinTimers(clock);
@@ -126,15 +129,13 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     this.workers = workers;
     this.gateways = gateways;
     membershipManager = new MembershipManager(platform, log, state, workers, register);
-    Optional<RestorePoint> origin =
-        state.placement().version() == 0
-            ? RestorePointFile.read(platform.disk())
-            : Optional.empty();
+
     origin.ifPresent(backup -> append(new CommitLogRecord.Restore(backup)));
     append(new CommitLogRecord.Adopt(Rules.CURRENT));
     placementManager =
         new PlacementManager(
             clock,
+            platform.newRandom(),
             workers,
             membershipManager.departures(),
             origin
@@ -156,6 +157,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     readers = new PartitionAssigner(clock);
     inheritCosts(state.history());
     stalls = new StallDetector(clock);
+    reach = new WorkerReach(clock, workers, register);
     rehearsals = new EarlyWarmUps(platform.network(), state, workers);
     proposed = origin.map(RestorePoint::epoch).orElse(state.history().latest()).stamp();
     gateways.inherit(state.history());
@@ -210,10 +212,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Returns why no epochs commit, if the reason needs an operator or a node to come back. */
   @Nullable String obstacle() {
-    Placement placement = state.placement();
     if (driver().isPresent() && replicas().lacksReplicas()) {
-      return "commits wait until every shard has %d copies in sync"
-          .formatted(placement.minReplicas());
+      return "commits wait until every shard has " + state.placement().redundancy();
     }
     return placementManager.obstacle();
   }
@@ -232,7 +232,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       notifier.check();
       membershipManager.check(finishing());
       gateways.forget(membershipManager.departures()::isGone);
-      membershipManager.voterChange().prefer(watch.betterPlaced());
+      considerRivals();
       supervise();
       expirePins();
       writeTimers.lapsed(state, gateways::isHeard).forEach(this::append);
@@ -325,6 +325,16 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
                 between));
   }
 
+  /** Prefers the coordinators that reach the workers, or else the sources, as this one does not. */
+  private void considerRivals() {
+    List<NodeId> rivals = reach.betterPlaced(state.placement(), obstacle() != null);
+    membershipManager.voterChange().prefer(rivals.isEmpty() ? watch.betterPlaced() : rivals);
+    if (!rivals.isEmpty() && membershipManager.voterChange().isDue()) {
+      // The open epochs cannot be committed first.
+      phase = new Recovering("this coordinator does not reach the workers");
+    }
+  }
+
   private Timings timings() {
     return state.placement().grid().timings();
   }
@@ -394,7 +404,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
         placementManager
             .failedNode(state.placement(), driver.working())
             .map(node -> node + " failed or restarted");
-    if (trouble.isEmpty() && driver.hasBegun() && replicas().lacksReplicas()) {
+    // Before the first barrier a replica can still be admitted, but not while the leader abdicates.
+    if (trouble.isEmpty()
+        && (driver.hasBegun() || phase instanceof Abdicating)
+        && replicas().lacksReplicas()) {
       trouble = Optional.of("a shard has too few copies");
     }
     trouble = trouble.or(() -> judgeStall(driver));

@@ -93,7 +93,7 @@ final class WorkerNotifier {
       nextDueVersion = state.placement().version();
     }
     behindByVersion.forEach((version, nodes) -> {
-      broadcast.send(nodes, new ToWorker.Assign(state.placements().since(version)));
+      broadcast.repeat(nodes, new ToWorker.Assign(state.placements().since(version)));
       broadcast.send(nodes, notice());
     });
     behindByVersion.clear();

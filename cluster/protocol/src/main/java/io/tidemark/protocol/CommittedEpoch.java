@@ -16,6 +16,7 @@ import java.util.SortedMap;
  * @param lagMillis how far the published views trail the sources that this epoch read from, by the
  *     leader's clock alone. {@link Timings#isBehind} judges it.
  * @param precedesRest whether the next epoch may take seconds to come, unless a query asks for it
+ * @param stoppedSources those that had stopped when the epoch was planned, and why
  */
 public record CommittedEpoch(
     Stamp stamp,
@@ -26,7 +27,8 @@ public record CommittedEpoch(
     SortedMap<RelationId, SourceProgress> sources,
     SortedMap<RelationId, BackfillProgress> builds,
     List<ViewError> errors,
-    boolean precedesRest) {
+    boolean precedesRest,
+    SortedMap<RelationId, String> stoppedSources) {
   public CommittedEpoch(
       Stamp stamp,
       long timeMicros,
@@ -36,7 +38,17 @@ public record CommittedEpoch(
       SortedMap<RelationId, SourceProgress> sources,
       SortedMap<RelationId, BackfillProgress> builds,
       List<ViewError> errors) {
-    this(stamp, timeMicros, wallMillis, lagMillis, catalogVersion, sources, builds, errors, false);
+    this(
+        stamp,
+        timeMicros,
+        wallMillis,
+        lagMillis,
+        catalogVersion,
+        sources,
+        builds,
+        errors,
+        false,
+        Collections.emptySortedMap());
   }
 
   public static final CommittedEpoch ORIGIN =
@@ -58,7 +70,30 @@ public record CommittedEpoch(
 
   public CommittedEpoch beforeRest() {
     return new CommittedEpoch(
-        stamp, timeMicros, wallMillis, lagMillis, catalogVersion, sources, builds, errors, true);
+        stamp,
+        timeMicros,
+        wallMillis,
+        lagMillis,
+        catalogVersion,
+        sources,
+        builds,
+        errors,
+        true,
+        stoppedSources);
+  }
+
+  public CommittedEpoch withStopped(SortedMap<RelationId, String> stopped) {
+    return new CommittedEpoch(
+        stamp,
+        timeMicros,
+        wallMillis,
+        lagMillis,
+        catalogVersion,
+        sources,
+        builds,
+        errors,
+        precedesRest,
+        stopped);
   }
 
   public long epoch() {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What one worker did in an epoch that it has sealed.
  *
  * @param mostEvents the largest number of events that one of its lanes read
+ * @param outOfRoom whether a lane stopped reading because the epoch had all the bytes that it may
  * @param changedBytes the size of the deltas of the shards that it leads, without empty ones
  * @param written the builds whose transactions' writes have succeeded in it
  */
@@ -18,6 +19,7 @@ public record EpochResult(
     List<Reading> readings,
     List<ViewError> errors,
     int mostEvents,
+    boolean outOfRoom,
     long changedBytes,
     List<RelationId> written) {
   public boolean changedRows() {

@@ -2,16 +2,24 @@ package io.tidemark.protocol;
 
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Where each generation took over from the one before. It tells, from a replica's newest stamp
  * alone, how much of that replica is committed history, whatever announcements the replica missed.
  *
  * @param starts each generation that began at a later epoch than its predecessor, with that epoch
+ * @param ids a random number for each of the latest generations. A log that goes on from an old
+ *     copy uses the same generation numbers as the history that it has lost, but not these.
  */
-public record Lineage(List<Stamp> starts) {
-  public static final Lineage NONE = new Lineage(List.of());
+public record Lineage(List<Stamp> starts, SortedMap<Long, Long> ids) {
+  public static final Lineage NONE = new Lineage(List.of(), Collections.emptySortedMap());
+
+  /** The id of a generation that has none, or whose id is not known. */
+  public static final long NO_ID = 0;
 
   /** A replica that slept through more recoveries than this is rebuilt. */
   private static final int REMEMBERED = 256;
@@ -24,7 +32,35 @@ public record Lineage(List<Stamp> starts) {
     List<Stamp> longer =
         new ArrayList<>(starts.subList(starts.size() < REMEMBERED ? 0 : 1, starts.size()));
     longer.add(new Stamp(generation, baseEpoch));
-    return new Lineage(longer);
+    return new Lineage(longer, ids);
+  }
+
+  /** Records the id of the newest generation. */
+  public Lineage naming(long generation, long id) {
+    if (id == NO_ID) {
+      return this;
+    }
+    TreeMap<Long, Long> more = new TreeMap<>(ids);
+    more.put(generation, id);
+    if (more.size() > REMEMBERED) {
+      more.pollFirstEntry();
+    }
+    return new Lineage(starts, more);
+  }
+
+  public long idOf(long generation) {
+    return ids.getOrDefault(generation, NO_ID);
+  }
+
+  /** Returns false if the generation with this number and id is known to be another history's. */
+  boolean mayInclude(long generation, long id) {
+    return id == NO_ID
+        || id == idOf(generation)
+        || (ids.size() == REMEMBERED && generation < ids.firstKey());
+  }
+
+  boolean hasForgotten(long generation) {
+    return !starts.isEmpty() && starts.getFirst().generation() > generation + 1;
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.tidemark.protocol;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import java.util.Collections;
@@ -15,7 +14,6 @@ import java.util.TreeMap;
  * @param base the committed epoch from which this generation goes on
  * @param members the processes that lead shards and read sources, from the next barrier on
  * @param addresses where each worker listens
- * @param minReplicas how many replicas of each shard a commit needs
  */
 public record Placement(
     long version,
@@ -24,7 +22,7 @@ public record Placement(
     Lineage lineage,
     List<Member> members,
     SortedMap<NodeId, String> addresses,
-    @JsonProperty("minCopies") int minReplicas,
+    Redundancy redundancy,
     List<ShardPlacement> shards,
     WorkerGroups grid) {
   /** Before the cluster is first formed. */
@@ -36,7 +34,7 @@ public record Placement(
           Lineage.NONE,
           List.of(),
           Collections.emptySortedMap(),
-          1,
+          Redundancy.NONE,
           List.of(),
           WorkerGroups.DIRECT);
 
@@ -58,16 +56,37 @@ public record Placement(
         : Math.min(head.epoch(), lineage.endOf(head.generation()));
   }
 
+  /**
+   * Returns whether all that a worker knows lies on the way to this placement. Whether the epochs
+   * of this very generation have got as far is not for a placement to say.
+   */
+  public boolean follows(KnownHistory known) {
+    Stamp committed = known.committed();
+    return generation >= Math.max(known.generation(), committed.generation())
+        && lineage.mayInclude(known.generation(), known.generationId())
+        && (lineage.hasForgotten(committed.generation())
+            || survivingEpoch(committed) == committed.epoch());
+  }
+
   /** Returns the addresses that an earlier placement lacks. */
   public SortedMap<NodeId, String> addressesSince(Placement old) {
-    SortedMap<NodeId, String> news = new TreeMap<>(addresses);
-    news.entrySet().removeIf(entry -> entry.getValue().equals(old.addresses.get(entry.getKey())));
+    return news(addresses, old.addresses);
+  }
+
+  SortedMap<NodeId, String> machinesSince(Placement old) {
+    return news(redundancy.machineOf(), old.redundancy.machineOf());
+  }
+
+  private static SortedMap<NodeId, String> news(
+      SortedMap<NodeId, String> now, SortedMap<NodeId, String> old) {
+    SortedMap<NodeId, String> news = new TreeMap<>(now);
+    news.entrySet().removeIf(entry -> entry.getValue().equals(old.get(entry.getKey())));
     return news;
   }
 
-  public Placement withShards(List<ShardPlacement> others, int leastReplicas) {
+  public Placement withShards(List<ShardPlacement> others, Redundancy needed) {
     return new Placement(
-        version, generation, base, lineage, members, addresses, leastReplicas, others, grid);
+        version, generation, base, lineage, members, addresses, needed, others, grid);
   }
 
   public List<NodeId> memberNodes() {

@@ -29,18 +29,22 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
   /**
    * What differs.
    *
+   * @param generationId 0 if the generation has none
    * @param lineage null if it follows from the earlier one and the base
    * @param grid null if it is the same
    */
   @Stored("placement-difference")
   public record Difference(
       long generation,
+      long generationId,
       Stamp base,
       @Nullable Lineage lineage,
       @JsonProperty("minCopies") int minReplicas,
+      int minMachines,
       List<Member> members,
       List<NodeId> formerMembers,
       SortedMap<NodeId, String> addresses,
+      SortedMap<NodeId, String> machines,
       List<NodeId> forgotten,
       SortedMap<Integer, ShardPlacement> shards,
       @Nullable WorkerGroups grid) {}
@@ -56,17 +60,21 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
         shards.put(shard, replicas);
       }
     }
+    long generationId = next.lineage().idOf(next.generation());
     boolean lineageFollows =
-        next.lineage().equals(lineageAfter(old, next.generation(), next.base()));
+        next.lineage().equals(lineageAfter(old, next.generation(), generationId, next.base()));
     Difference difference =
         new Difference(
             next.generation(),
+            generationId,
             next.base(),
             lineageFollows ? null : next.lineage(),
-            next.minReplicas(),
+            next.redundancy().replicas(),
+            next.redundancy().machines(),
             next.members().stream().filter(member -> !oldMembers.contains(member)).toList(),
             old.memberNodes().stream().filter(node -> !members.contains(node)).toList(),
             next.addressesSince(old),
+            next.machinesSince(old),
             old.addresses().keySet().stream()
                 .filter(node -> !next.addresses().containsKey(node))
                 .toList(),
@@ -102,6 +110,10 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
     SortedMap<NodeId, String> addresses = new TreeMap<>(old.addresses());
     difference.forgotten.forEach(addresses::remove);
     addresses.putAll(difference.addresses);
+
+    SortedMap<NodeId, String> machines = new TreeMap<>(old.redundancy().machineOf());
+    difference.forgotten.forEach(machines::remove);
+    machines.putAll(difference.machines);
     List<ShardPlacement> shards = new ArrayList<>(old.shards());
     difference.shards.forEach((shard, replicas) -> {
       if (shard < shards.size()) {
@@ -115,18 +127,19 @@ public record PlacementChange(long fromVersion, long toVersion, byte[] packed) {
         difference.generation,
         difference.base,
         Objects.requireNonNullElse(
-            difference.lineage, lineageAfter(old, difference.generation, difference.base)),
+            difference.lineage,
+            lineageAfter(old, difference.generation, difference.generationId, difference.base)),
         List.copyOf(members.values()),
         addresses,
-        difference.minReplicas,
+        new Redundancy(difference.minReplicas, difference.minMachines, machines),
         shards,
         Objects.requireNonNullElse(difference.grid, old.grid()));
   }
 
-  private static Lineage lineageAfter(Placement old, long generation, Stamp base) {
+  private static Lineage lineageAfter(Placement old, long generation, long id, Stamp base) {
     return generation == old.generation()
         ? old.lineage()
-        : old.lineage().then(generation, base.epoch());
+        : old.lineage().then(generation, base.epoch()).naming(generation, id);
   }
 
   private static byte[] read(InputStream stream) {

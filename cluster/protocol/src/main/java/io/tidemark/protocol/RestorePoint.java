@@ -2,8 +2,11 @@ package io.tidemark.protocol;
 
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.Collections;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** All that coordinators need of one epoch, so that a new cluster can go on from it. */
 public record RestorePoint(int shards, CommittedEpoch epoch, Catalog catalog) {
@@ -16,16 +19,24 @@ public record RestorePoint(int shards, CommittedEpoch epoch, Catalog catalog) {
     return new RestorePoint(
         shards,
         new CommittedEpoch(
-            new Stamp(Stamp.ORIGIN.generation(), epoch.epoch()),
-            epoch.timeMicros(),
-            epoch.wallMillis(),
-            0,
-            published.version(),
-            epoch.sources(),
-            Collections.emptySortedMap(),
-            epoch.errors().stream()
-                .filter(error -> published.find(error.view()).isPresent())
-                .toList()),
+                new Stamp(Stamp.ORIGIN.generation(), epoch.epoch()),
+                epoch.timeMicros(),
+                epoch.wallMillis(),
+                0,
+                published.version(),
+                within(published, epoch.sources()),
+                Collections.emptySortedMap(),
+                epoch.errors().stream()
+                    .filter(error -> published.find(error.view()).isPresent())
+                    .toList())
+            .withStopped(within(published, epoch.stoppedSources())),
         published);
+  }
+
+  private static <T> SortedMap<RelationId, T> within(
+      Catalog catalog, SortedMap<RelationId, T> all) {
+    SortedMap<RelationId, T> kept = new TreeMap<>(all);
+    kept.keySet().removeIf(source -> catalog.find(source).isEmpty());
+    return kept;
   }
 }

@@ -32,6 +32,12 @@ public record Timings(
    */
   public static final Duration RESTING_HEARTBEAT = ofMillis(250);
 
+  /**
+   * How many closed epochs may wait for their commit. A worker infers from it what must have
+   * committed, also from replicas that earlier releases wrote, so it must never fall.
+   */
+  public static final int EPOCHS_IN_FLIGHT = 3;
+
   public static final Timings DIRECT =
       new Timings(
           ofMillis(80),

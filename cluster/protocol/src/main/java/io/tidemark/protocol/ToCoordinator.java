@@ -23,6 +23,7 @@ public sealed interface ToCoordinator {
    * @param cold whether its process has yet to run or warm up the dataflow
    * @param loading whether it is still reading its replicas from its disk
    * @param placementVersion the newest placement that it has
+   * @param history null until it has read its disk
    * @param durable what its disk holds
    * @param work its part in the newest generation that it has rolled back to
    */
@@ -37,6 +38,7 @@ public sealed interface ToCoordinator {
       boolean cold,
       boolean loading,
       long placementVersion,
+      @Nullable KnownHistory history,
       List<Holding> durable,
       Work work)
       implements ToCoordinator {}
@@ -153,8 +155,11 @@ public sealed interface ToCoordinator {
    *
    * @param waitingFor what keeps it from taking part, or an empty string
    * @param readyRun names its process, if that could take a seat among the next coordinators
+   * @param origin the backup that it was started from, until the cluster has been formed
    */
-  record CoordinatorStatus(String waitingFor, @Nullable Long readyRun) implements ToCoordinator {}
+  record CoordinatorStatus(
+      String waitingFor, @Nullable Long readyRun, int workersUp, @Nullable RestorePoint origin)
+      implements ToCoordinator {}
 
   /** Asks a node that is no coordinator in this era to get ready for the next, and to report. */
   record StandBy(int era) implements ToCoordinator {}

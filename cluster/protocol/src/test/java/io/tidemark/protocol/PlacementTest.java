@@ -43,7 +43,7 @@ class PlacementTest {
             lineage,
             List.of(),
             new TreeMap<>(),
-            2,
+            Redundancy.NONE,
             List.of(),
             WorkerGroups.DIRECT)
         .survivingEpoch(head);

@@ -154,7 +154,7 @@ class ConfirmationTest {
               none.lineage(),
               none.members(),
               none.addresses(),
-              none.minReplicas(),
+              none.redundancy(),
               none.shards(),
               none.grid());
       CommittedEpoch epoch =

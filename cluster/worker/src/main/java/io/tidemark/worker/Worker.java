@@ -70,6 +70,7 @@ public final class Worker {
   private final Network network;
   private final Connectors connectors;
   private final StoreKeeper keeper;
+  private final HistoryKeeper history;
   private final Loop control;
   private final Loop transferLoop;
   private final Ticker ticker;
@@ -99,6 +100,7 @@ public final class Worker {
     control = platform.newLoop("worker");
     ticker = new Ticker(control, platform.clock(), this::tick);
     transferLoop = platform.newBulkLoop("copy");
+    history = new HistoryKeeper(platform.disk(), transferLoop);
     keeper =
         new StoreKeeper(
             Stores.opener(platform, settings.storeBytes()), control, transferLoop, this::serve);
@@ -266,7 +268,7 @@ public final class Worker {
 
   private void place(Placement next) {
     Store open = keeper.store();
-    if (open == null || next.version() <= placement.version()) {
+    if (open == null || next.version() <= placement.version() || !history.admit(next)) {
       return;
     }
     boolean newGeneration = next.generation() > placement.generation();
@@ -319,6 +321,7 @@ public final class Worker {
     ToWorker.Committed last = committed;
     if (last == null || notice.stamp().epoch() >= last.stamp().epoch()) {
       committed = notice;
+      history.committed(notice.stamp());
       Store open = keeper.store();
       if (open != null) {
         open.retain(
@@ -368,6 +371,7 @@ public final class Worker {
         keeper.fault(),
         !warm,
         placement,
+        history.known(),
         durable,
         current == null ? ToCoordinator.Work.idle(0, List.of()) : current.work());
   }
@@ -400,6 +404,7 @@ public final class Worker {
 
   private void serve(Store opened) {
     renewIncarnation();
+    history.read(opened);
     placement = Placement.NONE;
     durable =
         ReplicaManager.holdings(

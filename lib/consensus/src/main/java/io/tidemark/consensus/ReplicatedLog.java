@@ -1,10 +1,10 @@
 package io.tidemark.consensus;
 
 import io.tidemark.consensus.log.Era;
+import io.tidemark.consensus.restart.Loss;
 import io.tidemark.types.NodeId;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.SortedMap;
 
 /**
@@ -68,11 +68,9 @@ public interface ReplicatedLog {
   /**
    * The operator's override: gives up on what these voters' disks held, so that this voter, which
    * may be one of them, need not wait for them. Records that only they held are lost. It lasts
-   * until this process ends, and does nothing to a voter that already votes.
-   *
-   * @throws IllegalArgumentException if one of them is not a voter
+   * until the voters have a leader again, and does nothing to a voter that already votes.
    */
-  void proceedWithout(Set<NodeId> lost);
+  void proceedWithout(Loss loss);
 
   /** Returns the latest era that this node knows to have begun, or {@link Era#NONE}. */
   Era era();

@@ -48,7 +48,7 @@ public final class ReplicatedLogs {
    * Starts this node's voter. The other voters must be introduced to the network.
    *
    * @param voters those that the cluster was created with. They count only until they first change.
-   * @throws IllegalStateException if the disk holds a log of other voters or of another format
+   * @throws IllegalStateException if the disk holds a log of another format
    */
   public static ReplicatedLog open(
       Platform platform, Loop loop, List<NodeId> voters, ReplicatedLog.StateMachine machine) {

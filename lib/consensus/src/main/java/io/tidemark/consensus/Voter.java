@@ -6,6 +6,8 @@ import io.tidemark.consensus.log.LogContents;
 import io.tidemark.consensus.log.LogFile;
 import io.tidemark.consensus.log.LogStore;
 import io.tidemark.consensus.log.Operation;
+import io.tidemark.consensus.restart.Incidents;
+import io.tidemark.consensus.restart.Loss;
 import io.tidemark.consensus.restart.RestartGuard;
 import io.tidemark.consensus.wire.Envelope;
 import io.tidemark.consensus.wire.VoterMessage;
@@ -19,9 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +42,8 @@ final class Voter implements ReplicatedLog {
   private final ReplicatedLog.StateMachine machine;
   private final LogFile file;
   private final long run;
-  private final Set<NodeId> lost = new TreeSet<>();
+  private final List<NodeId> named;
+  private final Incidents incidents;
   private DiskCondition condition;
   private Voters voters;
   private @Nullable RestartGuard admission;
@@ -62,22 +63,25 @@ final class Voter implements ReplicatedLog {
     this.machine = machine;
     diskLoop = platform.newLoop("log-disk");
     run = platform.newRandom().nextLong();
+    named = firstVoters;
+    incidents = new Incidents(platform.disk(), diskLoop);
     file = new LogFile(platform.disk(), firstVoters);
     LogFile.Contents found = file.read();
     condition = found.condition();
     boolean isGuess = condition != DiskCondition.INTACT && found.era().number() == 1;
-    voters =
-        new Voters(
-            isGuess && !firstVoters.contains(network.self()) ? Era.NONE : found.era(),
-            network,
-            run);
+    voters = votersOf(isGuess && !firstVoters.contains(network.self()) ? Era.NONE : found.era());
     enter(found);
   }
 
   /** Starts the voter, which from now on belongs to its loop. */
   Voter start() {
     network.listen(Channel.RAFT, Envelope.class, loop, this::receive);
-    loop.repeat(KNOCK, this::knock);
+    loop.repeat(
+        KNOCK,
+        () -> {
+          knock();
+          closeIncident();
+        });
     return this;
   }
 
@@ -111,15 +115,8 @@ final class Voter implements ReplicatedLog {
   }
 
   @Override
-  public void proceedWithout(Set<NodeId> givenUp) {
-    if (isVoter() && !voters.all().containsAll(givenUp)) {
-      throw new IllegalArgumentException(
-          new TreeSet<>(givenUp) + " are not all among the coordinators " + voters.all());
-    }
-    lost.addAll(givenUp);
-    if (admission != null) {
-      admission.giveUpOn(givenUp);
-    }
+  public void proceedWithout(Loss loss) {
+    incidents.declare(loss);
   }
 
   @Override
@@ -132,7 +129,7 @@ final class Voter implements ReplicatedLog {
     if (store == null && era().number() == 0 && isVoter()) {
       // With no log of its own it took itself for one of the first voters, and was wrong.
       voters.leave();
-      voters = new Voters(Era.NONE, network, run);
+      voters = votersOf(Era.NONE);
       admission = null;
     }
     if (!isVoter() && store == null) {
@@ -160,6 +157,10 @@ final class Voter implements ReplicatedLog {
     }
   }
 
+  private Voters votersOf(Era era) {
+    return new Voters(era, network, run, incidents::over);
+  }
+
   private boolean isVoter() {
     return voters.all().contains(network.self());
   }
@@ -167,6 +168,7 @@ final class Voter implements ReplicatedLog {
   private void receive(NodeId from, Envelope envelope) {
     switch (envelope) {
       case Envelope.Moved(Era era) -> moveTo(era);
+      case Envelope.Recovered(int incident) -> incidents.learn(incident);
       case Envelope.Knock(int era) -> compare(from, era);
       case Envelope.Within(int era, VoterMessage message) -> {
         if (era != voters.era().number()) {
@@ -189,13 +191,25 @@ final class Voter implements ReplicatedLog {
     }
   }
 
-  /** A voter that has retired may be the only one that knows of its successors' era. */
+  /**
+   * A voter that has retired may be the only one that knows of its successors' era. One that waits
+   * may have missed that era, and know its voters only from its options.
+   */
   private void knock() {
-    if (!isVoter()) {
+    List<NodeId> doors = !isVoter() ? voters.all() : store == null ? named : List.of();
+    doors.forEach(
+        voter -> network.send(voter, Channel.RAFT, new Envelope.Knock(voters.era().number())));
+  }
+
+  private void closeIncident() {
+    if (active != null && active.waitingFor().isEmpty()) {
+      incidents.recovered();
+    }
+    if (incidents.over() > 0) {
       voters
-          .all()
-          .forEach(voter ->
-              network.send(voter, Channel.RAFT, new Envelope.Knock(voters.era().number())));
+          .others()
+          .forEach(
+              voter -> network.send(voter, Channel.RAFT, new Envelope.Recovered(incidents.over())));
     }
   }
 
@@ -212,7 +226,7 @@ final class Voter implements ReplicatedLog {
     active = null;
     store = null;
     admission = null;
-    voters = new Voters(era, network, run);
+    voters = votersOf(era);
     if (old != null) {
       old.notLeading();
     }
@@ -232,19 +246,15 @@ final class Voter implements ReplicatedLog {
   private void enter(LogFile.Contents found) {
     voters.era().seats().forEach((voter, seat) -> network.introduce(voter, seat.address()));
     if (isVoter()) {
-      var waiting = new RestartGuard(voters, loop, found, this::admitted);
+      var waiting = new RestartGuard(voters, loop, found, named, incidents, this::admitted);
       admission = waiting;
-      lost.retainAll(voters.all());
-      if (!lost.isEmpty()) {
-        waiting.giveUpOn(lost);
-      }
+
       loop.execute(waiting::start);
     }
   }
 
   private void admitted(int term, LogContents history) {
-    // The operator's word was about logs that this run has now done without.
-    lost.clear();
+
     LogStore opened = keep(term, history);
     opened.whenDurable(() ->
         active =

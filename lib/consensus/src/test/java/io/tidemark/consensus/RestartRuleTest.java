@@ -3,6 +3,7 @@ package io.tidemark.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.consensus.restart.Loss;
 import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.runtime.Disk;
@@ -141,10 +142,11 @@ class RestartRuleTest {
     restarted.restart();
     cluster.simulation.runFor(SECOND);
     assertThat(cluster.commitsWithin(LONG)).isFalse();
-    assertThatThrownBy(() -> cluster.log(restarted).proceedWithout(Set.of(new NodeId("typo"))))
-        .hasMessageStartingWith("[typo] are not all among");
+    cluster.log(restarted).proceedWithout(new Loss(Set.of(new NodeId("typo")), 1));
+    assertThat(cluster.commitsWithin(LONG)).isFalse();
+    assertThat(cluster.log(restarted).waitingFor()).contains("[typo] are not among");
 
-    cluster.log(restarted).proceedWithout(Set.of(gone.id()));
+    cluster.log(restarted).proceedWithout(new Loss(Set.of(gone.id()), 1));
 
     cluster.awaitHealth(SECOND);
   }
@@ -162,9 +164,93 @@ class RestartRuleTest {
     assertThat(cluster.log(lost.getFirst()).waitingFor())
         .startsWith("an operator: the coordinators " + lost);
 
-    cluster.log(lost.getFirst()).proceedWithout(Set.of(lost.getFirst().id(), lost.getLast().id()));
-
+    cluster
+        .log(lost.getFirst())
+        .proceedWithout(new Loss(Set.of(lost.getFirst().id(), lost.getLast().id()), 1));
     cluster.awaitHealth(SECOND);
+  }
+
+  @Test
+  void theOperatorsWordOnALossDoesNotCoverTheNext() {
+    var cluster = TestCluster.running(10, 3);
+    SimulatedNode a = cluster.nodes().get(0);
+    SimulatedNode b = cluster.nodes().get(1);
+    SimulatedNode c = cluster.nodes().get(2);
+    cluster.loss = new Loss(Set.of(b.id(), c.id()), 1);
+    for (SimulatedNode lost : List.of(b, c)) {
+      lost.crash();
+      lost.disk().wipe();
+    }
+    cluster.startAll();
+    cluster.awaitHealth(LONG);
+    cluster.simulation.runFor(SECOND);
+
+    // Only b and c have the next records, and then b forgets them.
+    cluster.simulation.network().isolate(List.of(a.id()));
+    cluster.simulation.runFor(LONG);
+    c.crash();
+    b.crash();
+    b.disk().wipe();
+    cluster.simulation.network().heal();
+    b.start();
+
+    assertThat(cluster.commitsWithin(LONG)).isFalse();
+    assertThat(cluster.log(b).waitingFor()).contains("--incident 2");
+    c.start();
+    cluster.awaitHealth(LONG);
+
+    c.crash();
+    cluster.loss = new Loss(Set.of(c.id()), 2);
+    b.restart();
+    cluster.awaitHealth(LONG);
+  }
+
+  @Test
+  void lostVotersOfALaterEraCanBeGivenUpByOneThatHasForgottenThatEra() {
+    var cluster = new TestCluster(11, 3, 1);
+    cluster.startAll();
+    List<SimulatedNode> next =
+        List.of(cluster.nodes().get(0), cluster.nodes().get(1), cluster.nodes().get(3));
+    passOn(cluster, next);
+    List<SimulatedNode> lost = next.subList(1, 3);
+    lost.forEach(SimulatedNode::crash);
+    lost.forEach(node -> node.disk().wipe());
+
+    cluster.loss = new Loss(Set.of(lost.getFirst().id(), lost.getLast().id()), 1);
+    lost.getFirst().start();
+
+    cluster.awaitHealth(LONG);
+  }
+
+  @Test
+  void aSoleVoterWithAnOldDiskWaitsForTheVotersThatItsOptionsName() {
+    var cluster = new TestCluster(12, 1, 2);
+    cluster.startAll();
+    cluster.awaitHealth(SECOND);
+    SimulatedNode first = cluster.nodes().getFirst();
+    SimulatedDisk.Image old = first.disk().copy();
+    passOn(cluster, cluster.nodes());
+    cluster.named = cluster.era.voters();
+    first.crash();
+    first.disk().restore(old);
+    cluster.simulation.network().isolate(List.of(first.id()));
+    first.start();
+
+    assertThat(cluster.simulation.runUntil(() -> cluster.isCaughtUp(first), LONG)).isFalse();
+    assertThat(cluster.log(first).waitingFor()).contains("[n0, n1, n2]", "coordinators [n0]");
+
+    cluster.simulation.network().heal();
+    cluster.awaitHealth(LONG);
+  }
+
+  private static void passOn(TestCluster cluster, List<SimulatedNode> next) {
+    for (int attempt = 0; attempt < 10 && cluster.era.number() < 2; attempt++) {
+      cluster.simulation.runFor(SECOND);
+      cluster.changeVoters(next);
+      cluster.simulation.runFor(SECOND);
+    }
+    assertThat(cluster.era.number()).isEqualTo(2);
+    cluster.awaitHealth(LONG);
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package io.tidemark.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.consensus.log.Era;
+import io.tidemark.consensus.restart.Loss;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.runtime.Loop;
@@ -37,6 +38,11 @@ final class TestCluster {
   /** For the voters that start from now on. */
   int entriesPerSnapshot = 16;
 
+  /** What the options of the voters that start from now on say. */
+  Loss loss = Loss.NONE;
+
+  List<NodeId> named;
+
   /** The latest that any voter has entered. */
   Era era = Era.NONE;
 
@@ -51,6 +57,7 @@ final class TestCluster {
   TestCluster(long seed, int size, int spares) {
     simulation = new Simulation(seed);
     voters = IntStream.range(0, size).mapToObj(number -> new NodeId("n" + number)).toList();
+    named = voters;
     for (int number = 0; number < size + spares; number++) {
       NodeId name = new NodeId("n" + number);
       SimulatedNode node =
@@ -167,7 +174,8 @@ final class TestCluster {
 
     Replica(Platform platform) {
       Loop loop = platform.newLoop("coordinator");
-      log = ReplicatedLogs.open(platform, loop, voters, entriesPerSnapshot, this);
+      log = ReplicatedLogs.open(platform, loop, named, entriesPerSnapshot, this);
+      log.proceedWithout(loss);
       loop.repeat(Duration.ofMillis(50), this::append);
     }
 

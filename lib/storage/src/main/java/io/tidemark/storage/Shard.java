@@ -14,6 +14,9 @@ public interface Shard {
   /** Returns the stamp of the newest delta. */
   Stamp head();
 
+  /** Returns the oldest epoch that it can roll back to, which is committed. */
+  Stamp horizon();
+
   /** Returns the writer of the open epoch, for the replica that leads. */
   ShardWriter writer();
 

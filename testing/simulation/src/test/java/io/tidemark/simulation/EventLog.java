@@ -15,6 +15,9 @@ final class EventLog {
   /** Moves an amount between two accounts. A null amount makes the event unreadable. */
   record Event(long offset, long timeMillis, long payer, long payee, Long amount) {}
 
+  static final String IDENTITY = "log";
+
+  private String identity = IDENTITY;
   private final List<NavigableMap<Long, Event>> partitions = new ArrayList<>();
   private final List<Long> ends = new ArrayList<>();
   private boolean reachable = true;
@@ -54,6 +57,15 @@ final class EventLog {
 
   Collection<Event> before(int partition, long offset) {
     return partitions.get(partition).headMap(offset).values();
+  }
+
+  String identity() {
+    return identity;
+  }
+
+  /** With another identity it is a log that was deleted and created again. */
+  void setIdentity(String identity) {
+    this.identity = identity;
   }
 
   boolean isReachable() {

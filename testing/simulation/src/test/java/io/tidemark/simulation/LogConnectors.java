@@ -28,7 +28,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock) implements Connect
       @Override
       public Finding latest() {
         return log.isReachable()
-            ? new Found("log", new long[log.ends().length], log.ends(), clock.wallMillis())
+            ? new Found(log.identity(), new long[log.ends().length], log.ends(), clock.wallMillis())
             : new Unreachable("the log is down");
       }
 

@@ -1,6 +1,7 @@
 package io.tidemark.simulation;
 
 import io.tidemark.consensus.ReplicatedLogs;
+import io.tidemark.consensus.restart.Loss;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.protocol.Role;
@@ -37,7 +38,15 @@ final class SimulatedCluster {
    *
    * @param perMachine above 1, the coordinators do not work, and the workers do nothing else
    */
-  record Shape(int nodes, int shards, int groupedFrom, int perMachine) {
+  record Shape(int nodes, int shards, int groupedFrom, int perMachine, int coordinators) {
+    Shape(int nodes, int shards, int groupedFrom, int perMachine) {
+      this(nodes, shards, groupedFrom, perMachine, COORDINATORS);
+    }
+
+    Shape withCoordinators(int count) {
+      return new Shape(nodes, shards, groupedFrom, perMachine, count);
+    }
+
     static Shape small(int nodes) {
       return new Shape(nodes, 6, WorkerGroups.GROUPED_FROM, 1);
     }
@@ -50,7 +59,7 @@ final class SimulatedCluster {
     }
 
     String machine(int node) {
-      return perMachine > 1 ? "m" + (node - COORDINATORS) / perMachine : "n" + node;
+      return perMachine > 1 ? "m" + (node - coordinators) / perMachine : "n" + node;
     }
   }
 
@@ -64,7 +73,7 @@ final class SimulatedCluster {
     simulation.network().requireIntroductions();
     List<NodeId> names = IntStream.range(0, nodes).mapToObj(i -> new NodeId("n" + i)).toList();
     SortedMap<NodeId, String> coordinators = new TreeMap<>();
-    names.subList(0, COORDINATORS).forEach(name -> coordinators.put(name, name + ":1"));
+    names.subList(0, shape.coordinators()).forEach(name -> coordinators.put(name, name + ":1"));
     for (NodeId name : names) {
       boolean coordinates = coordinators.containsKey(name);
       NodeConfig config =
@@ -77,13 +86,13 @@ final class SimulatedCluster {
               name + ":1",
               InetSocketAddress.createUnresolved("unused", 0),
               coordinators,
-              Set.of(),
+              Loss.NONE,
               shape.machine(names.indexOf(name)),
               "",
               2,
               1 << 28,
               shape.shards(),
-              shape.perMachine() > 1 ? nodes - COORDINATORS : nodes,
+              shape.perMachine() > 1 ? nodes - shape.coordinators() : nodes,
               shape.groupedFrom(),
               null);
       SimulatedNode node = simulation.addNode(name, platform -> start(config, platform, logs));

@@ -9,10 +9,12 @@ import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,22 @@ public final class Broadcast {
     this.workers = workers;
   }
 
+  /**
+   * Sends a message that these workers have missed. A group of which many have gets another relay,
+   * since its heartbeats do not show whether a relay receives or hands on.
+   */
+  public void repeat(Collection<NodeId> to, ToWorker message) {
+    Set<NodeId> missing = new HashSet<>(to);
+    List<List<NodeId>> groups = state.placement().grid().groups();
+    for (int group = 0; group < groups.size(); group++) {
+      if (groups.get(group).stream().filter(missing::contains).count() > FEW) {
+        List<NodeId> seats = groups.get(group);
+        relays.compute(group, (_, relay) -> successor(seats, relay));
+      }
+    }
+    send(to, message);
+  }
+
   public void send(Collection<NodeId> to, ToWorker message) {
     List<List<NodeId>> groups = state.placement().grid().groups();
     Set<NodeId> left = new LinkedHashSet<>(to);
@@ -51,13 +69,27 @@ public final class Broadcast {
     left.forEach(node -> network.send(node, Channel.WORKER, message));
   }
 
-  /** A relay keeps its job for as long as its reports are on time. */
+  /** A relay keeps its job for as long as it seems fit for it. */
   private @Nullable NodeId relay(int group, List<NodeId> seats) {
     return relays.compute(
         group,
         (_, relay) ->
-            relay != null && seats.contains(relay) && workers.isPrompt(relay)
+            relay != null && seats.contains(relay) && isFit(relay)
                 ? relay
-                : seats.stream().filter(workers::isPrompt).findFirst().orElse(null));
+                : successor(seats, relay));
+  }
+
+  private @Nullable NodeId successor(List<NodeId> seats, @Nullable NodeId relay) {
+    int first = relay == null ? 0 : seats.indexOf(relay) + 1;
+    return IntStream.range(first, first + seats.size())
+        .mapToObj(seat -> seats.get(seat % seats.size()))
+        .filter(this::isFit)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A worker without a store takes no placement, and so knows no other worker's address. */
+  private boolean isFit(NodeId node) {
+    return workers.isPrompt(node) && workers.isUp(node);
   }
 }

@@ -95,6 +95,11 @@ public final class EpochDriver {
     /** Its members, and those of the epoch that its barrier closes. */
     final List<NodeId> addressees;
 
+    /**
+     * As of the same moment as its catalog, so that a backup of it has both or neither of a RESUME.
+     */
+    final SortedMap<RelationId, String> stoppedSources;
+
     final long openedNanos;
     long closedNanos;
     long sealedNanos;
@@ -108,7 +113,9 @@ public final class EpochDriver {
         ToWorker.Barrier opener,
         Assignment assignment,
         List<NodeId> addressees,
+        SortedMap<RelationId, String> stoppedSources,
         long openedNanos) {
+      this.stoppedSources = stoppedSources;
       this.assignment = assignment;
       this.addressees = addressees;
       this.planned = planned;
@@ -308,7 +315,7 @@ public final class EpochDriver {
     }
     long restNanos = isResting() ? cadence.restNanos(open.openedNanos) : 0;
     if (ageNanos >= Math.max(restNanos, open.opener.length().toNanos())) {
-      return inFlight < PlacementLimits.EPOCHS_IN_FLIGHT;
+      return inFlight < Timings.EPOCHS_IN_FLIGHT;
     }
     return inFlight == 0 && ageNanos >= PlacementLimits.HURRIED_EPOCH_NANOS && isAwaited(open);
   }
@@ -365,7 +372,14 @@ public final class EpochDriver {
             reassigns ? assignment : null,
             cadence.isQuiet() && !lastClosed,
             Duration.ofNanos(cadence.lengthNanos(timings(), pacing)));
-    epochs.add(new Epoch(planned, barrier, assignment, List.copyOf(addressees), clock.nanos()));
+    epochs.add(
+        new Epoch(
+            planned,
+            barrier,
+            assignment,
+            List.copyOf(addressees),
+            state.stoppedSources(),
+            clock.nanos()));
     broadcast.send(addressees, barrier);
     inviteToWarmUp(planned);
   }
@@ -389,7 +403,7 @@ public final class EpochDriver {
     resentNanos = clock.nanos();
     for (Epoch epoch : epochs) {
       if (resentNanos - epoch.openedNanos > timings().resend().toNanos()) {
-        broadcast.send(unopened(epoch), epoch.opener);
+        broadcast.repeat(unopened(epoch), epoch.opener);
       }
     }
   }
@@ -429,7 +443,8 @@ public final class EpochDriver {
     }
     EpochSummary summary =
         new EpochSummary(epoch.planned, epoch.timeMicros, epoch.results, proposed);
-    CommittedEpoch next = summary.toCommit(watch, clock.wallMillis());
+    CommittedEpoch next =
+        summary.toCommit(watch, clock.wallMillis()).withStopped(epoch.stoppedSources);
     if (epochs.stream().skip(1).findFirst().orElseThrow().opener.resting()) {
       next = next.beforeRest();
     }

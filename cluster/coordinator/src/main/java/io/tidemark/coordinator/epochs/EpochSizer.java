@@ -26,6 +26,10 @@ public final class EpochSizer {
   /** A disk takes its own worker's changes, and about twice as many as a replica. */
   private static final int REPLICAS = 3;
 
+  private static final double SHORTER = 0.7;
+  private static final double LONGER = 1.1;
+  private static final double LEAST_USEFUL_SHARE = 0.1;
+
   private final BackfillPacing builds = new BackfillPacing();
   private final DiskPacing liveOnDisk = new DiskPacing();
   private final DiskPacing replaysOnDisk = new DiskPacing();
@@ -33,6 +37,10 @@ public final class EpochSizer {
   private boolean behind;
   private boolean deepBacklog;
   private boolean wasSlow;
+
+  /** The share of a longer epoch in which lanes can go on reading, before it has all its bytes. */
+  private double usefulShare = 1;
+
   private OptionalLong sealedNanos = OptionalLong.empty();
 
   /** Sources slow down as memory or disks run short, but epochs go on: only commits free either. */
@@ -51,13 +59,18 @@ public final class EpochSizer {
     builds.trailing(timings.isBehind(millis) ? millis : 0, nowNanos);
   }
 
-  /** Returns how long an epoch is at least. Behind, its fixed cost matters more than its delay. */
+  /**
+   * Returns how long an epoch is at least. Behind, its fixed cost matters more than its delay. But
+   * an epoch that is full takes in nothing more, so keeping it open would lower the rate just when
+   * a higher one is needed.
+   */
   Duration leastLength(Timings timings) {
     Duration least =
         behind && timings.epoch().compareTo(PlacementLimits.BEHIND_EPOCH) < 0
             ? PlacementLimits.BEHIND_EPOCH
             : timings.epoch();
-    return deepBacklog ? least.multipliedBy(2) : least;
+    long nanos = (long) (least.toNanos() * (deepBacklog ? 2 : 1) * usefulShare);
+    return Duration.ofNanos(Math.max(nanos, timings.epoch().toNanos()));
   }
 
   public List<Decision> decisions(Strain worst) {
@@ -85,6 +98,8 @@ public final class EpochSizer {
       Duration overhead) {
     int mostEvents = results.stream().mapToInt(EpochResult::mostEvents).max().orElse(0);
     observeBytes(results, mostEvents, plan);
+    boolean full = results.stream().anyMatch(EpochResult::outOfRoom);
+    usefulShare = Math.clamp(usefulShare * (full ? SHORTER : LONGER), LEAST_USEFUL_SHARE, 1);
     long targetNanos =
         overhead.toNanos()
             + (deepBacklog ? PlacementLimits.DEEP_SEAL_NANOS : PlacementLimits.SEAL_NANOS);

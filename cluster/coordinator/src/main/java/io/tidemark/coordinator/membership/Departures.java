@@ -69,10 +69,10 @@ public final class Departures implements LeavingNodes {
   private Set<NodeId> needed() {
     Set<NodeId> needed = new HashSet<>();
     for (ShardPlacement shard : state.placement().shards()) {
-      long staying = staying(shard);
-      if (staying >= state.placement().minReplicas()) {
+      List<NodeId> staying = shard.inSync().stream().filter(node -> !isStopping(node)).toList();
+      if (state.placement().redundancy().isMetBy(staying)) {
         needed.addAll(shard.inSync());
-      } else if (staying > 0) {
+      } else if (!staying.isEmpty()) {
         needed.add(shard.leader());
       }
     }
@@ -80,10 +80,6 @@ public final class Departures implements LeavingNodes {
       needed.add(network.self());
     }
     return needed;
-  }
-
-  private long staying(ShardPlacement shard) {
-    return shard.inSync().stream().filter(node -> !isStopping(node)).count();
   }
 
   private void tell(NodeId node, LongFunction<ToNode> message) {

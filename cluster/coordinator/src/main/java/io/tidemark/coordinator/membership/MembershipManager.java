@@ -13,6 +13,7 @@ import io.tidemark.runtime.Platform;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.NodeId;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's care of the nodes that come and go. */
 public final class MembershipManager {
@@ -23,6 +24,11 @@ public final class MembershipManager {
   private final VoterChange voterChange;
   private final Departures departures;
   private final NodeCommands administration;
+
+  /** The last command that was accepted or refused. The next must be judged with it applied. */
+  private @Nullable Decided last;
+
+  private record Decided(NodeId gateway, RequestId id) {}
 
   public MembershipManager(
       Platform platform,
@@ -58,7 +64,10 @@ public final class MembershipManager {
   public void submit(NodeId gateway, RequestId id, Command.Administer command) {
     Receipts receipts = state.receiptsOf(gateway, id);
     if (receipts.isNew(id)) {
-      log.append(Codec.encode(administration.decide(gateway, id, command)));
+      if (last == null || !state.receiptsOf(last.gateway, last.id).isNew(last.id)) {
+        last = new Decided(gateway, id);
+        log.append(Codec.encode(administration.decide(gateway, id, command)));
+      }
     } else if (receipts.outcomeOf(id) != null) {
       network.send(
           gateway, Channel.GATEWAY, new ToGateway.Settled(id, administration.progress(command)));

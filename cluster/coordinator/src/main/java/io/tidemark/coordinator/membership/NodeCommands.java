@@ -159,11 +159,16 @@ public final class NodeCommands {
             .limit(ShardPlacement.REPLICAS)
             .count();
     long replicas = Math.max(serving, state.placement().shards().getFirst().assigned().size());
-    long remaining = workers.up().stream().filter(node -> !next.isDeparting(node)).count();
-    if (remaining < replicas) {
+    List<NodeId> remaining = workers.up().stream().filter(node -> !next.isDeparting(node)).toList();
+    if (remaining.size() < replicas) {
       throw refusal(
           "each shard has %d copies, and only %d running workers would remain; start another first"
-              .formatted(replicas, remaining));
+              .formatted(replicas, remaining.size()));
+    }
+    if (remaining.stream().map(node -> workers.status(node).machine()).distinct().count()
+        < state.placement().redundancy().machines()) {
+      throw refusal(
+          "commits need two machines, and the workers that would remain are all on one; start another first");
     }
   }
 

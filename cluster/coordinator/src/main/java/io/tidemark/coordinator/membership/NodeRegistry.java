@@ -12,6 +12,7 @@ import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,6 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +46,7 @@ public final class NodeRegistry {
   private final Map<NodeId, Heard<CoordinatorStatus>> coordinators = new HashMap<>();
   private int publishedEra;
   private long soughtNanos;
+  private long soughtVotersNanos;
 
   private record Heard<T>(T message, long atNanos) {}
 
@@ -57,6 +58,7 @@ public final class NodeRegistry {
     this.log = log;
     this.firstAddresses = firstAddresses;
     soughtNanos = clock.nanos();
+    soughtVotersNanos = soughtNanos;
   }
 
   public void accept(NodeId node, Presence presence) {
@@ -89,8 +91,8 @@ public final class NodeRegistry {
   }
 
   /**
-   * Now and then calls the coordinators and workers that do not call. One that has lost its disk
-   * knows only the coordinators that it was started with, and those may all be gone.
+   * Now and then calls the workers that do not call. One that has lost its disk knows only the
+   * coordinators that it was started with, and those may all be gone.
    */
   void seek(Map<NodeId, String> workers) {
     if (log.era().number() > 1 && clock.nanos() - soughtNanos > SEEK_NANOS) {
@@ -100,10 +102,22 @@ public final class NodeRegistry {
           network.introduce(node, address);
         }
       });
-      Stream.concat(voters().stream(), workers.keySet().stream())
-          .filter(node -> within(nodes.get(node), CALL_NANOS) == null)
-          .forEach(this::sendRoster);
+      callSilent(workers.keySet());
     }
+  }
+
+  /** Does the same for the other coordinators, without whom there may never be a leader. */
+  public void seekVoters() {
+    if (log.era().number() > 1 && clock.nanos() - soughtVotersNanos > SEEK_NANOS) {
+      soughtVotersNanos = clock.nanos();
+      callSilent(voters());
+    }
+  }
+
+  private void callSilent(Collection<NodeId> all) {
+    all.stream()
+        .filter(node -> within(nodes.get(node), CALL_NANOS) == null)
+        .forEach(this::sendRoster);
   }
 
   /** Returns the latest word of a node that seems to be running. */
@@ -131,6 +145,15 @@ public final class NodeRegistry {
     return presence == null || presence.stopping() || status == null || status.readyRun() == null
         ? Optional.empty()
         : Optional.of(new Era.Seat(presence.address(), status.readyRun()));
+  }
+
+  List<NodeId> hearingMoreWorkersThan(int count) {
+    return voters().stream()
+        .filter(node -> {
+          CoordinatorStatus status = within(coordinators.get(node), RECENT_NANOS);
+          return status != null && status.workersUp() > count;
+        })
+        .toList();
   }
 
   private void sendRoster(NodeId node) {

@@ -55,6 +55,9 @@ public final class PlacementLimits {
   /** How long an epoch may wait for a node that is at work. A rollback only starts that again. */
   public static final Duration WORK_PATIENCE = Duration.ofSeconds(6);
 
+  /** Messages that a cut has lost never come, so a longer wait would only outlast its repair. */
+  public static final Duration LONGEST_MESSAGE_PATIENCE = Duration.ofSeconds(16);
+
   /** An epoch is not late until it has taken this many times as long as those before it. */
   public static final int OUTLIER = 4;
 
@@ -82,9 +85,6 @@ public final class PlacementLimits {
 
   /** The shortest epoch, used while a write or DDL waits. */
   public static final long HURRIED_EPOCH_NANOS = Duration.ofMillis(15).toNanos();
-
-  /** How many closed epochs may wait for their commit. */
-  public static final int EPOCHS_IN_FLIGHT = 3;
 
   /** The cluster rests once nothing has changed for this long. */
   public static final long QUIET_NANOS = Duration.ofSeconds(1).toNanos();

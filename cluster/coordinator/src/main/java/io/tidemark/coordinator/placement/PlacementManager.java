@@ -3,6 +3,7 @@ package io.tidemark.coordinator.placement;
 import io.tidemark.protocol.Lineage;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Placement.Member;
+import io.tidemark.protocol.Redundancy;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
@@ -22,6 +23,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlacementManager {
   private final Clock clock;
+  private final RandomGenerator random;
   private final WorkerHeartbeats workers;
   private final Formation formation;
   private final LeavingNodes leavers;
@@ -62,11 +65,13 @@ public final class PlacementManager {
 
   public PlacementManager(
       Clock clock,
+      RandomGenerator random,
       WorkerHeartbeats workers,
       LeavingNodes leavers,
       Formation formation,
       Placement placement) {
     this.clock = clock;
+    this.random = random;
     this.workers = workers;
     this.formation = formation;
     this.leavers = leavers;
@@ -128,7 +133,7 @@ public final class PlacementManager {
     if (old.shards().isEmpty()) {
       return form(base);
     }
-    RecoveryRules rules = new RecoveryRules(old.minReplicas(), trust::isTrusted);
+    RecoveryRules rules = new RecoveryRules(redundancy(old, addresses(old)), trust::isTrusted);
     Function<NodeId, BitSet> holdings = workers.holdings(old, base.epoch());
     List<NodeId> up = workers.up();
     List<ShardPlacement> shards = new ArrayList<>();
@@ -149,7 +154,7 @@ public final class PlacementManager {
     }
     Set<NodeId> ready = leads.ready(old, shards);
     weights.keepOnly(ready);
-    return nextGeneration(old, base, leads.replaceUnfit(shards, ready, _ -> true), rules);
+    return nextGeneration(old, base, leads.replaceUnfit(shards, ready, _ -> true));
   }
 
   /** Applies the rule that moves work, and leaves out a disk that cannot keep up. */
@@ -173,7 +178,7 @@ public final class PlacementManager {
    */
   public @Nullable Placement adjust(Placement old, long committedEpoch, boolean grow) {
     ReplicaIndex replicas = index(old);
-    RecoveryRules rules = new RecoveryRules(old.minReplicas(), trust::isTrusted);
+    RecoveryRules rules = new RecoveryRules(old.redundancy(), trust::isTrusted);
     Function<NodeId, BitSet> holdings = workers.holdings(old, committedEpoch);
     List<ShardPlacement> shards = new ArrayList<>(withLeadsMoved(old, grow));
     List<List<NodeId>> assigned = grow ? rehoming.assigned(old, replicas) : replicas.assigned();
@@ -204,10 +209,11 @@ public final class PlacementManager {
     SortedMap<NodeId, String> addresses = grow ? addresses(old) : old.addresses();
     if (shards.equals(old.shards())
         && addresses.equals(old.addresses())
+        && (!grow || redundancy(old, addresses).equals(old.redundancy()))
         && (!grow || members(shards).equals(old.members()))) {
       return null;
     }
-    return next(old, old.generation(), old.base(), old.lineage(), shards, addresses, rules);
+    return next(old, old.generation(), old.base(), old.lineage(), shards, addresses);
   }
 
   private List<ShardPlacement> withLeadsMoved(Placement old, boolean level) {
@@ -270,20 +276,21 @@ public final class PlacementManager {
             .mapToObj(i -> new ShardPlacement(leaders.get(i), assigned.get(i), assigned.get(i)))
             .toList();
     if (base.equals(Stamp.ORIGIN)) {
-      return nextGeneration(Placement.NONE, base, shards, new RecoveryRules(1, trust::isTrusted));
+      return nextGeneration(Placement.NONE, base, shards);
     }
     // Each shard of a backup lies on some worker, as if it had been that shard's last replica.
-    Placement restored = recover(Placement.NONE.withShards(shards, Math.min(2, up.size())), base);
+    Redundancy needed = redundancy(Placement.NONE, addresses(Placement.NONE)).raisedTo(shards);
+    Placement restored = recover(Placement.NONE.withShards(shards, needed), base);
     weights.startEqual(up);
     return restored;
   }
 
-  private Placement nextGeneration(
-      Placement old, Stamp base, List<ShardPlacement> shards, RecoveryRules rules) {
+  private Placement nextGeneration(Placement old, Stamp base, List<ShardPlacement> shards) {
     hasStartedGeneration = true;
     long generation = old.generation() + 1;
-    Lineage lineage = old.lineage().then(generation, base.epoch());
-    return next(old, generation, base, lineage, shards, addresses(old), rules);
+    Lineage lineage =
+        old.lineage().then(generation, base.epoch()).naming(generation, random.nextLong());
+    return next(old, generation, base, lineage, shards, addresses(old));
   }
 
   private Placement next(
@@ -292,8 +299,7 @@ public final class PlacementManager {
       Stamp base,
       Lineage lineage,
       List<ShardPlacement> shards,
-      SortedMap<NodeId, String> addresses,
-      RecoveryRules rules) {
+      SortedMap<NodeId, String> addresses) {
     List<Member> members = members(shards);
     List<NodeId> byMachine =
         members.stream()
@@ -307,7 +313,7 @@ public final class PlacementManager {
         lineage,
         members,
         addresses,
-        rules.minReplicasWith(shards),
+        redundancy(old, addresses).raisedTo(shards),
         shards,
         old.grid().next(byMachine, formation.groupedFrom()));
   }
@@ -332,6 +338,16 @@ public final class PlacementManager {
                 && !replicas.assignedNodes().contains(node)
                 && !replicas.inSync().containsKey(node));
     return addresses;
+  }
+
+  /**
+   * Returns what commits have needed so far, with the machines of these workers as they are now.
+   */
+  private Redundancy redundancy(Placement old, SortedMap<NodeId, String> addresses) {
+    SortedMap<NodeId, String> machines = new TreeMap<>(old.redundancy().machineOf());
+    workers.up().forEach(node -> machines.put(node, workers.status(node).machine()));
+    machines.keySet().retainAll(addresses.keySet());
+    return old.redundancy().on(machines);
   }
 
   private long incarnation(NodeId node) {

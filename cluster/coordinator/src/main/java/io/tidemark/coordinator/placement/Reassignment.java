@@ -70,11 +70,18 @@ final class Reassignment {
       Placement placement, ReplicaIndex replicas, List<NodeId> usable) {
     Predicate<NodeId> isExpected =
         node -> workers.isUp(node) || downNanos(node) < PlacementLimits.GATHER.toNanos();
+    // A shard whose replicas were all put on one machine is settled, and blocked all the same.
+    IntStream suspects =
+        replicas.lacksReplicas()
+            ? IntStream.range(0, placement.shards().size())
+            : replicas.unsettled().stream();
     int[] blocked =
-        replicas.unsettled().stream()
+        suspects
             .filter(number -> {
               ShardPlacement shard = placement.shards().get(number);
-              return shard.holders().stream().filter(isExpected).count() < placement.minReplicas();
+              return !placement
+                  .redundancy()
+                  .isMetBy(shard.holders().stream().filter(isExpected).toList());
             })
             .toArray();
     if (blocked.length == 0) {
@@ -104,18 +111,21 @@ final class Reassignment {
   }
 
   /**
-   * Leaves out the workers that are to go or keep holding commits back, unless failures have left
-   * too few others.
+   * Leaves out the workers that keep holding commits back, unless failures have left too few
+   * others, and those that are to go, unless commits cannot do without them.
    */
   private List<NodeId> usable(Placement placement) {
     List<NodeId> up = workers.up();
-    List<NodeId> staying =
-        up.stream()
-            .filter(node ->
-                !leavers.isDeparting(node)
-                    && trust.probation(node).compareTo(PlacementLimits.REBUILD_AFTER) < 0)
+    List<NodeId> staying = up.stream().filter(node -> !leavers.isDeparting(node)).toList();
+    List<NodeId> sound =
+        staying.stream()
+            .filter(node -> trust.probation(node).compareTo(PlacementLimits.REBUILD_AFTER) < 0)
             .toList();
-    return staying.size() >= placement.shards().getFirst().assigned().size()
+    if (sound.size() >= placement.shards().getFirst().assigned().size()
+        && placement.redundancy().isMetBy(sound)) {
+      return sound;
+    }
+    return placement.redundancy().isMetBy(staying)
         ? staying
         : up.stream()
             .filter(node -> !leavers.isRemoved(node) || placement.addresses().containsKey(node))

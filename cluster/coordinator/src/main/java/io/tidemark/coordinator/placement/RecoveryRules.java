@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.placement;
 
+import io.tidemark.protocol.Redundancy;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.types.NodeId;
 import java.util.ArrayList;
@@ -12,10 +13,9 @@ import org.jspecify.annotations.Nullable;
  * counts only for what its node has shown that its disk holds, so an empty or old disk is never
  * promoted, whatever the placement says of it.
  *
- * @param minReplicas how many replicas a commit needs
  * @param isTrusted false for a node that commits should not wait for if they can help it
  */
-record RecoveryRules(int minReplicas, Predicate<NodeId> isTrusted) {
+record RecoveryRules(Redundancy redundancy, Predicate<NodeId> isTrusted) {
   /**
    * Returns the replicas that a new generation starts with, or null if no running node has one.
    *
@@ -46,19 +46,14 @@ record RecoveryRules(int minReplicas, Predicate<NodeId> isTrusted) {
     if (!inSync.contains(leader)) {
       inSync.add(leader);
     }
-    if (inSync.containsAll(assigned) && assigned.size() >= minReplicas) {
+    if (inSync.containsAll(assigned) && redundancy.isMetBy(assigned)) {
       inSync.removeIf(node -> !assigned.contains(node) && !node.equals(leader));
     }
     return new ShardPlacement(leader, assigned, inSync);
   }
 
-  /** Once every shard has had two replicas, no commit is ever made with fewer. */
-  int minReplicasWith(List<ShardPlacement> shards) {
-    return shards.stream().allMatch(shard -> shard.inSync().size() >= 2) ? 2 : minReplicas;
-  }
-
   private List<NodeId> trusted(List<NodeId> valid) {
     List<NodeId> trusted = valid.stream().filter(isTrusted).toList();
-    return trusted.size() < minReplicas ? valid : trusted;
+    return redundancy.isMetBy(trusted) ? trusted : valid;
   }
 }

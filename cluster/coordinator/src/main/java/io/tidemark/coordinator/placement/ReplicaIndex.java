@@ -38,8 +38,9 @@ public final class ReplicaIndex {
     }
     inSyncNodes = List.copyOf(inSync.keySet());
     lacksReplicas =
-        placement.shards().stream()
-            .anyMatch(shard -> shard.inSync().size() < placement.minReplicas());
+        !placement.shards().stream()
+            .map(ShardPlacement::inSync)
+            .allMatch(placement.redundancy()::isMetBy);
   }
 
   long version() {
@@ -65,7 +66,7 @@ public final class ReplicaIndex {
     return inSyncNodes;
   }
 
-  /** Returns whether some shard has too few replicas in sync for a commit. */
+  /** Returns whether some shard has too few replicas in sync, or too few machines, for a commit. */
   public boolean lacksReplicas() {
     return lacksReplicas;
   }

@@ -92,7 +92,11 @@ public final class StallDetector {
 
   /** Returns how long a commit may wait for a message or a replica. */
   public long patienceNanos(Timings timings) {
-    return Math.max(timings.silence().toNanos() << rollbacks, PlacementLimits.OUTLIER * usualNanos);
+    return Math.max(
+        Math.min(
+            timings.silence().toNanos() << rollbacks,
+            PlacementLimits.LONGEST_MESSAGE_PATIENCE.toNanos()),
+        PlacementLimits.OUTLIER * usualNanos);
   }
 
   /**
@@ -122,9 +126,13 @@ public final class StallDetector {
       return Optional.of(new Verdict(atWork, false));
     }
     if (atWork.isEmpty()) {
-      return Math.min(holdup.overdueNanos, clock.nanos() - quietSinceNanos) > patienceNanos
-          ? rollBack(loserOfMessages(holdup.stragglers))
-          : Optional.empty();
+      if (Math.min(holdup.overdueNanos, clock.nanos() - quietSinceNanos) <= patienceNanos) {
+        return Optional.empty();
+      }
+      List<NodeId> culprits = loserOfMessages(holdup.stragglers);
+      // Further doublings would only make a later wait for a worker that hangs last for minutes.
+      rollbacks -= patienceNanos >= PlacementLimits.LONGEST_MESSAGE_PATIENCE.toNanos() ? 1 : 0;
+      return rollBack(culprits);
     }
     long limitNanos = Math.max(patienceNanos, PlacementLimits.WORK_PATIENCE.toNanos() << rollbacks);
     if (holdup.isMinority(atWork)) {

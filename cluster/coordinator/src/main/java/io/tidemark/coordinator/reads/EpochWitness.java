@@ -39,8 +39,9 @@ public final class EpochWitness {
   }
 
   /**
-   * Falls silent, because other coordinators may take over. They do so only once a majority of
-   * these has, so a gateway that has not heard of them can confirm nothing.
+   * Falls silent, because the log cannot be trusted, or other coordinators may take over. They do
+   * so only once a majority of these has, so a gateway that has not heard of them can confirm
+   * nothing.
    */
   public void withdraw() {
     testimony = null;

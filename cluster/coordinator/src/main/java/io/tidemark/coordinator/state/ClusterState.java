@@ -55,6 +55,7 @@ public final class ClusterState {
   private Placements placements;
   private long placementAuthor;
   private Membership membership;
+  private List<NodeId> workersAhead;
   private Rules rules;
 
   /** A snapshot of the log. */
@@ -64,6 +65,7 @@ public final class ClusterState {
       ReadableEpochs.Image history,
       CommitLogRecord.Place placed,
       Membership membership,
+      List<NodeId> workersAhead,
       SortedMap<RelationId, String> stoppedSources,
       SortedMap<RelationId, CommitLogRecord.Submitted> builds,
       SortedMap<NodeId, SortedMap<Long, Receipts>> receipts,
@@ -77,6 +79,7 @@ public final class ClusterState {
     placements = new Placements(image.placed().change());
     placementAuthor = image.placed().author();
     membership = image.membership();
+    workersAhead = image.workersAhead();
     stoppedSources = image.stoppedSources();
     builds = image.builds();
     receipts = image.receipts();
@@ -90,6 +93,7 @@ public final class ClusterState {
             ReadableEpochs.Image.EMPTY,
             new CommitLogRecord.Place(PlacementChange.between(Placement.NONE, Placement.NONE), 0),
             Membership.UNCHANGED,
+            List.of(),
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>(),
@@ -108,6 +112,7 @@ public final class ClusterState {
             history.image(),
             new CommitLogRecord.Place(placements.whole(), placementAuthor),
             membership,
+            workersAhead,
             stoppedSources,
             builds,
             receipts,
@@ -135,6 +140,16 @@ public final class ClusterState {
     return placementAuthor;
   }
 
+  /** Returns those of the last {@link CommitLogRecord.WorkersAhead}. */
+  public List<NodeId> workersAhead() {
+    return workersAhead;
+  }
+
+  /** Returns a copy of why each stopped source has stopped. */
+  public SortedMap<RelationId, String> stoppedSources() {
+    return new TreeMap<>(stoppedSources);
+  }
+
   public @Nullable String whyStopped(RelationId source) {
     return stoppedSources.get(source);
   }
@@ -159,10 +174,12 @@ public final class ClusterState {
         }
       }
       case CommitLogRecord.Place place -> place(place);
+      case CommitLogRecord.WorkersAhead(List<NodeId> workers) -> workersAhead = workers;
       case CommitLogRecord.Adopt adopt -> adopt(adopt.rules(), replies);
       case CommitLogRecord.Restore(RestorePoint origin) -> {
         if (placement().version() == 0) {
           history.startFrom(origin);
+          stoppedSources.putAll(origin.epoch().stoppedSources());
         }
       }
       case CommitLogRecord.Submitted request -> {

@@ -57,6 +57,12 @@ public sealed interface CommitLogRecord {
   /** Starts a cluster from a backup. It is ignored once the cluster has been formed. */
   record Restore(RestorePoint origin) implements CommitLogRecord {}
 
+  /**
+   * Names the workers that know of commits which this log lacks. While there are any, it is neither
+   * served nor extended by anything else.
+   */
+  record WorkersAhead(List<NodeId> workers) implements CommitLogRecord {}
+
   /** A gateway's command. */
   record Submitted(NodeId gateway, RequestId id, Command command) implements CommitLogRecord {}
 

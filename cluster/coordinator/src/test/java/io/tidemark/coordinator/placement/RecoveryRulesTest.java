@@ -2,10 +2,12 @@ package io.tidemark.coordinator.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.Redundancy;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.types.NodeId;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** One shard on Ann, Bob and Cy, led by Ann. Dee is a fourth worker. */
@@ -18,7 +20,9 @@ class RecoveryRulesTest {
   private static final List<NodeId> ALL = List.of(ANN, BOB, CY, DEE);
   private static final ShardPlacement SHARD = new ShardPlacement(ANN, ASSIGNED, ASSIGNED);
 
-  private final RecoveryRules rules = new RecoveryRules(2, _ -> true);
+  private static final Redundancy TWO = new Redundancy(2, 0, new TreeMap<>());
+
+  private final RecoveryRules rules = new RecoveryRules(TWO, _ -> true);
 
   @Test
   void bobReturnsWithAnOldDiskAndIsNotCountedThoughTheLogSaysThatHeIsInSync() {
@@ -38,7 +42,7 @@ class RecoveryRulesTest {
 
   @Test
   void cyIsLeftOutForBeingSlowUnlessCommitsNeedHerReplica() {
-    RecoveryRules withoutCy = new RecoveryRules(2, node -> !node.equals(CY));
+    RecoveryRules withoutCy = new RecoveryRules(TWO, node -> !node.equals(CY));
 
     assertThat(withoutCy.adjust(SHARD, ASSIGNED, _ -> true, true).inSync())
         .containsExactly(ANN, BOB);
@@ -60,8 +64,8 @@ class RecoveryRulesTest {
   void onceEveryShardHasHadTwoReplicasOneIsNeverEnoughAgain() {
     ShardPlacement alone = SHARD.withInSync(List.of(ANN));
 
-    assertThat(new RecoveryRules(1, _ -> true).minReplicasWith(List.of(SHARD, alone))).isOne();
-    assertThat(new RecoveryRules(1, _ -> true).minReplicasWith(List.of(SHARD))).isEqualTo(2);
-    assertThat(rules.minReplicasWith(List.of(alone))).isEqualTo(2);
+    assertThat(Redundancy.NONE.raisedTo(List.of(SHARD, alone)).replicas()).isOne();
+    assertThat(Redundancy.NONE.raisedTo(List.of(SHARD)).replicas()).isEqualTo(2);
+    assertThat(TWO.raisedTo(List.of(alone)).replicas()).isEqualTo(2);
   }
 }

@@ -73,7 +73,7 @@ class FencingTest {
             old.lineage().then(generation, base.epoch()),
             old.members(),
             old.addresses(),
-            old.minReplicas(),
+            old.redundancy(),
             old.shards(),
             old.grid());
     state.apply(new CommitLogRecord.Place(PlacementChange.between(old, next), author));

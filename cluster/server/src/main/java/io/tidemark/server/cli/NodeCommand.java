@@ -1,5 +1,6 @@
 package io.tidemark.server.cli;
 
+import io.tidemark.consensus.restart.Loss;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.server.CommandFailure;
@@ -166,6 +167,14 @@ final class NodeCommand implements Callable<Integer> {
   Set<NodeId> lostCoordinators = Set.of();
 
   @Option(
+      names = "--incident",
+      paramLabel = "N",
+      converter = Positive.class,
+      description =
+          "With --lost-coordinators: this is the cluster's Nth such loss. Once it is over, the option does nothing. Default: ${DEFAULT-VALUE}.")
+  int incident = 1;
+
+  @Option(
       names = "--shards",
       paramLabel = "N",
       converter = Positive.class,
@@ -231,7 +240,7 @@ final class NodeCommand implements Callable<Integer> {
         advertised.toString(),
         sql.resolve(),
         addresses,
-        lostCoordinators,
+        lostCoordinators.isEmpty() ? Loss.NONE : new Loss(lostCoordinators, incident),
         Objects.requireNonNullElse(machine, advertised.host()),
         zone,
         lanes,

@@ -1,5 +1,6 @@
 package io.tidemark.server.local;
 
+import io.tidemark.consensus.restart.Loss;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.server.CommandFailure;
@@ -64,6 +65,11 @@ public record ClusterDescription(
         clusterId, count, basePort, memoryBytes, shards, credentials, layout);
   }
 
+  ClusterDescription withLayout(ClusterLayout other) {
+    return new ClusterDescription(
+        clusterId, nodes, basePort, memoryBytes, shards, credentials, other);
+  }
+
   static int peerPort(int basePort, int index) {
     return basePort + PORTS_PER_NODE * index + 1;
   }
@@ -109,7 +115,7 @@ public record ClusterDescription(
         peerAddress(index),
         new InetSocketAddress(layout.host(), sqlPort(index)),
         coordinators,
-        Set.of(),
+        Loss.NONE,
         Objects.requireNonNullElse(layout.machine(), name.name()),
         layout.zone(),
         Math.ceilDiv(processors, nodes),

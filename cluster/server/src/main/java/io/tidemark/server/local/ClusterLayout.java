@@ -10,8 +10,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where one folder's nodes stand in their cluster. It is fixed when the folder is set up, so that
- * nodes keep their names and roles as others come and go.
+ * Where one folder's nodes stand in their cluster. It is fixed once the cluster has three
+ * coordinators, so that nodes keep their names and roles as others come and go.
  *
  * @param prefix of the nodes' names, which end in their numbers
  * @param machine null if each node stands for a machine of its own
@@ -86,6 +86,24 @@ public record ClusterLayout(
         1,
         hosts.size() * nodes - servers,
         place * nodes - Math.min(place, servers));
+  }
+
+  /** Returns this layout of a small cluster on this machine, once the cluster has so many nodes. */
+  ClusterLayout grownTo(int nodes, int basePort) {
+    if (coordinators.size() > 1 || nodes <= workers) {
+      return this;
+    }
+    ClusterLayout grown = onThisMachine(Math.min(nodes, COORDINATORS), basePort);
+    return new ClusterLayout(
+        host,
+        prefix,
+        machine,
+        zone,
+        grown.coordinators,
+        servers,
+        gateways,
+        grown.workers,
+        workersBefore);
   }
 
   boolean isLarge() {

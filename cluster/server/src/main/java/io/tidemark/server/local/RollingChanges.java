@@ -34,11 +34,35 @@ public final class RollingChanges {
       call(NodeVerb.ADD_NODES, old.nodes(), nodes);
       folder.describe(next);
       folder.startMissingNodes(timeout);
-      if (old.layout().coordinators().size() == 1
-          && old.nodes() < ClusterLayout.COORDINATORS
-          && nodes >= ClusterLayout.COORDINATORS) {
+    }
+    finishGrowth(next);
+  }
+
+  /**
+   * Gives a cluster that began with one coordinator three, as soon as it has the nodes. That is
+   * recorded last, so a command that was interrupted goes on when it is run again. The first node
+   * then finds in its options that an old copy of its disk does not know all of the cluster.
+   */
+  private void finishGrowth(ClusterDescription cluster) throws IOException {
+    ClusterLayout grown = cluster.layout().grownTo(cluster.nodes(), cluster.basePort());
+    if (!grown.equals(cluster.layout())) {
+      if (grown.coordinators().size() > 1 && coordinatorCount() == 1) {
         call(NodeVerb.SET_COORDINATORS, 0, ClusterLayout.COORDINATORS);
       }
+      folder.describe(cluster.withLayout(grown));
+    }
+  }
+
+  private int coordinatorCount() {
+    try (Connection connection = connect(timeout);
+        Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT count(*) FROM tidemark.nodes WHERE roles LIKE '%coordinator%'")) {
+      rows.next();
+      return rows.getInt(1);
+    } catch (SQLException e) {
+      throw new CommandFailure("cannot list the nodes: " + e.getMessage());
     }
   }
 

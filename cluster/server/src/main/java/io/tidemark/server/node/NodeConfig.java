@@ -1,5 +1,6 @@
 package io.tidemark.server.node;
 
+import io.tidemark.consensus.restart.Loss;
 import io.tidemark.protocol.Role;
 import io.tidemark.server.credentials.Credentials;
 import io.tidemark.types.NodeId;
@@ -34,7 +35,7 @@ public record NodeConfig(
     String advertise,
     InetSocketAddress sqlAddress,
     SortedMap<NodeId, String> coordinators,
-    Set<NodeId> lostCoordinators,
+    Loss lostCoordinators,
     String machine,
     String zone,
     int lanes,

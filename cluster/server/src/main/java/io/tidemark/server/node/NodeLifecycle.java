@@ -9,32 +9,21 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
-import io.tidemark.runtime.codec.Codec;
+import io.tidemark.runtime.codec.NoteFile;
 import io.tidemark.runtime.codec.Stored;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A node's place in its cluster, whatever its roles. It follows who the coordinators are, makes the
  * node one when that is wanted, and asks for leave before the node stops.
  */
 public final class NodeLifecycle {
-  private static final Logger LOG = LoggerFactory.getLogger(NodeLifecycle.class);
+
   private static final String FILE = "coordinators";
   private static final int FORMAT = 1;
   private static final Duration CALL = Duration.ofSeconds(5);
@@ -50,6 +39,7 @@ public final class NodeLifecycle {
   private final NodeConfig config;
   private final Loop loop;
   private final long run;
+  private final NoteFile<Saved> file;
   private final CompletableFuture<Void> removed = new CompletableFuture<>();
   private final CompletableFuture<Void> released = new CompletableFuture<>();
   private volatile CoordinatorList roster;
@@ -69,7 +59,8 @@ public final class NodeLifecycle {
     run = platform.newRandom().nextLong();
     roster = CoordinatorList.of(0, config.coordinators());
     config.coordinators().forEach(network::introduce);
-    load().ifPresent(this::adopt);
+    file = new NoteFile<>(platform.disk(), FILE, Saved.class, FORMAT);
+    file.load().map(Saved::roster).ifPresent(this::adopt);
   }
 
   /** Returns the coordinators as this node knows them. Safe from any thread. */
@@ -117,7 +108,7 @@ public final class NodeLifecycle {
         if (next.coordinators().contains(network.self())) {
           becomeCoordinator();
         }
-        save();
+        file.save(new Saved(FORMAT, roster));
       }
       case ToNode.Summons() -> becomeCoordinator();
       case ToNode.Leave leave when leave.run() == run -> {
@@ -176,37 +167,5 @@ public final class NodeLifecycle {
     Stream.concat(roster.coordinators().stream(), config.coordinators().keySet().stream())
         .distinct()
         .forEach(node -> network.send(node, Channel.COORDINATOR, presence));
-  }
-
-  /** The file only saves asking, so a node goes on if it is damaged, but not if it is newer. */
-  private Optional<CoordinatorList> load() {
-    try {
-      return platform.disk().list().contains(FILE)
-          ? Optional.of(parse(platform.disk().readAll(FILE)))
-          : Optional.empty();
-    } catch (UncheckedIOException | IOException e) {
-      LOG.warn("The list of coordinators on this node's disk cannot be read", e);
-      return Optional.empty();
-    }
-  }
-
-  /** The file is compressed for the sake of gzip's checksum. */
-  private static CoordinatorList parse(byte[] file) throws IOException {
-    try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(file))) {
-      return Codec.decodeStored(in.readAllBytes(), Saved.class, FORMAT, "the file \"coordinators\"")
-          .roster();
-    }
-  }
-
-  private void save() {
-    ByteArrayOutputStream file = new ByteArrayOutputStream();
-    try {
-      try (OutputStream out = new GZIPOutputStream(file)) {
-        out.write(Codec.encode(new Saved(FORMAT, roster)));
-      }
-      platform.disk().replace(FILE, file.toByteArray());
-    } catch (UncheckedIOException | IOException e) {
-      LOG.warn("The list of coordinators cannot be saved", e);
-    }
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.Resources;
 import io.tidemark.connectors.kafka.LoopbackBroker;
+import io.tidemark.consensus.restart.Loss;
 import io.tidemark.protocol.Role;
 import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.server.credentials.Credentials;
@@ -28,7 +29,6 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -132,7 +132,7 @@ public final class ScratchCluster implements AutoCloseable {
               address,
               new InetSocketAddress(InetAddress.getLoopbackAddress(), sqlPorts.get(i)),
               coordinators,
-              Set.of(),
+              Loss.NONE,
               name(i).name(),
               "",
               1,

@@ -217,6 +217,9 @@ final class SourcePump {
             ? workerSources.poll(dataflow, epoch.plan.eventBudget() - events, roomAfter(bytes))
             : 0;
     events += live;
+    if (bytes > maxEpochBytes) {
+      epoch.outOfRoom = true;
+    }
     if (live > 0 && epoch.resting) {
       epoch.resting = false;
       context.scope().onControlLoop(context.statusChanged());

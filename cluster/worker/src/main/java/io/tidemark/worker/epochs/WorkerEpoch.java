@@ -32,6 +32,9 @@ final class WorkerEpoch {
    */
   volatile boolean resting;
 
+  /** Lanes set it. */
+  volatile boolean outOfRoom;
+
   long timeMicros;
 
   /** The stage that is running, or else the last one that this node finished. */
@@ -62,6 +65,7 @@ final class WorkerEpoch {
         readings,
         writes == null ? errors : Stream.concat(errors.stream(), writes.locks().stream()).toList(),
         mostEvents,
+        outOfRoom,
         changedBytes,
         writes == null ? List.of() : writes.written());
   }

@@ -353,7 +353,7 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
 
   private TransferPace.Need need(ReplicaProgress replica) {
     ShardPlacement shard = placement.shards().get(replica.shard);
-    if (replica.inSync || shard.inSync().size() < placement.minReplicas()) {
+    if (replica.inSync || !placement.redundancy().isMetBy(shard.inSync())) {
       return TransferPace.Need.URGENT;
     }
     return shard.inSync().size() < shard.assigned().size()

@@ -1,5 +1,6 @@
 package io.tidemark.worker.status;
 
+import io.tidemark.protocol.KnownHistory;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
@@ -51,6 +52,7 @@ public final class StatusReports {
       @Nullable String fault,
       boolean cold,
       Placement placement,
+      @Nullable KnownHistory history,
       List<ToCoordinator.Holding> durable,
       ToCoordinator.Work work) {}
 
@@ -113,6 +115,7 @@ public final class StatusReports {
             now.cold(),
             now.store() == null && now.fault() == null,
             placement.version(),
+            now.history(),
             now.durable(),
             now.work()),
         news);

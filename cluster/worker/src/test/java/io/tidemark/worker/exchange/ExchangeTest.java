@@ -6,6 +6,7 @@ import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.Lineage;
 import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.Redundancy;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.runtime.Channel;
@@ -75,7 +76,7 @@ class ExchangeTest {
               Lineage.NONE,
               nodes.stream().map(node -> new Placement.Member(node, 0, 1)).toList(),
               new TreeMap<>(),
-              1,
+              Redundancy.NONE,
               nodes.stream().map(node -> new ShardPlacement(node, List.of(), List.of())).toList(),
               WorkerGroups.DIRECT.next(
                   seated, seated.size() < 30 && random.nextBoolean() ? 30 : 1));

@@ -45,9 +45,7 @@ public final class LogFile {
     return folder.list().contains(NAME);
   }
 
-  /**
-   * Throws an {@link IllegalStateException} if the file is for other voters or of another format.
-   */
+  /** Throws an {@link IllegalStateException} if the file is of another format. */
   public Contents read() {
     if (!exists()) {
       return new Contents(DiskCondition.EMPTY, first, 0, LogContents.EMPTY);
@@ -57,13 +55,7 @@ public final class LogFile {
       return new Contents(DiskCondition.DAMAGED, first, 0, LogContents.EMPTY);
     }
     Image image = Codec.decodeStored(scan.bodies().getFirst(), Image.class, WHAT);
-    if (image.era().number() == 1 && !image.era().voters().equals(first.voters())) {
-      throw new IllegalStateException(
-          "this cluster was created with the coordinators "
-              + image.era().voters()
-              + ", not "
-              + first.voters());
-    }
+
     int term = image.term();
     var log = new MemoryLog(image.history());
     for (byte[] body : scan.bodies().subList(1, scan.bodies().size())) {

@@ -12,11 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,7 +50,8 @@ public final class RestartGuard {
   private final DiskCondition condition;
   private final Listener listener;
   private final SortedMap<NodeId, DiskCondition> reports = new TreeMap<>();
-  private final SortedSet<NodeId> givenUp = new TreeSet<>();
+  private final Incidents incidents;
+  private final List<NodeId> named;
   private int term;
   private LogContents best;
   private int ticks;
@@ -61,7 +59,16 @@ public final class RestartGuard {
   private String disagreement = "";
   private String lastLogged = "";
 
-  public RestartGuard(Voters voters, Loop loop, LogFile.Contents found, Listener listener) {
+  /** Takes the voters that this node's options name. */
+  public RestartGuard(
+      Voters voters,
+      Loop loop,
+      LogFile.Contents found,
+      List<NodeId> named,
+      Incidents incidents,
+      Listener listener) {
+    this.named = named;
+    this.incidents = incidents;
     this.voters = voters;
     this.loop = loop;
     this.listener = listener;
@@ -88,11 +95,6 @@ public final class RestartGuard {
       }
       default -> {}
     }
-  }
-
-  public void giveUpOn(Set<NodeId> lost) {
-    LOG.warn("On the operator's word, {} gives up on the logs of {}", voters.self(), lost);
-    givenUp.addAll(lost);
   }
 
   public String waitingFor() {
@@ -124,6 +126,7 @@ public final class RestartGuard {
   }
 
   private void take(NodeId from, VoterMessage.Report report) {
+    incidents.learn(report.incidentsOver());
     if (!report.voters().equals(voters.all())) {
       disagreement =
           "; "
@@ -150,11 +153,37 @@ public final class RestartGuard {
 
   private void finishIfAllReported() {
     if (obstacle().isEmpty()) {
-      finish("it has heard from " + reports.keySet());
+      finish(
+          "it has heard from "
+              + reports.keySet()
+              + (givenUp().isEmpty()
+                  ? ""
+                  : ", and on the operator's word gives up on " + givenUp()));
     }
   }
 
+  private List<NodeId> givenUp() {
+    return voters.all().stream().filter(incidents.givenUp()::contains).toList();
+  }
+
+  private String remedy() {
+    List<NodeId> strangers =
+        incidents.givenUp().stream().filter(node -> !voters.all().contains(node)).sorted().toList();
+    return "name them in this node's --lost-coordinators"
+        + (incidents.over() == 0 ? "" : ", with --incident " + (incidents.over() + 1))
+        + (strangers.isEmpty()
+            ? ""
+            : "; %s are not among the coordinators %s".formatted(strangers, voters.all()));
+  }
+
   private Optional<String> obstacle() {
+    if (voters.era().number() == 1 && !voters.all().equals(named)) {
+      // Either the voters have changed since this disk was written, or the options are wrong.
+      return Optional.of(
+          "the coordinators %s to say that they have taken over: its log is that of the coordinators %s. If those have never changed, name them in --coordinators"
+              .formatted(named, voters.all()));
+    }
+    List<NodeId> givenUp = givenUp();
     List<NodeId> needed = voters.all().stream().filter(voter -> !givenUp.contains(voter)).toList();
     List<NodeId> silent = needed.stream().filter(voter -> !reports.containsKey(voter)).toList();
     if (!silent.isEmpty()) {
@@ -163,7 +192,8 @@ public final class RestartGuard {
               + silent
               + ": this one has restarted and cannot tell whether its disk is"
               + " current, and no quorum of the others has vouched for it. Start them, or if they are gone"
-              + " for good, tell this node to proceed without them"
+              + " for good, "
+              + remedy()
               + disagreement);
     }
     List<NodeId> lost =
@@ -173,8 +203,8 @@ public final class RestartGuard {
           "an operator: the coordinators "
               + lost
               + " have an empty or damaged log, so committed"
-              + " records may be lost, or the cluster was never created. Restore their disks, or tell"
-              + " this node to proceed without them");
+              + " records may be lost, or the cluster was never created. Restore their disks, or "
+              + remedy());
     }
     return Optional.empty();
   }

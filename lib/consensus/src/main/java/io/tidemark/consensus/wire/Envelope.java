@@ -12,6 +12,9 @@ public sealed interface Envelope {
   /** Names the sender's era, so that whichever side is behind hears of the later one. */
   record Knock(int era) implements Envelope {}
 
+  /** Names the last loss of voters that the cluster has recovered from. */
+  record Recovered(int incident) implements Envelope {}
+
   /** Answers an envelope of an earlier era. */
   record Moved(Era era) implements Envelope {}
 }

@@ -22,6 +22,7 @@ public sealed interface VoterMessage {
    * The answer to a survey.
    *
    * @param newer the sender's log, if it is newer than the asker's
+   * @param incidentsOver the last loss of voters that the cluster has recovered from
    */
   record Report(
       long run,
@@ -29,7 +30,8 @@ public sealed interface VoterMessage {
       List<NodeId> voters,
       DiskCondition condition,
       int term,
-      @Nullable LogContents newer)
+      @Nullable LogContents newer,
+      int incidentsOver)
       implements VoterMessage {}
 
   /** From a restarted voter: asks the leader to commit a record that names this run. */

@@ -7,15 +7,18 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /** The voters of one era, as one run of one of them reaches them. */
 public final class Voters {
   private final Era era;
   private final Network network;
   private final long run;
+  private final IntSupplier incidentsOver;
   private boolean left;
 
-  public Voters(Era era, Network network, long run) {
+  public Voters(Era era, Network network, long run, IntSupplier incidentsOver) {
+    this.incidentsOver = incidentsOver;
     this.era = era;
     this.network = network;
     this.run = run;
@@ -69,6 +72,9 @@ public final class Voters {
       int term,
       LogContents history) {
     LogContents newer = history.end().isAfter(survey.end()) ? history : null;
-    send(to, new VoterMessage.Report(survey.run(), survey.round(), all(), condition, term, newer));
+    send(
+        to,
+        new VoterMessage.Report(
+            survey.run(), survey.round(), all(), condition, term, newer, incidentsOver.getAsInt()));
   }
 }

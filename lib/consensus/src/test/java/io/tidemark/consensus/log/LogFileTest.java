@@ -55,9 +55,9 @@ class LogFileTest {
   }
 
   @Test
-  void refusesTheLogOfOtherVoters() {
-    assertThatThrownBy(() -> new LogFile(disk.root(), List.of(new NodeId("b"))).read())
-        .hasMessage("this cluster was created with the coordinators [a], not [b]");
+  void theVotersOnTheDiskCountAndNotThoseThatItIsOpenedWith() {
+    assertThat(new LogFile(disk.root(), List.of(new NodeId("b"))).read().era().voters())
+        .isEqualTo(VOTERS);
   }
 
   @Test

@@ -25,6 +25,11 @@ final class NodeShard implements Shard {
   }
 
   @Override
+  public Stamp horizon() {
+    return replica.state.recentEpochs().getFirst().stamp();
+  }
+
+  @Override
   public ShardWriter writer() {
     return replica.state.writer();
   }

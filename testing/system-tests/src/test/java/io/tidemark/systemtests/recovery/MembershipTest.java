@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.LocalCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -60,6 +61,22 @@ class MembershipTest {
       cluster.restart();
       assertThat(query(cluster, 1, "SELECT n FROM counter"))
           .containsExactly(increments.get().toString());
+    }
+  }
+
+  @Test
+  void aGrowthThatWasInterruptedIsFinishedByTheNextCommand() throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(dir, LocalCluster.Options.SMALL.withNodes(1))) {
+      // This is all that the command has done while it waits for the new nodes.
+      Path description = dir.resolve("cluster.json");
+      Files.writeString(
+          description, Files.readString(description).replace("\"nodes\" : 1", "\"nodes\" : 3"));
+
+      cluster.resize(3);
+
+      assertThat(
+              query(cluster, 0, "SELECT name FROM tidemark.nodes WHERE roles LIKE 'coordinator%'"))
+          .hasSize(3);
     }
   }
 

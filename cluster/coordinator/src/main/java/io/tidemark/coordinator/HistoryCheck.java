@@ -1,0 +1,108 @@
+package io.tidemark.coordinator;
+
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.protocol.KnownHistory;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.ShardPlacement;
+import io.tidemark.types.NodeId;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Compares the log with what the workers know. Coordinators vouch only for each other, so without
+ * this a sole coordinator with an old disk, or a majority of them, would serve an earlier epoch and
+ * commit others in the place of those that it has lost.
+ */
+final class HistoryCheck {
+  private final NodeId self;
+  private final WorkerHeartbeats workers;
+  private final int startingWorkers;
+  private boolean vouchedFor;
+
+  /** Takes the number of workers that this node's options say the cluster has. */
+  HistoryCheck(NodeId self, WorkerHeartbeats workers, int startingWorkers) {
+    this.self = self;
+    this.workers = workers;
+    this.startingWorkers = startingWorkers;
+  }
+
+  boolean isVouchedFor() {
+    return vouchedFor;
+  }
+
+  /** Returns why this state must be neither served nor extended, or an empty string. */
+  String obstacle(ClusterState state, int voters) {
+    if (!state.workersAhead().isEmpty()) {
+      return "an operator: the workers %s have seen commits that the coordinators' log lacks, so the log is from an old disk. Put the coordinators' current disks back, or give up those commits by starting these workers on empty folders"
+          .formatted(state.workersAhead());
+    }
+    if (vouchedFor || state.placement().version() == 0) {
+      return "";
+    }
+    Set<NodeId> agreeing =
+        workers.known().stream()
+            .filter(node -> knows(node, known -> includes(state, known)))
+            .collect(Collectors.toSet());
+    vouchedFor = voters > 1 ? !agreeing.isEmpty() : suffice(agreeing, state.placement());
+    return vouchedFor
+        ? ""
+        : "the workers to confirm that its log is current; %s have. Start the others, or for one that is gone for good, a node of its name on an empty folder"
+            .formatted(agreeing.isEmpty() ? "none" : agreeing.stream().sorted().toList());
+  }
+
+  /** Returns whether this worker has just shown that it belongs among those ahead, or no more. */
+  boolean hasNews(ClusterState state, NodeId worker) {
+    return isAhead(state, worker) != state.workersAhead().contains(worker);
+  }
+
+  /**
+   * Returns the workers that know more than the log. Only a leader can tell, since a follower
+   * always trails, and only once a record that it appends afterwards has committed.
+   */
+  List<NodeId> ahead(ClusterState state) {
+    return Stream.concat(state.workersAhead().stream(), workers.known().stream())
+        .distinct()
+        .filter(worker -> isAhead(state, worker))
+        .sorted()
+        .toList();
+  }
+
+  /** A worker knows less after a restart, so it counts as ahead until its folder is emptied. */
+  private boolean isAhead(ClusterState state, NodeId worker) {
+    return state.workersAhead().contains(worker)
+        ? !knows(worker, KnownHistory.NONE::equals)
+        : knows(worker, known -> !includes(state, known));
+  }
+
+  private boolean knows(NodeId worker, Predicate<KnownHistory> test) {
+    KnownHistory known = workers.known().contains(worker) ? workers.status(worker).history() : null;
+    return known != null && test.test(known);
+  }
+
+  private static boolean includes(ClusterState state, KnownHistory known) {
+    Placement placement = state.placement();
+    // A worker that was filled from a backup has an epoch before the cluster has.
+    return placement.follows(known)
+        && (placement.version() == 0
+            || known.committed().epoch() <= state.history().latest().epoch());
+  }
+
+  /**
+   * Returns whether one of these would know of any later commit, because some shard cannot commit
+   * without them. This node's own worker has the same disk as the log, and so proves nothing.
+   */
+  private boolean suffice(Set<NodeId> agreeing, Placement placement) {
+    if (placement.redundancy().replicas() == 1) {
+      return agreeing.size() >= Math.min(2, startingWorkers);
+    }
+    return placement.shards().stream()
+        .map(ShardPlacement::holders)
+        .map(holders ->
+            holders.stream().filter(node -> node.equals(self) || !agreeing.contains(node)).toList())
+        .anyMatch(others -> !placement.redundancy().isMetBy(others));
+  }
+}

@@ -1,0 +1,39 @@
+package io.tidemark.protocol;
+
+import io.tidemark.types.Stamp;
+
+/**
+ * What a worker knows the coordinators' log to have recorded. A log that lacks any of it is an old
+ * copy, or goes on from one.
+ *
+ * @param generation the newest that the worker has entered
+ * @param generationId as in {@link Lineage#ids}
+ * @param committed an epoch that had committed when its generation ended, or has by now
+ */
+public record KnownHistory(long generation, long generationId, Stamp committed) {
+  /** What a worker with an empty folder knows. */
+  public static final KnownHistory NONE = new KnownHistory(0, Lineage.NO_ID, Stamp.ORIGIN);
+
+  /** Adds that a generation has begun. */
+  public KnownHistory entering(long number, long id) {
+    return number > generation ? new KnownHistory(number, id, committed) : this;
+  }
+
+  /** Adds that an epoch has committed. */
+  public KnownHistory committing(Stamp stamp) {
+    return stamp.epoch() > committed.epoch()
+        ? new KnownHistory(generation, generationId, stamp)
+        : this;
+  }
+
+  /** Adds what follows from an epoch having been sealed. */
+  public KnownHistory sealing(Stamp head) {
+    return entering(head.generation(), Lineage.NO_ID)
+        .committing(new Stamp(head.generation(), head.epoch() - Timings.EPOCHS_IN_FLIGHT));
+  }
+
+  @Override
+  public String toString() {
+    return "generation %d and the commit of epoch %d".formatted(generation, committed.epoch());
+  }
+}

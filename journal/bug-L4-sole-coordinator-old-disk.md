@@ -1,0 +1,28 @@
+# L4: a sole coordinator with an old disk turned epochs back
+
+**Found by.** The review of release 0.2.0, by a model that read the code and tried what it found.
+
+**How it showed.** In a cluster of two nodes, or one grown from one node, the first node returned with an old copy of its folder. It served
+1 of 21 rows and confirmed a new write, and the node with the good data halted.
+
+**Cause.** Coordinators vouched only for each other, so a sole one vouched for itself.
+
+**Fix.** Each worker reports a `KnownHistory`: the newest generation that it entered, and an epoch that it knows to be committed.
+`HistoryCheck` keeps a coordinator from answering or leading until workers have agreed with its log. A sole coordinator needs enough of them
+that some shard could not have committed without one, not counting its own. A leader that hears a worker ahead of its log records that, and
+all coordinators stop serving ([L5](bug-L5-mixed-histories.md)). Where the old disk knows of no other node, the options do: `cluster up`
+rewrites them when a cluster grows, a log of the first era waits if `--coordinators` names others, and a log with one worker waits for a
+second if `--workers` is higher.
+
+**Test.** `OldDisksTest`, and `RestartRuleTest.aSoleVoterWithAnOldDiskWaitsForTheVotersThatItsOptionsName`.
+
+**Tried in vain.** I expected the store to keep the last committed epoch, but it keeps only its horizon. A restarted worker therefore knows
+the later of that and of its head less three, since no more epochs are ever in flight.
+
+**What is left.** Two cases cannot be told from an ordinary restart by any disk that is heard. One is a copy that is at most three epochs
+old, where all other workers restarted too: a crash before those commits leaves the same bytes. Closing that takes a second fsync on the
+workers before each confirmation, or three coordinators. The other is a node whose disk and options both predate the growth, until another
+node first reaches it.
+
+**Cost.** A sole coordinator that restarts serves nothing until the other workers are back, if only with empty folders. Any other waits for
+one worker. A worker writes one more small file for each generation.

@@ -1,0 +1,97 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.fakes.SimulatedDisk;
+import io.tidemark.simulation.SimulatedCluster.Shape;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Coordinators that return with old disks, where no other coordinator can tell. */
+class OldDisksTest {
+  private final Payments pair = new Payments(Shape.small(2).withCoordinators(1));
+
+  @Test
+  void aSoleCoordinatorWithAnOldDiskServesNothingUntilItsOwnIsBack() {
+    assertThat(pair.pay(0, 1)).isTrue();
+    SimulatedDisk.Image old = pair.disk(0).copy();
+    assertThat(pair.pay(0, 1)).isTrue();
+    pair.kill(0);
+    SimulatedDisk.Image current = pair.disk(0).copy();
+
+    pair.disk(0).restore(old);
+    pair.start(0);
+
+    assertThat(pair.count(0)).isEmpty();
+    assertThat(pair.pay(0, 1)).isFalse();
+
+    // The worker forgets the last commits in a restart, and the log must not.
+    pair.kill(0, 1);
+    pair.start(0, 1);
+    assertThat(pair.count(0)).isEmpty();
+
+    pair.kill(0);
+    pair.disk(0).restore(current);
+    pair.start(0);
+    assertThat(pair.count(0)).contains(2);
+    assertThat(pair.pay(1, 1)).isTrue();
+  }
+
+  @Test
+  void aSoleCoordinatorWaitsForTheWorkerThatWouldKnowOfLaterCommits() {
+    assertThat(pair.pay(0, 1)).isTrue();
+    SimulatedDisk.Image old = pair.disk(0).copy();
+    assertThat(pair.pay(0, 10)).isTrue();
+    pair.kill(0, 1);
+    pair.disk(0).restore(old);
+
+    pair.start(0);
+    assertThat(pair.count(0)).isEmpty();
+    pair.start(1);
+    assertThat(pair.count(0)).isEmpty();
+    assertThat(pair.count(1)).isEmpty();
+  }
+
+  @Test
+  void aSoleCoordinatorGoesOnOnceALostWorkerIsBackWithAnEmptyDisk() {
+    assertThat(pair.pay(0, 3)).isTrue();
+    pair.kill(0, 1);
+    pair.disk(1).wipe();
+    pair.start(0, 1);
+
+    assertThat(pair.count(0)).contains(3);
+    assertThat(pair.pay(0, 1)).isTrue();
+  }
+
+  @Test
+  void aHistoryThatWentOnFromOldDisksStopsWhenAWorkerOfTheLostOneReturns() {
+    Payments four = new Payments(Shape.small(4));
+    assertThat(four.pay(0, 1)).isTrue();
+    four.kill(0, 1, 2, 3);
+    List<SimulatedDisk.Image> old =
+        IntStream.range(0, 3).mapToObj(n -> four.disk(n).copy()).toList();
+    four.start(0, 1, 2, 3);
+    assertThat(four.count(0)).contains(1);
+    assertThat(four.pay(0, 5)).isTrue();
+    four.kill(0, 1, 2, 3);
+    IntStream.range(0, 3).forEach(n -> four.disk(n).restore(old.get(n)));
+
+    // The other history gets as many generations as the lost one, and more epochs.
+    four.start(0, 1, 2);
+    assertThat(four.count(0)).contains(1);
+    assertThat(four.pay(0, 50)).isTrue();
+    four.start(3);
+    four.simulation.runFor(Duration.ofSeconds(2));
+
+    IntStream.range(0, 4).forEach(n -> assertThat(four.count(n)).isEmpty());
+    four.kill(3);
+    assertThat(four.count(0)).isEmpty();
+
+    four.disk(3).wipe();
+    four.start(3);
+    assertThat(four.count(3)).contains(51);
+    assertThat(four.pay(3, 1)).isTrue();
+  }
+}

@@ -1,0 +1,108 @@
+package io.tidemark.simulation;
+
+import io.tidemark.fakes.SimulatedDisk;
+import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.fakes.Simulation;
+import io.tidemark.protocol.NodeVerb;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A cluster with one table, for tests that stage their faults step by step. Nodes go by number. */
+final class Payments {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  final Simulation simulation = new Simulation(1);
+  final SimulatedCluster cluster;
+
+  Payments(SimulatedCluster.Shape shape) {
+    cluster = new SimulatedCluster(simulation, shape, Map.of());
+    simulation.runFor(Duration.ofSeconds(2));
+    outcome(session(0).define("CREATE TABLE payments (id BIGINT)"));
+  }
+
+  /** Returns whether all of so many inserts are confirmed. */
+  boolean pay(int gateway, int times) {
+    for (int i = 0; i < times; i++) {
+      if (outcome(session(gateway).write("INSERT INTO payments VALUES ($1)", i)).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the number of rows, or nothing if the gateway gives no answer in several tries. */
+  Optional<Integer> count(int gateway) {
+    Session session = session(gateway);
+    Optional<List<String>> rows = Optional.empty();
+    for (int attempt = 0; attempt < 5 && rows.isEmpty(); attempt++) {
+      rows =
+          outcome(
+              session
+                  .latest()
+                  .thenCompose(snapshot -> session.query("SELECT id FROM payments", snapshot)));
+    }
+    return rows.map(List::size);
+  }
+
+  /** Gives a command, and waits a while for its outcome. */
+  CompletableFuture<?> administer(NodeVerb verb, int... numbers) {
+    CompletableFuture<?> done = order(verb, numbers);
+    outcome(done);
+    return done;
+  }
+
+  CompletableFuture<?> order(NodeVerb verb, int... numbers) {
+    return session(0)
+        .cluster()
+        .administer(verb.name(), nodes(numbers).stream().map(SimulatedNode::id).toList());
+  }
+
+  /** Returns the nodes that a condition on {@code tidemark.nodes} picks. */
+  int[] nodesWhere(String condition) {
+    Session session = session(0);
+    return outcome(
+            session
+                .latest()
+                .thenCompose(snapshot ->
+                    session.query("SELECT name FROM tidemark.nodes WHERE " + condition, snapshot)))
+        .orElseThrow()
+        .stream()
+        .mapToInt(name -> Integer.parseInt(name.substring(1)))
+        .toArray();
+  }
+
+  SimulatedNode node(int number) {
+    return simulation.node(new NodeId("n" + number));
+  }
+
+  void kill(int... numbers) {
+    nodes(numbers).forEach(SimulatedNode::kill);
+  }
+
+  void start(int... numbers) {
+    nodes(numbers).forEach(SimulatedNode::start);
+    simulation.runFor(Duration.ofMillis(10));
+  }
+
+  SimulatedDisk disk(int number) {
+    return node(number).disk();
+  }
+
+  Session session(int gateway) {
+    return cluster.sessionOn(node(gateway));
+  }
+
+  <T> Optional<T> outcome(CompletableFuture<T> operation) {
+    simulation.runUntil(operation::isDone, PATIENCE);
+    return Optional.ofNullable(operation.exceptionally(_ -> null).getNow(null));
+  }
+
+  private List<SimulatedNode> nodes(int... numbers) {
+    return Arrays.stream(numbers).mapToObj(this::node).toList();
+  }
+}

@@ -1,0 +1,89 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.consensus.ReplicatedLogs;
+import io.tidemark.coordinator.RestorePointFile;
+import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.fakes.Simulation;
+import io.tidemark.protocol.RestorePoint;
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.storage.node.BulkLoader;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a cluster takes from a backup besides rows. */
+class RestoreTest {
+  private final Simulation simulation = new Simulation(1);
+  private final Bank bank = new Bank();
+  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, bank.logs);
+
+  RestoreTest() {
+    simulation.runFor(Duration.ofSeconds(2));
+    Bank.SCHEMA.subList(0, 3).forEach(sql -> await(session().define(sql)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void oneCoordinatorWithTheBackupIsEnoughWhoeverLeads(int filled) {
+    restore(backup(), filled);
+
+    assertThat(query("SELECT name FROM tidemark.sources")).containsExactly("cheques", "wires");
+  }
+
+  @Test
+  void aStoppedSourceStaysStoppedAlthoughNothingShowsWhyAnyMore() {
+    EventLog cheques = bank.logs.get("cheques");
+    cheques.setIdentity("another");
+    simulation.runFor(Duration.ofSeconds(10));
+    RestorePoint origin = backup();
+    cheques.setIdentity(EventLog.IDENTITY);
+
+    restore(origin, 0, 1, 2);
+
+    assertThat(query("SELECT name, state FROM tidemark.sources"))
+        .containsExactly("cheques stopped", "wires running");
+  }
+
+  private RestorePoint backup() {
+    return Codec.decode(await(session().latest()).origin(), RestorePoint.class).restored();
+  }
+
+  /** Starts the cluster anew, with the backup on these nodes. Its views have no rows. */
+  private void restore(RestorePoint origin, int... filled) {
+    List<SimulatedNode> nodes = simulation.nodes();
+    nodes.forEach(SimulatedNode::kill);
+    simulation.runFor(Duration.ofSeconds(1));
+    for (SimulatedNode node : nodes) {
+      node.disk().wipe();
+      ReplicatedLogs.create(node.disk().root(), nodes.stream().map(SimulatedNode::id).toList());
+    }
+    for (int number : filled) {
+      RestorePointFile.write(nodes.get(number).disk().root(), origin);
+      BulkLoader loader = new BulkLoader(nodes.get(number).disk().root());
+      for (int shard = 0; shard < origin.shards(); shard++) {
+        loader.load(shard, origin.epoch().stamp(), _ -> {});
+      }
+      loader.finish();
+    }
+    nodes.forEach(SimulatedNode::start);
+    simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  private List<String> query(String sql) {
+    return await(session().latest().thenCompose(snapshot -> session().query(sql, snapshot)));
+  }
+
+  private <T> T await(CompletableFuture<T> operation) {
+    simulation.await("a statement", Duration.ofSeconds(30), operation::isDone);
+    return operation.join();
+  }
+
+  private Session session() {
+    return cluster.sessionOn(simulation.nodes().getFirst());
+  }
+}
