@@ -46,10 +46,13 @@ final class OffsetWait {
     Relation.Source read = epoch.source(source);
     SourceProgress before = first.sources().get(read.id());
     SourceProgress now = requireNonNull(epoch.sources().get(read.id()));
+    // By the leader's clock alone, since this node's may be wrong.
+    long behindMillis = epoch.committed().wallMillis() - now.completeMillis();
     if (before == null
         || !Arrays.equals(before.offsets(), now.offsets())
+        || now.completeMillis() > before.completeMillis()
         || read.paused()
-        || epoch.staleness(read.id()).compareTo(LEVEL) <= 0) {
+        || behindMillis <= LEVEL.toMillis()) {
       return true;
     }
     if (epoch.heardNanos() - first.heardNanos() > Visibility.PATIENCE_NANOS) {

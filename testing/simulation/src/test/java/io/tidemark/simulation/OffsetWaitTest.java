@@ -30,6 +30,8 @@ class OffsetWaitTest {
     assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompletedExceptionally();
 
     log.setReachable(true);
+    simulation.nodes().getFirst().jumpWallClock(Duration.ofHours(1));
+    simulation.nodes().get(1).jumpWallClock(Duration.ofHours(-1));
     simulation.runFor(Duration.ofSeconds(30));
     CompletableFuture<Void> wait = session.cluster().waitForOffset(source, 0, 0);
     simulation.runFor(Duration.ofSeconds(1));
