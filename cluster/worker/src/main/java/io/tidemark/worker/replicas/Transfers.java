@@ -1,5 +1,6 @@
 package io.tidemark.worker.replicas;
 
+import io.tidemark.storage.StorageFailure;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.runtime.Channel;
@@ -155,7 +156,10 @@ public final class Transfers {
       if (bytes == null) {
         endSending(transfer);
       }
-    } catch (EpochGone e) {
+    } catch (EpochGone | StorageFailure e) {
+      // Damaged files are no reason to close the store: what it has in memory may be the only sound
+      // copy, from which it writes them again. A disk that fails writes shows at the next sync.
+      LOG.warn("A transfer to {} is given up: {}", to, e.getMessage());
       endSending(transfer);
       send(to, new Refused(transfer));
     }
