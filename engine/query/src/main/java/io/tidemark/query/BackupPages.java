@@ -59,17 +59,21 @@ public final class BackupPages {
     byte[] after = position.readOptionalBytes();
     BytesVector keys = new BytesVector();
     BytesVector values = new BytesVector();
+    BytesVector someKeys = new BytesVector();
+    BytesVector someValues = new BytesVector();
     long bytes = 0;
-    int scanned;
+    boolean more;
     do {
-      scanned = shard.scan(table, KeyRange.ALL, after, ROWS_PER_SCAN, keys, values);
-      for (int row = keys.size - scanned; row < keys.size; row++) {
-        bytes += 2 + keys.lengths[row] + values.lengths[row];
+      more = shard.scanPage(table, KeyRange.ALL, after, ROWS_PER_SCAN, someKeys, someValues);
+      for (int row = 0; row < someKeys.size; row++) {
+        keys.addFrom(someKeys, row);
+        values.addFrom(someValues, row);
+        bytes += 2 + someKeys.lengths[row] + someValues.lengths[row];
       }
-      after = scanned == 0 ? after : keys.bytes(keys.size - 1);
-    } while (scanned == ROWS_PER_SCAN && bytes < PAGE_BYTES);
+      after = someKeys.size == 0 ? after : keys.bytes(keys.size - 1);
+    } while (more && bytes < PAGE_BYTES);
     byte[] next =
-        scanned == ROWS_PER_SCAN
+        more
             ? position(table, after)
             : shard.tables().stream()
                 .filter(other -> ORDER.compare(other, table) > 0)

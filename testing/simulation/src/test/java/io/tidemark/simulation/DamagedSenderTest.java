@@ -1,11 +1,12 @@
 package io.tidemark.simulation;
 
-import io.tidemark.fakes.Simulation;
-import io.tidemark.fakes.SimulatedNode;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.fakes.Simulation;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 class DamagedSenderTest {
   private final Simulation simulation = new Simulation(1);

@@ -1,6 +1,5 @@
 package io.tidemark.worker.replicas;
 
-import io.tidemark.storage.StorageFailure;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.runtime.Channel;
@@ -8,6 +7,7 @@ import io.tidemark.runtime.Loop;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.NoRoom;
 import io.tidemark.storage.Shard;
+import io.tidemark.storage.StorageFailure;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import io.tidemark.worker.context.WorkerContext;

@@ -1,6 +1,8 @@
 package io.tidemark.storage.format;
 
+import io.tidemark.runtime.Disk;
 import io.tidemark.storage.StorageFailure;
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
@@ -21,6 +23,9 @@ public enum Frame {
 
   static final int PREFIX_BYTES = Long.BYTES;
   public static final int HEADER_BYTES = PREFIX_BYTES + 2;
+
+  private static final int UNCHECKED_BYTES = 4 << 20;
+  private static final int CHECK_BYTES = 256 << 10;
 
   private final byte kind;
   private final byte version;
@@ -78,6 +83,30 @@ public enum Frame {
     return (int) NativeWords.read(data, start);
   }
 
+  /**
+   * Checks a long frame where it lies. Its length may be damaged, and room for that much could be
+   * more than the heap has.
+   *
+   * @throws StorageFailure if it is long and damaged
+   */
+  public static void checkIfLong(Disk.File file, long start, int length) {
+    if (length <= UNCHECKED_BYTES) {
+      return;
+    }
+    ByteBuffer buffer = ByteBuffer.allocate(CHECK_BYTES);
+    file.read(start, buffer.limit(PREFIX_BYTES));
+    long prefix = NativeWords.read(buffer.array(), 0);
+    CRC32C checksum = new CRC32C();
+    for (long at = PREFIX_BYTES; at < length; at += CHECK_BYTES) {
+      int bytes = (int) Math.min(CHECK_BYTES, length - at);
+      file.read(start + at, buffer.clear().limit(bytes));
+      checksum.update(buffer.array(), 0, bytes);
+    }
+    if (prefix != prefix(checksum, length)) {
+      throw new StorageFailure("a frame fails its checksum", null);
+    }
+  }
+
   private static boolean isSound(byte[] data, int start, int end) {
     return end - start >= HEADER_BYTES && NativeWords.read(data, start) == prefix(data, start, end);
   }
@@ -85,6 +114,10 @@ public enum Frame {
   private static long prefix(byte[] data, int start, int end) {
     CRC32C checksum = new CRC32C();
     checksum.update(data, start + PREFIX_BYTES, end - start - PREFIX_BYTES);
-    return checksum.getValue() << Integer.SIZE | (end - start);
+    return prefix(checksum, end - start);
+  }
+
+  private static long prefix(CRC32C checksum, int length) {
+    return checksum.getValue() << Integer.SIZE | length;
   }
 }

@@ -69,6 +69,7 @@ public final class FrameFile implements AutoCloseable {
       throw new StorageFailure("%s has no whole frame at byte %d".formatted(name, start), null);
     }
     if (start < windowStart || start + length > windowStart + window.length) {
+      Frame.checkIfLong(file, start, length);
       int bytes = (int) Math.min(Math.max(length, readAhead), size - start);
       window = bytes == window.length ? window : new byte[bytes];
       windowStart = start;

@@ -1,9 +1,13 @@
 package io.tidemark.storage.memory;
 
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
-/** Words off the heap that never change. Small blocks hold them, so no size wastes much. */
+/**
+ * Words off the heap that never change once they are shared. Small blocks hold them, so no size
+ * wastes much.
+ */
 public final class WordArray {
   private static final int BLOCK_BITS = 10;
   private static final int BLOCK_WORDS = 1 << BLOCK_BITS;
@@ -13,13 +17,21 @@ public final class WordArray {
   private final int length;
 
   public WordArray(Memory memory, long[] words) {
+    this(memory, words.length, i -> words[i]);
+  }
+
+  public WordArray(Memory memory, int length, IntToLongFunction words) {
     this.memory = memory;
-    this.length = words.length;
+    this.length = length;
     this.blocks = new long[Math.ceilDiv(length, BLOCK_WORDS)];
     Arrays.setAll(blocks, block -> memory.allocate(blockBytes(block)));
     for (int i = 0; i < length; i++) {
-      Native.putLong(addressOf(i), words[i]);
+      set(i, words.applyAsLong(i));
     }
+  }
+
+  public void set(int index, long word) {
+    Native.putLong(addressOf(index), word);
   }
 
   public long get(int index) {

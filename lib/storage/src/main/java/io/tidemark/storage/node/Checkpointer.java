@@ -42,7 +42,7 @@ final class Checkpointer {
   void write(StoredReplica replica, Checkpoint.Reason reason, Runnable whileFrozen) {
     files.attempt(() -> {
       List<Long> created = new ArrayList<>();
-      try (Checkpoint checkpoint = replica.state.freeze(reason)) {
+      try (Checkpoint checkpoint = replica.state.freeze(reason, files::hasRoomFor)) {
         if (checkpoint.isWhole()) {
           replica.needsRewrite = false;
           replica.rewrittenAtCollections = replica.state.size().collections();

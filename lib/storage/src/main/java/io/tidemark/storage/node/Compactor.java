@@ -3,6 +3,7 @@ package io.tidemark.storage.node;
 import io.tidemark.runtime.Loop;
 import io.tidemark.storage.file.LogReader;
 import io.tidemark.storage.shard.Checkpoint;
+import io.tidemark.storage.shard.DiskRoom;
 import io.tidemark.storage.shard.Size;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,7 @@ final class Compactor {
   private static final long MAX_LOG_FILE_BYTES = 64 << 20;
 
   private final NodeFiles files;
+  private final DiskRoom room;
   private final Checkpointer checkpointer;
   private final Loop loop;
   private final Supplier<List<StoredReplica>> replicas;
@@ -48,6 +50,7 @@ final class Compactor {
       Supplier<List<StoredReplica>> replicas,
       LogAllowance logAllowance) {
     this.files = files;
+    this.room = files::hasRoomFor;
     this.checkpointer = checkpointer;
     this.loop = loop;
     this.replicas = replicas;
@@ -96,7 +99,7 @@ final class Compactor {
   private void compact() {
     List<StoredReplica> all = replicas.get();
     long logged = loggedBytes();
-    long allowance = logAllowance.bytes(all, logged, files.measureFreeBytes());
+    long allowance = logAllowance.bytes(all, logged, files.measureFreeBytes(), files.log.bytes());
     limitLogFiles(allowance);
     long step = Math.max(1, allowance / Math.max(1, all.size()));
     pacedUpTo = Math.max(pacedUpTo, logged - allowance);
@@ -125,7 +128,7 @@ final class Compactor {
 
   /** A checkpoint frees the log only up to the horizon, so it is no use while that stands still. */
   private boolean isDue(StoredReplica replica, boolean isItsTurn, long allowance) {
-    if (replica.needsRewrite || replica.state.needsArchive()) {
+    if (rewrites(replica) || replica.state.needsArchive()) {
       return true;
     }
     long heldBytes = files.log.end() - replica.neededFrom;
@@ -141,9 +144,17 @@ final class Compactor {
 
   /** A write that fails would take the store out of service, and with it the commit of a DROP. */
   private boolean fits(StoredReplica replica) {
+    return fitsWhole(replica)
+        || (replica.state.isSpilled() && room.fitsRows(replica.state.unsavedBytes(), 0));
+  }
+
+  private boolean fitsWhole(StoredReplica replica) {
     Size size = replica.state.size();
-    long dataBytes = size.liveBytes() + size.pinnedBytes();
-    return files.hasRoomFor(dataBytes + dataBytes / 4, replica.state.stack().fileBytes());
+    return room.fitsRows(size.liveBytes() + size.pinnedBytes(), replica.state.stack().fileBytes());
+  }
+
+  private boolean rewrites(StoredReplica replica) {
+    return replica.needsRewrite && fitsWhole(replica);
   }
 
   private boolean isStuck(StoredReplica replica, long allowance) {
@@ -152,7 +163,7 @@ final class Compactor {
 
   private void checkpoint(StoredReplica replica, long allowance) {
     Checkpoint.Reason reason =
-        replica.needsRewrite ? Checkpoint.Reason.REWRITE : Checkpoint.Reason.TRIM_LOG;
+        rewrites(replica) ? Checkpoint.Reason.REWRITE : Checkpoint.Reason.TRIM_LOG;
     Runnable relogIfStuck =
         () -> {
           if (isStuck(replica, allowance)) {

@@ -92,7 +92,11 @@ final class Importer implements Shard.Import {
   private void replaceReplica() {
     store.replace(
         target,
-        Spiller.open(target.replica.shard, store.budget, files.openStack(segments.reversed())));
+        Spiller.open(
+            target.replica.shard,
+            store.budget,
+            files::hasRoomFor,
+            files.openStack(segments.reversed())));
     segments.clear();
     store.evictor.keepUp();
   }

@@ -41,7 +41,7 @@ final class LogAllowance {
     return limits.minLogBytes();
   }
 
-  long bytes(List<StoredReplica> replicas, long loggedBytes, long freeDiskBytes) {
+  long bytes(List<StoredReplica> replicas, long loggedBytes, long freeDiskBytes, long logBytes) {
     long recent = recentBytes(loggedBytes);
     // The log outlasts its allowance by the seconds that the horizon and the compactor trail.
     long lag = 2 * least() + recent / LAGS_PER_BURST;
@@ -50,8 +50,10 @@ final class LogAllowance {
         Math.min(
             expected, Math.min(limits.burstLogBytes(), freeDiskBytes / FREE_BYTES_PER_BURST_BYTE));
     // A restart replays the log, and with more of it than memory would spill all over again.
-    return Math.max(
-        Math.max(least(), burst), Math.min(roomBeside(replicas, lag), limits.memoryBytes()));
+    long beside = Math.min(roomBeside(replicas, lag), limits.memoryBytes());
+    // The checkpoints that trim the log need room too.
+    long affordable = (freeDiskBytes + logBytes) / FREE_BYTES_PER_BURST_BYTE;
+    return Math.max(Math.max(least(), burst), Math.min(beside, affordable));
   }
 
   private static long roomBeside(List<StoredReplica> replicas, long lag) {

@@ -77,7 +77,7 @@ final class Restart {
     StoredReplica replica =
         new StoredReplica(
             base,
-            Spiller.open(base.shard(), store.budget, stack.retain()),
+            Spiller.open(base.shard(), store.budget, files::hasRoomFor, stack.retain()),
             files,
             store.directory());
     replica.beginReplay();
@@ -98,13 +98,19 @@ final class Restart {
     Replay replay = replays.get(record.replica());
     if (replay != null && position >= replay.start()) {
       replay.entries().add(new Entry(record, position));
-      batchBytes +=
-          RECORD_OVERHEAD_BYTES
-              + (record instanceof LogRecord.Append append ? append.changes().length : 0);
+      batchBytes += heapBytes(record);
       if (batchBytes >= REPLAY_BATCH_BYTES) {
         replayBatch();
       }
     }
+  }
+
+  /** Each record names all epochs that were pinned or held, which may be hundreds. */
+  private static long heapBytes(LogRecord record) {
+    return RECORD_OVERHEAD_BYTES
+        + (record instanceof LogRecord.Append append
+            ? append.changes().length + (long) Long.BYTES * append.horizon().pins().length
+            : 0);
   }
 
   private void replayBatch() {

@@ -70,6 +70,7 @@ final class BlockReader implements RecordReader.Blocks {
       throw new StorageFailure("a block has an impossible length", null);
     }
     if (position < windowStart || position + length > windowEnd) {
+      Frame.checkIfLong(segment.file, position, length);
       int bytes = (int) Math.min(Math.max(length, readBytes), end - position);
       window = bytes <= window.length ? window : new byte[bytes + bytes / 16];
       segment.file.read(position, ByteBuffer.wrap(window, 0, bytes));

@@ -24,9 +24,9 @@ final class BloomFilter {
     return length;
   }
 
-  void add(long[] words, int hash) {
+  void add(WordArray words, int hash) {
     if (length > 0) {
-      words[wordOf(hash)] |= bitsOf(hash);
+      words.set(wordOf(hash), words.get(wordOf(hash)) | bitsOf(hash));
     }
   }
 

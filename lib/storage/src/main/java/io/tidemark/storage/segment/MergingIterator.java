@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.table.Key;
+import io.tidemark.storage.table.RowPage;
 import io.tidemark.types.BytesVector;
 import java.util.Arrays;
 import java.util.List;
@@ -116,7 +117,8 @@ public final class MergingIterator {
 
   /** Writes the next few keys with all their versions, and tells whether more may follow. */
   public boolean writePage(RecordWriter writer) {
-    for (int i = 0; i < RECORDS_PER_PAGE; i++) {
+    long full = writer.size() + (long) RowPage.MAX_BYTES;
+    for (int i = 0; i < RECORDS_PER_PAGE && writer.size() < full; i++) {
       if (!next()) {
         return false;
       }

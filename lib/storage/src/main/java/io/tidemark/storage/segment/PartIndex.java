@@ -17,16 +17,17 @@ import org.jspecify.annotations.Nullable;
  * hash, or in an ordered table as many words of a key as tell it from the key before.
  *
  * <pre>
- * filter | each bound's first word | positions, and the end
+ * each bound's first word | positions, and the end
  * if ordered: | where each bound's other words start, and end | those words
  * </pre>
  */
 final class PartIndex {
   private final BloomFilter filter;
   private final boolean ordered;
+  private final WordArray filterWords;
   private final WordArray words;
   private final int entries;
-  private final int boundsAt;
+
   private final int positionsAt;
   private final int restStartsAt;
   private final int restAt;
@@ -34,14 +35,29 @@ final class PartIndex {
   PartIndex(Segment segment, TableId table, Directory.Part part, double filterBits, Memory memory) {
     filter = new BloomFilter(part.keys(), filterBits);
     ordered = table.ordered();
-    long[] filterWords = new long[filter.length()];
+    // A filter may take a good part of the store's budget, and so never lies on the heap.
+    filterWords = new WordArray(memory, filter.length(), _ -> 0);
     Entries built = new Entries(ordered);
+    try {
+      read(segment, table, part, built);
+    } catch (RuntimeException e) {
+      filterWords.free();
+      throw e;
+    }
+    entries = built.count;
+    positionsAt = entries;
+    restStartsAt = positionsAt + entries + 1;
+    restAt = restStartsAt + entries + 1;
+    words = new WordArray(memory, built.finish(part.end()));
+  }
+
+  private void read(Segment segment, TableId table, Directory.Part part, Entries built) {
     BlockReader blocks = segment.readAll(part);
     RecordReader records = new RecordReader(blocks, Directory.NOTHING_OLDER);
     Key key = Key.of(table);
     Key previous = null;
     for (boolean startsBlock = true; records.next(); startsBlock = records.endsBlock()) {
-      if (filterWords.length > 0) {
+      if (filter.length() > 0) {
         filter.add(filterWords, records.point(key).hash());
       } else if (startsBlock || records.endsBlock()) {
         var _ = records.point(key);
@@ -53,16 +69,10 @@ final class PartIndex {
         previous = Key.of(table).set(key.bytes());
       }
     }
-    entries = built.count;
-    boundsAt = filterWords.length;
-    positionsAt = boundsAt + entries;
-    restStartsAt = positionsAt + entries + 1;
-    restAt = restStartsAt + entries + 1;
-    words = new WordArray(memory, Longs.concat(filterWords, built.finish(part.end())));
   }
 
   boolean mayHold(int hash) {
-    return filter.mayHold(words, hash);
+    return filter.mayHold(filterWords, hash);
   }
 
   /** Returns the entry whose blocks hold the key if any do. */
@@ -71,7 +81,7 @@ final class PartIndex {
     int first = 0;
     for (int last = entries - 1; first < last; ) {
       int middle = (first + last + 1) >>> 1;
-      long bound = words.get(boundsAt + middle);
+      long bound = words.get(middle);
       if (order > bound || (order == bound && (!ordered || reachesRest(key, middle)))) {
         first = middle;
       } else {
@@ -87,10 +97,11 @@ final class PartIndex {
   }
 
   long bytes() {
-    return words.bytes();
+    return filterWords.bytes() + words.bytes();
   }
 
   void free() {
+    filterWords.free();
     words.free();
   }
 

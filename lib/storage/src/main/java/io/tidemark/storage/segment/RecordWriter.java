@@ -156,6 +156,11 @@ public final class RecordWriter {
     }
   }
 
+  /** Returns how many bytes its buffer holds. */
+  int size() {
+    return out.size();
+  }
+
   boolean wantsOlder() {
     return unserved > 0;
   }

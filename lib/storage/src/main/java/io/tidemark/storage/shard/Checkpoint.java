@@ -4,6 +4,7 @@ import io.tidemark.runtime.Disk;
 import io.tidemark.storage.segment.Directory;
 import io.tidemark.storage.segment.MergingIterator;
 import io.tidemark.storage.segment.RecordReader;
+import io.tidemark.storage.segment.Segment;
 import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.storage.segment.SegmentWriter;
 import java.util.LinkedHashMap;
@@ -45,18 +46,21 @@ public final class Checkpoint implements AutoCloseable {
   /**
    * The caller holds the monitor of the tables.
    *
+   * @param isRoomy whether the disk allows the replica to be resident
    * @param archived the pins that go to an archive instead
    * @param isArchive whether the horizon is a pin too, and the segment is to stay for its pins
    */
   Checkpoint(
-      Tables tables,
-      EpochChain chain,
+      ShardState state,
       Reason reason,
+      DiskRoom room,
+      boolean isRoomy,
       List<EpochState> archived,
       boolean isArchive) {
     this.isArchive = isArchive;
     this.archived = archived;
-    this.tables = tables;
+    tables = state.tables;
+    EpochChain chain = state.chain;
     stack = tables.stack.retain();
     horizon = chain.horizon();
     List<EpochState> pins =
@@ -67,20 +71,40 @@ public final class Checkpoint implements AutoCloseable {
     }
     isFromMemoryAlone =
         !tables.isSpilled()
-            || (reason != Reason.SPILL
+            || ((reason == Reason.REWRITE || (reason == Reason.TRIM_LOG && isRoomy))
                 && pins.isEmpty()
                 && tables.all().stream().noneMatch(table -> table.isPartial));
-    spills = !isFromMemoryAlone || reason == Reason.SPILL;
+    spills = !isFromMemoryAlone || reason == Reason.SPILL || !isRoomy;
     versions =
         new VersionWriter(
             tables,
             Stream.concat(pins.stream(), Stream.of(horizon)).toList(),
             isFromMemoryAlone ? 0 : tables.diskMark);
-    mergedCount =
+    int wanted =
         isFromMemoryAlone || reason == Reason.REWRITE
             ? stack.segments().size()
             : stack.countToMerge(
                 estimateNewBytes(), liveBytes.values().stream().mapToLong(bytes -> bytes).sum());
+    mergedCount = isFromMemoryAlone ? wanted : countThatFits(wanted, state, room);
+  }
+
+  /** A merge that overran the disk would take the store out of service, so it takes fewer. */
+  private int countThatFits(int wanted, ShardState state, DiskRoom room) {
+    if (wanted == 0
+        || room.fitsRows(
+            state.size().liveBytes() + state.size().pinnedBytes(), fileBytesOfNewest(wanted))) {
+      return wanted;
+    }
+    long unsaved = state.unsavedBytes();
+    int count = wanted;
+    while (count > 0 && !room.fitsRows(fileBytesOfNewest(count) + unsaved, 0)) {
+      count--;
+    }
+    return count;
+  }
+
+  private long fileBytesOfNewest(int count) {
+    return stack.segments().stream().limit(count).mapToLong(Segment::fileBytes).sum();
   }
 
   /** Tells whether the new segment will be the only one. */

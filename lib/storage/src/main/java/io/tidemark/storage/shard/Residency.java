@@ -9,12 +9,16 @@ import io.tidemark.storage.table.Key;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
 import io.tidemark.storage.table.RowMap;
+import io.tidemark.storage.table.RowPage;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves rows between a shard's memory and its segments. A row is clean if its version is below the
@@ -23,6 +27,7 @@ import java.util.stream.IntStream;
 final class Residency {
   private static final int SAMPLES = 512;
   private static final int ROWS_PER_LOAD = 1024;
+  private static final int BYTES_PER_FETCH = 4 << 20;
 
   /** A header, padding and an index entry, and in an ordered table an entry of the key index. */
   private static final int ROW_OVERHEAD_BYTES = 40;
@@ -56,11 +61,37 @@ final class Residency {
       }
     }
     if (missing.size > 0) {
-      BytesVector values = new BytesVector();
-      values.reset(missing.size);
+      fetchMissing(table, missing);
+    }
+  }
+
+  /** The values' sizes are not known beforehand, so too many are fetched again in halves. */
+  private void fetchMissing(Table table, BytesVector keys) {
+    BytesVector values = lookUp(table, keys);
+    if (values != null) {
+      addClean(table, keys, values);
+      return;
+    }
+    for (int[] half : new int[][] {{0, keys.size / 2}, {keys.size / 2, keys.size}}) {
+      BytesVector some = new BytesVector();
+      IntStream.range(half[0], half[1]).forEach(key -> some.addFrom(keys, key));
+      fetchMissing(table, some);
+    }
+  }
+
+  private @Nullable BytesVector lookUp(Table table, BytesVector keys) {
+    BytesVector values = new BytesVector();
+    values.reset(keys.size);
+    values.maxBytes = keys.size == 1 ? Integer.MAX_VALUE : BYTES_PER_FETCH;
+    try {
       new SegmentLookup(tables.stack, table.id, Long.MAX_VALUE, true)
-          .fill(missing, IntStream.range(0, missing.size).toArray(), values, 0);
-      addClean(table, missing, values);
+          .fill(keys, IntStream.range(0, keys.size).toArray(), values, 0);
+      return values;
+    } catch (SqlException e) {
+      if (keys.size == 1 || e.state() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
+        throw e;
+      }
+      return null;
     }
   }
 
@@ -76,7 +107,8 @@ final class Residency {
     BytesVector values = new BytesVector();
     Runnable add = () -> addClean(table, keys, values);
     while (merge.next()) {
-      if (merge.append(Long.MAX_VALUE, keys, values) && keys.size == ROWS_PER_LOAD) {
+      if (merge.append(Long.MAX_VALUE, keys, values)
+          && (keys.size == ROWS_PER_LOAD || keys.used + values.used >= RowPage.MAX_BYTES)) {
         ifStillThere(table, add);
         keys.clear();
         values.clear();

@@ -5,7 +5,10 @@ import io.tidemark.storage.table.Row;
 import io.tidemark.storage.table.RowPage;
 import io.tidemark.storage.table.ScanPosition;
 
-/** Finds the rows and tombstones that an epoch sees of one table in memory, a page at a time. */
+/**
+ * Finds the rows and tombstones that an epoch sees of one table in memory, a page at a time. A page
+ * is bounded in rows and in bytes.
+ */
 final class Scan {
   private final ScanPosition cursor;
   private final EpochState epoch;
@@ -88,6 +91,10 @@ final class Scan {
     while (count > 0) {
       count = stepBack(count);
     }
+    newest.limitBytes();
+    while (doubtfulCount > 0 && doubtful[doubtfulCount - 1] >= newest.size()) {
+      doubtfulCount--;
+    }
   }
 
   /**
@@ -130,7 +137,9 @@ final class Scan {
     int i = 0;
     int j = 0;
     long last = Row.NONE;
+    long olderBytes = 0;
     while (visible.size() < limit
+        && olderBytes < RowPage.MAX_BYTES
         && (i < newest.size() || newest.isLast())
         && (j < pinned.size() || pinned.isLast())) {
       if (i == newest.size() && j == pinned.size()) {
@@ -139,11 +148,20 @@ final class Scan {
       }
       int order = i == newest.size() ? 1 : j == pinned.size() ? -1 : newest.compare(i, pinned, j);
       last = order <= 0 ? newest.row(i++) : pinned.row(j);
+      olderBytes += order >= 0 ? bytesOfVersions(pinned.row(j)) : 0;
       action.accept(
           order <= 0 ? tables.visible(last, epoch) : Row.NONE,
           order >= 0 ? pinned.row(j++) : Row.NONE);
     }
     cursor.advancePast(last);
+  }
+
+  private static long bytesOfVersions(long history) {
+    long bytes = 0;
+    for (long row = history; row != Row.NONE; row = PinnedVersions.older(row)) {
+      bytes += Row.keyLength(row) + (long) Row.valueLength(row);
+    }
+    return bytes;
   }
 
   private void addVisible(long recent, long history) {

@@ -220,10 +220,11 @@ public final class ShardState {
    * Keeps the horizon and the pins where they are until {@link #thaw}, so that they can be written
    * to a segment while changes go on.
    */
-  public Checkpoint freeze(Checkpoint.Reason reason) {
+  public Checkpoint freeze(Checkpoint.Reason reason, DiskRoom room) {
     synchronized (tables) {
+      boolean isRoomy = room.allowsResident(size.liveBytes() + size.pinnedBytes());
       boolean isArchive =
-          reason != Checkpoint.Reason.SPILL && needsArchive() && !tables.isSpilled();
+          isRoomy && reason != Checkpoint.Reason.SPILL && needsArchive() && !tables.isSpilled();
       if (isArchive) {
         Horizon atPins = pinWait.forArchive();
         collect(atPins, _ -> false);
@@ -231,7 +232,31 @@ public final class ShardState {
       }
       frozen = true;
       return new Checkpoint(
-          tables, chain, reason, isArchive ? List.of() : archives.due(), isArchive);
+          this,
+          reason,
+          room,
+          isRoomy,
+          isArchive || !isRoomy ? List.of() : archives.due(),
+          isArchive);
+    }
+  }
+
+  /**
+   * Returns about how many bytes of rows a checkpoint of a spilled replica writes if it merges
+   * nothing. It visits all rows in memory, so it is for a disk that has no room for more.
+   */
+  public long unsavedBytes() {
+    synchronized (tables) {
+      long diskMark = tables.diskMark;
+      long[] bytes = {size.pinnedMemory()};
+      for (Table table : tables.all()) {
+        table.rows.forEach(row -> {
+          if (Row.version(row) >= diskMark) {
+            bytes[0] += Math.max(Row.keyLength(row), Row.dataBytes(row));
+          }
+        });
+      }
+      return bytes[0];
     }
   }
 

@@ -31,13 +31,13 @@ public final class Spiller {
    * Makes a shard from its segments, checks them all, and loads what fits. It takes over the
    * caller's hold on the stack, even if it fails.
    */
-  public static ShardState open(int shard, Budget budget, SegmentStack stack) {
+  public static ShardState open(int shard, Budget budget, DiskRoom room, SegmentStack stack) {
     if (stack.segments().isEmpty()) {
       return new ShardState(shard, budget);
     }
     ShardState state = new ShardState(shard, budget, stack.stamps());
     try {
-      state.spiller.restore(stack);
+      state.spiller.restore(stack, room);
       return state;
     } catch (RuntimeException e) {
       state.close();
@@ -121,7 +121,7 @@ public final class Spiller {
     }
   }
 
-  private void restore(SegmentStack stack) {
+  private void restore(SegmentStack stack, DiskRoom room) {
     tables.stack = stack;
     tables.diskMark = state.chain.horizon().mark;
     stack.check(tables.shard);
@@ -137,7 +137,10 @@ public final class Spiller {
         });
     List<Table> all = tables.all();
     long bytes = all.stream().mapToLong(residency::bytesToLoad).sum();
-    boolean isPlain = stack.segments().size() == 1 && state.chain.unarchivedPins().isEmpty();
+    boolean isPlain =
+        stack.segments().size() == 1
+            && state.chain.unarchivedPins().isEmpty()
+            && room.allowsResident(stack.dataBytes());
     Runnable loadAll = () -> all.forEach(table -> residency.load(table, stack));
     if (isPlain && budget.loadIfRoom(bytes, loadAll)) {
       tables.diskMark = 0;

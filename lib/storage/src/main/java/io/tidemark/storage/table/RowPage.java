@@ -10,6 +10,9 @@ public final class RowPage {
   /** Enough to overlap cache misses, and few enough to keep a writer waiting only microseconds. */
   public static final int MAX_ROWS = 256;
 
+  /** Whoever copies a page's rows needs about this much heap, and one row more. */
+  public static final int MAX_BYTES = 256 << 10;
+
   private long[] rows = new long[8];
 
   /** All zero for an ordered table. */
@@ -89,6 +92,18 @@ public final class RowPage {
   /** Puts another version of a row in its place, or {@link Row#NONE} until {@link #closeGaps}. */
   public void set(int index, long row) {
     rows[index] = row;
+  }
+
+  /** Ends the page with the row that takes it to {@link #MAX_BYTES}. */
+  public void limitBytes() {
+    long bytes = 0;
+    for (int i = 0; i < size - 1; i++) {
+      bytes += Row.keyLength(rows[i]) + (long) Row.valueLength(rows[i]);
+      if (bytes >= MAX_BYTES) {
+        size = i + 1;
+        last = false;
+      }
+    }
   }
 
   /** Removes the places without a row. The page can then no longer be compared. */
