@@ -242,8 +242,8 @@ public sealed interface Relation {
       @Nullable KeptState inheritance,
       List<ColumnDefault> defaults)
       implements Derived {
-    /** The layout of new views. Those of release 0.1.0 have 0. */
-    public static final int LAYOUT_VERSION = 1;
+    /** The layout of new views. Those of release 0.1.0 have 0, and those of 0.2.0 have 1. */
+    public static final int LAYOUT_VERSION = 2;
 
     /** Makes a view that has all of its state from its inputs. */
     public View(
@@ -305,6 +305,14 @@ public sealed interface Relation {
         Map<String, String> options,
         boolean building) {
       this(id, name, columns, new Definition(sql, List.of()), plan, options, List.of(), building);
+    }
+
+    /**
+     * Returns whether a row fails only where its query reaches the error. A view of an earlier
+     * layout has to take back its rows as it got them.
+     */
+    public boolean defersErrors() {
+      return layoutVersion >= 2;
     }
 
     public boolean isIndex() {

@@ -23,6 +23,21 @@ class FailedRowsTest {
                   """));
 
   @ParameterizedTest
+  @ValueSource(strings = {"shop", "total"})
+  void anIndexFailsNoReadThatLeavesTheFailingFormulaAlone(String key) {
+    client.database.create(
+        "CREATE MATERIALIZED VIEW means AS SELECT id, shop, sum(n) AS total, 10 / sum(n) AS q FROM t GROUP BY id, shop");
+    client.write("INSERT INTO t VALUES (1, 7, 5), (2, 8, 0), (3, 8, 2)");
+    client.database.create("CREATE INDEX ON means (%s)".formatted(key));
+    assertThat(client.query("SELECT id, total FROM means WHERE shop = 8 ORDER BY id")).hasSize(2);
+    assertThat(client.query("SELECT id FROM means WHERE total = 0")).containsExactly("2");
+    assertThatThrownBy(() -> client.query("SELECT q FROM means WHERE shop = 8"))
+        .hasMessageStartingWith("division by zero in materialized view \"means\"");
+    client.write("UPDATE t SET n = 1 WHERE id = 2");
+    assertThat(client.query("SELECT sum(q) FROM means WHERE shop = 8")).containsExactly("15");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"projected", "filtered", "grouped", "above", "joined", "summed"})
   void onlyReadsThatDependOnTheRowFailAndOnlyWhileItExists(String view) {
     client.write("INSERT INTO t VALUES (1, 7, 5), (2, 8, 0), (3, 8, 2)");

@@ -1,6 +1,7 @@
 package io.tidemark.sql;
 
 import io.tidemark.sql.Literals.Literal;
+import io.tidemark.sql.bind.scalar.RowFunctions;
 import io.tidemark.sql.syntax.Lexer;
 import io.tidemark.sql.syntax.NumberLiterals;
 import io.tidemark.types.SqlType;
@@ -34,6 +35,13 @@ final class LiteralLifter {
   private final Lexer lexer;
   private final List<Literal> found = new ArrayList<>();
   private boolean betweenIsOpen;
+
+  /**
+   * Whether a fixed clause has a function that returns rows. The select list's call would still
+   * bind if it no longer equalled that one, and would repeat the rows once more.
+   */
+  private boolean matchesRowFunction;
+
   private int depth;
 
   /** The depth of parentheses at which one of the fixed clauses is open. */
@@ -64,7 +72,7 @@ final class LiteralLifter {
               && Integer.parseInt(literal.value()) <= USUAL_PLACES);
     }
     int end = lexer.start();
-    return lexer.next() == Lexer.Kind.END
+    return lexer.next() == Lexer.Kind.END && !matchesRowFunction
         ? Optional.of(new Literals(sql.substring(0, end), found, windowed))
         : Optional.empty();
   }
@@ -99,6 +107,10 @@ final class LiteralLifter {
   }
 
   private void advance() {
+    matchesRowFunction |=
+        fixedDepth != NONE
+            && (lexer.kind() == Lexer.Kind.WORD || lexer.kind() == Lexer.Kind.QUOTED_NAME)
+            && RowFunctions.returnsRows(lexer.value());
     if (lexer.kind() == Lexer.Kind.PUNCTUATION) {
       depth += lexer.is("(") ? 1 : lexer.is(")") ? -1 : 0;
     }

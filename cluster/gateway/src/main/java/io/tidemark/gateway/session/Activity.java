@@ -27,6 +27,11 @@ public final class Activity {
   }
 
   private final long connectedNanos = System.nanoTime();
+
+  /** It is taken once, so that each time shows the same in all reads. */
+  private final long offsetMicros =
+      ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) - connectedNanos / 1000;
+
   private int pid;
   private State state = State.IDLE;
   private String query = "";
@@ -78,8 +83,7 @@ public final class Activity {
   }
 
   public SessionRow describe(Session session, InetSocketAddress client) {
-    long offsetMicros =
-        ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) - System.nanoTime() / 1000;
+
     return new SessionRow(
         pid,
         session.user(),

@@ -63,13 +63,23 @@ final class AggregateJoinRewrite {
   /** A side's place in the merged aggregate. */
   private record Merged(int tag, Expr isPresent, List<Expr> outputs) {
     Stream<Expr> outputsIfPresent() {
-      return outputs.stream()
-          .map(output ->
-              new Expr.Case(
-                  List.of(isPresent),
-                  List.of(output),
-                  ExprTrees.nullOf(output.type()),
-                  output.type()));
+      return outputs.stream().map(output -> DeferredErrors.when(isPresent, output));
+    }
+
+    boolean canFail() {
+      return outputs.stream().anyMatch(DeferredErrors::canFail);
+    }
+
+    Expr error() {
+      return DeferredErrors.when(isPresent, DeferredErrors.errorOf(outputs));
+    }
+
+    /** Returns the side as one that is missing where it fails. */
+    Merged ifSound() {
+      return new Merged(
+          tag,
+          ExprTrees.predicate("and", isPresent, ExprTrees.predicate("is null", error())),
+          outputs);
     }
   }
 
@@ -81,6 +91,11 @@ final class AggregateJoinRewrite {
 
   /** Returns an equal plan without the join, if this rewrite finds one. */
   static Optional<Rel> apply(Rel.Join join) {
+    return apply(join, false);
+  }
+
+  /** Does the same for a view that perhaps skips the rows that fail. */
+  static Optional<Rel> apply(Rel.Join join, boolean skips) {
     // A full join keeps both sides' NULL keys as separate rows, which one group cannot.
     if (join.condition() != null || (join.kind() == Rel.JoinKind.FULL && !join.nullsMatch())) {
       return Optional.empty();
@@ -93,10 +108,10 @@ final class AggregateJoinRewrite {
         || !left.keyTypes().stream().allMatch(KeyCodec::isLossless)) {
       return Optional.empty();
     }
-    return Optional.of(new AggregateJoinRewrite(join, left.keyTypes()).merge(left, right));
+    return Optional.of(new AggregateJoinRewrite(join, left.keyTypes()).merge(left, right, skips));
   }
 
-  private Rel merge(Side leftSide, Side rightSide) {
+  private Rel merge(Side leftSide, Side rightSide, boolean skips) {
     Merged left = add(leftSide);
     Merged right = add(rightSide);
     Rel rightRows = branch(rightSide, right.tag());
@@ -109,6 +124,23 @@ final class AggregateJoinRewrite {
             new Rel.Union(List.of(branch(leftSide, left.tag()), rightRows)),
             IntStream.range(0, keyCount).boxed().toList(),
             List.copyOf(calls));
+    boolean full = join.kind() == Rel.JoinKind.FULL;
+    List<Merged> optional =
+        full ? List.of(left, right) : join.kind() == Rel.JoinKind.LEFT ? List.of(right) : List.of();
+    if (skips && optional.stream().anyMatch(Merged::canFail)) {
+      // A side that is skipped is missing, and must not take the other with it.
+      groups =
+          new Rel.Filter(
+              DeferredErrors.withFailingCopies(
+                  groups, DeferredErrors.first(optional.stream().map(Merged::error).toList())),
+              DeferredErrors.raise(new Expr.ColumnRef(groups.types().size(), SqlType.TEXT)));
+      right = right.ifSound();
+      if (full) {
+        left = left.ifSound();
+        groups =
+            new Rel.Filter(groups, ExprTrees.predicate("or", left.isPresent(), right.isPresent()));
+      }
+    }
     Rel withLeft = new Rel.Filter(groups, left.isPresent());
     Rel withBoth = new Rel.Filter(withLeft, right.isPresent());
     return switch (join.kind()) {

@@ -47,6 +47,7 @@ final class EagerAggregation {
 
   private final Rel.Join join;
   private final boolean factsAreLeft;
+  private final boolean defersErrors;
   private final int firstFact;
   private final int factWidth;
   private final int dimensionWidth;
@@ -57,8 +58,9 @@ final class EagerAggregation {
   private final List<Expr> arguments = new ArrayList<>();
   private final List<AggregateCall> partials = new ArrayList<>();
 
-  private EagerAggregation(Rel.Join join, boolean factsAreLeft) {
+  private EagerAggregation(Rel.Join join, boolean factsAreLeft, boolean defersErrors) {
     this.join = join;
+    this.defersErrors = defersErrors;
     this.factsAreLeft = factsAreLeft;
     firstFact = factsAreLeft ? 0 : join.left().types().size();
     factWidth = facts().types().size();
@@ -66,7 +68,7 @@ final class EagerAggregation {
   }
 
   /** Returns an equal plan that aggregates first, if there is one that is likely to be cheaper. */
-  static Optional<Rel> apply(Rel.Aggregate aggregate, UniqueKeys unique) {
+  static Optional<Rel> apply(Rel.Aggregate aggregate, UniqueKeys unique, boolean defersErrors) {
     Rel input = aggregate.input();
     if (!((input instanceof Rel.Project project ? project.input() : input) instanceof Rel.Join join)
         || !(join.kind() == Rel.JoinKind.INNER || join.kind() == Rel.JoinKind.LEFT)
@@ -94,7 +96,7 @@ final class EagerAggregation {
         input instanceof Rel.Project project
             ? project.expressions()
             : ExprTrees.columnsOf(join.types());
-    EagerAggregation rewrite = new EagerAggregation(join, rightIsUnique);
+    EagerAggregation rewrite = new EagerAggregation(join, rightIsUnique, defersErrors);
     return isAggregate(rewrite.facts()) ? Optional.empty() : rewrite.split(aggregate, inputs);
   }
 
@@ -133,12 +135,28 @@ final class EagerAggregation {
         || !aggregate.calls().stream().allMatch(call -> addPartial(call, inputs))) {
       return Optional.empty();
     }
+    // A fact's errors become keys, so that they wait for a partner. That moves the arguments.
+    List<Expr> risky =
+        Stream.concat(keys.stream(), arguments.stream()).filter(this::defers).distinct().toList();
+    risky.forEach(value -> keys.add(errorOf(value)));
+    arguments.clear();
+    partials.clear();
+    aggregate.calls().forEach(call -> addPartial(call, inputs));
+    List<List<Expr>> signCounts =
+        aggregate.calls().stream().map(call -> addSignCounts(call, inputs)).toList();
+
     List<Expr> outputs = new ArrayList<>();
     groups.forEach(key -> outputs.add(keyAfterJoin(key)));
     List<AggregateCall> finals = new ArrayList<>();
-    for (int i = 0; i < partials.size(); i++) {
+    for (int i = 0; i < aggregate.calls().size(); i++) {
       AggregateCall call = aggregate.calls().get(i);
       Expr partial = new Expr.ColumnRef(keys.size() + i, call.type());
+      for (int read : new int[] {partials.get(i).argument(), partials.get(i).filter()}) {
+        partial =
+            read == AggregateCall.NONE
+                ? partial
+                : raising(arguments.get(read - keys.size()), partial);
+      }
       Expr factor =
           call.argument() == AggregateCall.NONE
               ? null
@@ -150,9 +168,7 @@ final class EagerAggregation {
       finals.add(
           new AggregateCall(function, outputs.size(), false, AggregateCall.NONE, call.type()));
       outputs.add(
-          factor == null
-              ? partial
-              : new Expr.Call("*", List.of(partial, afterJoin(factor)), call.type()));
+          factor == null ? partial : product(partial, afterJoin(factor), signCounts.get(i)));
     }
     Rel joined =
         new Rel.Join(
@@ -171,6 +187,74 @@ final class EagerAggregation {
     return Optional.of(groups.isEmpty() ? withZeroCounts(total, aggregate.calls()) : total);
   }
 
+  private boolean defers(Expr ofFacts) {
+    return defersErrors && DeferredErrors.canFail(ofFacts);
+  }
+
+  private static Expr errorOf(Expr value) {
+    return DeferredErrors.errorOf(List.of(value));
+  }
+
+  /** Makes a value after the join fail if what it was computed from has. */
+  private Expr raising(Expr ofFacts, Expr value) {
+    return defers(ofFacts)
+        ? DeferredErrors.when(
+            DeferredErrors.raise(new Expr.ColumnRef(keys.indexOf(errorOf(ofFacts)), SqlType.TEXT)),
+            value)
+        : value;
+  }
+
+  /**
+   * Counts the terms of a sum that are not negative, and those that are not positive, if its factor
+   * may be infinite. Returns those counts as they are after the join.
+   */
+  private List<Expr> addSignCounts(AggregateCall call, List<Expr> inputs) {
+    Expr product = call.argument() == AggregateCall.NONE ? null : inputs.get(call.argument());
+    Expr factor = product == null ? null : factorOf(call, product);
+    if (!defersErrors || product == null || factor == null || DeferredErrors.isBounded(factor)) {
+      return List.of();
+    }
+    List<Expr> counts = new ArrayList<>();
+    for (String comparison : List.of(">=", "<=")) {
+      Expr test =
+          ExprTrees.predicate(
+              comparison, termOf(product, factor), new Expr.Literal("0", SqlType.NUMERIC));
+      Expr filter =
+          call.filter() == AggregateCall.NONE
+              ? test
+              : ExprTrees.predicate("and", inputs.get(call.filter()), test);
+      counts.add(new Expr.ColumnRef(keys.size() + partials.size(), SqlType.BIGINT));
+      partials.add(
+          new AggregateCall(
+              AggregateCall.Function.COUNT,
+              AggregateCall.NONE,
+              false,
+              place(filter),
+              SqlType.BIGINT));
+    }
+    return counts;
+  }
+
+  private static Expr termOf(Expr product, Expr factor) {
+    List<Expr> two = product.children();
+    return two.getFirst().equals(factor) ? two.getLast() : two.getFirst();
+  }
+
+  /** With terms of both signs or a zero, an infinite factor gives NaN, as it does less itself. */
+  private static Expr product(Expr sum, Expr factor, List<Expr> signCounts) {
+    SqlType type = sum.type();
+    Expr product = new Expr.Call("*", List.of(sum, factor), type);
+    Expr zeroOrNaN = new Expr.Call("-", List.of(factor, factor), type);
+    return ExprTrees.and(
+            Expr.map(
+                signCounts,
+                count -> ExprTrees.predicate(">", count, new Expr.Literal("0", SqlType.BIGINT))))
+        .map(mixed ->
+            DeferredErrors.choose(
+                mixed, new Expr.Call("+", List.of(product, zeroOrNaN), type), product))
+        .orElse(product);
+  }
+
   /** Groups the facts by their parts of a key, and returns false if nearly each would be alone. */
   private boolean addKeys(Expr key) {
     if (isOfDimension(key) || keys.contains(key)) {
@@ -187,7 +271,7 @@ final class EagerAggregation {
 
   private Expr keyAfterJoin(Expr key) {
     if (keys.contains(key)) {
-      return new Expr.ColumnRef(keys.indexOf(key), key.type());
+      return raising(key, new Expr.ColumnRef(keys.indexOf(key), key.type()));
     }
     return isOfDimension(key) ? afterJoin(key) : key.mapChildren(this::keyAfterJoin);
   }
@@ -197,7 +281,11 @@ final class EagerAggregation {
     Collections.copy(
         places.subList(firstFact, firstFact + factWidth), ExprTrees.columnsOf(facts().types()));
     List<Expr> read =
-        ExprTrees.substitute(Stream.concat(keys.stream(), arguments.stream()).toList(), places);
+        ExprTrees.substitute(
+            Stream.concat(keys.stream(), arguments.stream())
+                .map(value -> defers(value) ? DeferredErrors.caught(value) : value)
+                .toList(),
+            places);
     return new Rel.Aggregate(
         new Rel.Project(facts(), read), range(keys.size()), List.copyOf(partials));
   }
@@ -222,8 +310,7 @@ final class EagerAggregation {
     Expr argument = call.argument() == AggregateCall.NONE ? null : inputs.get(call.argument());
     Expr factor = argument == null ? null : factorOf(call, argument);
     if (argument != null && factor != null) {
-      List<Expr> two = argument.children();
-      argument = two.getFirst().equals(factor) ? two.getLast() : two.getFirst();
+      argument = termOf(argument, factor);
     }
     Expr filter = call.filter() == AggregateCall.NONE ? null : inputs.get(call.filter());
     // Sums of floats would be rounded twice.
@@ -275,7 +362,7 @@ final class EagerAggregation {
     return ofDimension.substitute(places);
   }
 
-  /** A fact that has no partner must not fail, so nothing that can fail is computed early. */
+  /** A fact that has no partner must not fail, so only what rarely can is computed early. */
   private boolean isOfFacts(Expr expr) {
     return ExprTrees.columnsRead(List.of(expr)).stream().allMatch(this::isFact) && isTotal(expr);
   }
@@ -288,7 +375,7 @@ final class EagerAggregation {
     return column >= firstFact && column < firstFact + factWidth;
   }
 
-  /** Returns whether no row can make an expression fail. */
+  /** Returns whether no ordinary row can make an expression fail. */
   static boolean isTotal(Expr expr) {
     boolean own =
         switch (expr) {
@@ -302,7 +389,7 @@ final class EagerAggregation {
     return own && expr.children().stream().allMatch(EagerAggregation::isTotal);
   }
 
-  private static boolean widens(SqlType.Kind from, SqlType to) {
+  static boolean widens(SqlType.Kind from, SqlType to) {
     return switch (from) {
       case SMALLINT, INTEGER, BIGINT -> to.equals(SqlType.BIGINT) || to.equals(SqlType.NUMERIC);
       case NUMERIC -> to.equals(SqlType.NUMERIC);

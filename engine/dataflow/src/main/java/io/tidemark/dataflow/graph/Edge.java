@@ -2,6 +2,7 @@ package io.tidemark.dataflow.graph;
 
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.plan.Relation;
 import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -32,6 +33,11 @@ public record Edge(Origin origin, Traits atOrigin, Pipeline pipeline) {
 
   Edge with(UnaryOperator<Pipeline> change) {
     return new Edge(origin, atOrigin, change.apply(pipeline));
+  }
+
+  /** Returns whether it reads another view as a query does, which no other column can fail. */
+  public boolean readsOnlyItsColumnsIn(Relation reader) {
+    return origin instanceof Stored && reader instanceof Relation.View view && view.defersErrors();
   }
 
   /** Returns the traits of the rows at the end. */

@@ -27,7 +27,7 @@ record KeptFailures(
    */
   List<Proviso> provisos(Relation.View view, int node, boolean failsAlike) {
     List<Proviso> provisos = new ArrayList<>();
-    if (!failsAlike) {
+    if (!failsAlike || !readsAlike(view, node)) {
       provisos.add(new Proviso(node, false));
     }
     // Such a group counts its failed rows among the others.
@@ -47,6 +47,15 @@ record KeptFailures(
           });
     }
     return provisos;
+  }
+
+  /** An earlier layout fails for the formulas of another view even if it does not read them. */
+  private boolean readsAlike(Relation.View view, int node) {
+    return edgesOf(node)
+        .filter(edge ->
+            edge.origin() instanceof Edge.Stored(var id)
+                && catalog.get(id) instanceof Relation.View)
+        .allMatch(edge -> edge.readsOnlyItsColumnsIn(view) == edge.readsOnlyItsColumnsIn(old));
   }
 
   /** Release 0.1.0 did not count the rows that it skipped or stored under a key. */

@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.graph;
 
 import io.tidemark.dataflow.pipeline.ExprTrees;
+import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.time.TimeCondition;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Expr;
@@ -26,11 +27,81 @@ import java.util.stream.Stream;
  * @param outputs over the columns of the rows
  */
 record MovingBound(
-    Rel rows, Rel bounds, List<SortKey> order, boolean inclusive, List<Expr> outputs) {
+    Side rows, Side bounds, List<SortKey> order, boolean inclusive, List<Expr> outputs) {
   private static final Set<String> COMPARISONS = Set.of("<", "<=", ">", ">=");
 
+  /**
+   * One input.
+   *
+   * @param defers whether the compared value can fail, and so is caught. Its error then comes last.
+   */
+  record Side(Rel rel, int keyCount, boolean nullsMatch, boolean defers) {
+    static Side of(Rel.Join join, Rel input, List<Expr> columns, boolean defersErrors) {
+      int keyCount = join.leftKeys().size();
+      Expr value = columns.get(keyCount);
+      boolean defers = defersErrors && DeferredErrors.canFail(value);
+      List<Expr> sent = new ArrayList<>(columns);
+      if (defers) {
+        sent.set(keyCount, DeferredErrors.caught(value));
+        sent.add(DeferredErrors.errorOf(List.of(value)));
+      }
+      return new Side(
+          new Rel.Project(input, List.copyOf(sent)), keyCount, join.nullsMatch(), defers);
+    }
+
+    /** Keeps the rows that can be compared. */
+    Pipeline compared(Pipeline sent) {
+      List<Expr> columns = ExprTrees.columnsOf(sent.types());
+      List<Expr> terms =
+          Expr.map(
+              columns.subList(nullsMatch ? keyCount : 0, keyCount + 1),
+              column -> ExprTrees.predicate("is not null", column));
+      Pipeline present = sent.filter(ExprTrees.and(terms).orElseThrow());
+      return defers ? present.project(columns.subList(0, columns.size() - 1)) : present;
+    }
+
+    /** Keeps the key and the error. */
+    Pipeline errors(Pipeline sent) {
+      return sent.project(errorColumns());
+    }
+
+    private List<Expr> errorColumns() {
+      List<Expr> columns = ExprTrees.columnsOf(rel.types());
+      return Stream.concat(
+              columns.stream().limit(keyCount), Stream.of(columns.getLast()).filter(_ -> defers))
+          .toList();
+    }
+  }
+
+  /**
+   * Returns a join of both sides' {@link Side#errors}, whose only use is to fail for the pairs that
+   * the query would fail for.
+   */
+  Optional<Rel.Join> failingPairs() {
+    List<Expr> errors = new ArrayList<>();
+    int width = 0;
+    for (Side side : List.of(rows, bounds)) {
+      width += side.errorColumns().size();
+      if (side.defers) {
+        errors.add(new Expr.ColumnRef(width - 1, SqlType.TEXT));
+      }
+    }
+    List<Integer> keys = IntStream.range(0, rows.keyCount).boxed().toList();
+    return errors.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Rel.Join(
+                Rel.JoinKind.INNER,
+                new Rel.Project(rows.rel, rows.errorColumns()),
+                new Rel.Project(bounds.rel, bounds.errorColumns()),
+                keys,
+                keys,
+                rows.nullsMatch,
+                DeferredErrors.raise(DeferredErrors.first(errors))));
+  }
+
   /** Takes unique keys that are known only of relations that keep changing. */
-  static Optional<MovingBound> of(Rel rel, UniqueKeys unique) {
+  static Optional<MovingBound> of(Rel rel, UniqueKeys unique, boolean defersErrors) {
     if (!(rel instanceof Rel.Project(Rel below, List<Expr> outputs))
         || !((below instanceof Rel.Filter filter ? filter.input() : below)
             instanceof Rel.Join join)) {
@@ -69,11 +140,18 @@ record MovingBound(
             bound,
             comparison.startsWith("<") != swapped,
             comparison.endsWith("="),
-            outputs));
+            outputs,
+            defersErrors));
   }
 
   private static MovingBound split(
-      Rel.Join join, Expr value, Expr bound, boolean below, boolean inclusive, List<Expr> outputs) {
+      Rel.Join join,
+      Expr value,
+      Expr bound,
+      boolean below,
+      boolean inclusive,
+      List<Expr> outputs,
+      boolean defersErrors) {
     List<Expr> left = ExprTrees.columnsOf(join.left().types());
     List<Expr> right = ExprTrees.columnsOf(join.right().types());
     List<Expr> sent = new ArrayList<>(join.leftKeys().stream().map(left::get).toList());
@@ -93,21 +171,12 @@ record MovingBound(
     List<SortKey> order =
         new ArrayList<>(SortKey.ascending(IntStream.range(0, keyCount).boxed().toList()));
     order.add(new SortKey(keyCount, below, false));
-    int firstNotNull = join.nullsMatch() ? keyCount : 0;
     return new MovingBound(
-        withoutNulls(new Rel.Project(join.left(), List.copyOf(sent)), firstNotNull, keyCount),
-        withoutNulls(new Rel.Project(join.right(), List.copyOf(limits)), firstNotNull, keyCount),
+        Side.of(join, join.left(), sent, defersErrors),
+        Side.of(join, join.right(), limits, defersErrors),
         List.copyOf(order),
         inclusive,
         ExprTrees.substitute(outputs, places));
-  }
-
-  private static Rel withoutNulls(Rel input, int firstColumn, int lastColumn) {
-    List<Expr> terms =
-        ExprTrees.columnsOf(input.types()).subList(firstColumn, lastColumn + 1).stream()
-            .map(column -> ExprTrees.predicate("is not null", column))
-            .toList();
-    return new Rel.Filter(input, ExprTrees.and(terms).orElseThrow());
   }
 
   private static boolean isNullWithoutMatch(Expr bound, Rel.Join join) {

@@ -226,6 +226,11 @@ public final class StageSchedule {
     return new WantedColumns(columnsRead(source), pushdown == null ? List.of() : pushdown.paths());
   }
 
+  /** Returns a view or an upsert source that has tasks. */
+  public Relation relationOf(RelationId view) {
+    return requireNonNull(tasksByView.get(view)).getFirst().graph().relation();
+  }
+
   /** Returns the node whose rows an edge of a view carries, if a node makes them. */
   public Optional<Task> producer(RelationId view, Edge edge) {
     return switch (edge.origin()) {

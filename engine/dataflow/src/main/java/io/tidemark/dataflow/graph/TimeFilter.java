@@ -44,8 +44,12 @@ record TimeFilter(Rel before, TimeRule rule, List<Expr> after) {
             ExprTrees.substitute(outputs, places)));
   }
 
-  /** Moves an inner join's conditions on time into a filter above it. */
-  static Optional<Rel> lifted(Rel.Join join) {
+  /**
+   * Moves an inner join's conditions on time into a filter above it.
+   *
+   * @param defersErrors whether the later conditions that can fail move too
+   */
+  static Optional<Rel> lifted(Rel.Join join, boolean defersErrors) {
     Expr condition = join.condition();
     if (condition == null || !TimeCondition.mentionsNow(condition)) {
       return Optional.empty();
@@ -53,6 +57,10 @@ record TimeFilter(Rel before, TimeRule rule, List<Expr> after) {
     if (join.kind() != Rel.JoinKind.INNER) {
       throw TimeCondition.misuse();
     }
+    List<Expr> lifted =
+        defersErrors
+            ? TimedErrors.lateTerms(condition)
+            : condition.operands("and").filter(TimeCondition::mentionsNow).toList();
     Rel plain =
         new Rel.Join(
             join.kind(),
@@ -61,9 +69,9 @@ record TimeFilter(Rel before, TimeRule rule, List<Expr> after) {
             join.leftKeys(),
             join.rightKeys(),
             join.nullsMatch(),
-            timeless(condition).orElse(null));
-    return ExprTrees.and(condition.operands("and").filter(TimeCondition::mentionsNow).toList())
-        .map(timed -> new Rel.Filter(plain, timed));
+            ExprTrees.and(condition.operands("and").filter(term -> !lifted.contains(term)).toList())
+                .orElse(null));
+    return ExprTrees.and(lifted).map(timed -> new Rel.Filter(plain, timed));
   }
 
   private static Optional<Expr> timeless(Expr condition) {

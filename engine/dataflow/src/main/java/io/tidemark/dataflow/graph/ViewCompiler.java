@@ -249,6 +249,11 @@ final class ViewCompiler {
       return List.of(
           new Edge(new Edge.Upstream(nodes.size() - 1), traits, Pipeline.identity(rel.types())));
     }
+    Optional<Rel> deferred =
+        Optional.of(rel).filter(_ -> view.defersErrors()).flatMap(TimedErrors::apply);
+    if (deferred.isPresent()) {
+      return edges(deferred.get());
+    }
     Optional<TimeFilter> timed = TimeFilter.of(rel);
     if (timed.isPresent()) {
       return List.of(expiring(timed.get()));
@@ -257,7 +262,7 @@ final class ViewCompiler {
         Optional.of(rel)
             .filter(_ -> view.layoutVersion() > 0)
             .flatMap(plan ->
-                MovingBound.of(plan, new UniqueKeys(others::uniqueKeyOfView))
+                MovingBound.of(plan, new UniqueKeys(others::uniqueKeyOfView), view.defersErrors())
                     .map(this::bounding)
                     .or(() -> WideCrossJoin.of(plan).map(this::expanding)));
     if (bounded.isPresent()) {
@@ -277,12 +282,16 @@ final class ViewCompiler {
               .filter(_ -> view.layoutVersion() > 0 && !SkippedRows.areKept(view))
               .flatMap(_ ->
                   EagerAggregation.apply(
-                      aggregate, new UniqueKeys(id -> others.scan(id).traits().uniqueKey())))
+                      aggregate,
+                      new UniqueKeys(id -> others.scan(id).traits().uniqueKey()),
+                      view.defersErrors()))
               .map(this::edges)
               .orElseGet(() -> List.of(grouping(aggregate)));
       case Rel.Join join ->
-          TimeFilter.lifted(join)
-              .or(() -> AggregateJoinRewrite.apply(join))
+          TimeFilter.lifted(join, view.defersErrors())
+              .or(() ->
+                  AggregateJoinRewrite.apply(
+                      join, view.defersErrors() && SkippedRows.areKept(view)))
               .map(this::edges)
               .or(() -> ConstantJoin.of(join).map(this::copies))
               .orElseGet(() -> List.of(joining(join)));
@@ -430,11 +439,18 @@ final class ViewCompiler {
 
   private Edge bounding(MovingBound filter) {
     List<Integer> keys = IntStream.range(0, filter.order().size() - 1).boxed().toList();
+    List<MovingBound.Side> sides = List.of(filter.rows(), filter.bounds());
+    List<List<Edge>> sent = new ArrayList<>();
     List<NodeInput> inputs =
-        Stream.of(filter.rows(), filter.bounds())
-            .map(side -> gathered(edges(side), keys))
+        sides.stream()
+            .map(side -> {
+              List<Edge> all = edges(side.rel());
+              sent.add(all.stream().map(edge -> edge.with(side::errors)).toList());
+              return gathered(all.stream().map(edge -> edge.with(side::compared)).toList(), keys);
+            })
             .map(side -> new NodeInput(side.edges(), side.placement(), filter.order()))
             .toList();
+    filter.failingPairs().ifPresent(join -> joining(join, sent.getFirst(), sent.getLast()));
     NodeInput rows = inputs.getFirst();
     BoundFilter.Tables tables =
         new BoundFilter.Tables(newTable(true), newTable(false), newTable(false));

@@ -6,17 +6,21 @@ import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.ExprTrees;
+import io.tidemark.dataflow.pipeline.PartialPipeline;
 import io.tidemark.dataflow.pipeline.RowPicker;
+import io.tidemark.plan.Relation;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The routes that start at one origin, and which of them are listening just now. */
 final class ActiveRoutes {
@@ -125,12 +129,29 @@ final class ActiveRoutes {
     }
     Batch rows = reader.read(keys, values);
     publish(sign > 0 ? rows : retracted(rows));
-    for (RowReader.FailedRow row : reader.failures()) {
-      listening.forEach(route -> wiring.sender(route, 1).acceptFailed(row, sign * row.copies()));
+    for (int i = 0; !listening.isEmpty() && i < reader.failures().size(); i++) {
+      sendFailed(reader.failures().get(i), reader.soundColumnsOf(i, keys, values), sign);
     }
     for (Partial some : partial) {
       int[] chosen = some.rowsAmong(keys);
       some.activeRoutes.send(reader, picked(keys, chosen), picked(values, chosen), sign);
+    }
+  }
+
+  /** A formula that fails is no error for a view that does not read it, just as for a query. */
+  private void sendFailed(RowReader.FailedRow row, Vector @Nullable [] sound, int sign) {
+    long weight = sign * row.copies();
+    for (Route route : listening) {
+      Sender sender = wiring.sender(route, 1);
+      if (sound == null || !route.edge().readsOnlyItsColumnsIn(route.task().graph().relation())) {
+        sender.acceptFailed(row, weight);
+      } else if (PartialPipeline.areKnown(route.edge().pipeline().columnsRead(), sound)) {
+        sender.accept(new Batch(sound, 1, new long[] {weight}));
+      } else if (route.task().graph().relation() instanceof Relation.View view && view.isIndex()) {
+        sender.acceptFailed(row.exceptIn(sound), weight);
+      } else {
+        sender.acceptFailed(row, weight);
+      }
     }
   }
 

@@ -104,8 +104,8 @@ record NodeRunners(
   }
 
   /**
-   * Returns the rows in the table of an aggregate or a view. They have all columns, whoever reads
-   * them, so that a row fails when it is retracted just as it did when it came.
+   * Returns the rows in the table of an aggregate or a view. They have all columns, since all
+   * routes share them.
    */
   static StoredRows rowsOf(StageSchedule.Task task) {
     if (!task.isStored() && task.node() instanceof OperatorNode.Grouping node) {
@@ -264,7 +264,12 @@ record NodeRunners(
 
   /** Makes a runner that reads the rows of an edge again. */
   private NodeRunner rereading(RelationId view, Edge edge, Function<SentRows, NodeRunner> runner) {
-    SentRows rows = new SentRows(view, rowsOf(schedule.producer(view, edge).orElseThrow()), edge);
+    StageSchedule.Task producer = schedule.producer(view, edge).orElseThrow();
+    StoredRows stored =
+        edge.readsOnlyItsColumnsIn(schedule.relationOf(view))
+            ? StoredRows.of(StoredLayout.of(producer.graph()), edge.pipeline().columnsRead())
+            : rowsOf(producer);
+    SentRows rows = new SentRows(view, stored, edge);
     return rows.readBy(runner.apply(rows));
   }
 

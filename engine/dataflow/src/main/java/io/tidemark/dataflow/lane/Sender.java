@@ -39,7 +39,7 @@ abstract sealed class Sender permits RowSender, GroupSender {
     partial = edge;
     Vector[] known = edge.run(row.known());
     if (known != null) {
-      sendFailed(new RowReader.FailedRow(row.error(), row.key(), known, 1), weight);
+      sendFailed(new RowReader.FailedRow(row.error(), row.key(), known, 1, row.exists()), weight);
     }
   }
 

@@ -8,6 +8,7 @@ import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
+import java.util.BitSet;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,11 @@ record StoredRows(TableId table, RowReader reader) {
   private static final int HARMLESS_GROWTH = 3;
 
   static StoredRows of(StoredLayout layout) {
-    return new StoredRows(
-        layout.table(), layout.newReader(ExprTrees.allColumns(layout.relation().columns().size())));
+    return of(layout, ExprTrees.allColumns(layout.relation().columns().size()));
+  }
+
+  static StoredRows of(StoredLayout layout, BitSet columns) {
+    return new StoredRows(layout.table(), layout.newReader(columns));
   }
 
   /**

@@ -41,7 +41,8 @@ record CountedLayout(
   @Override
   public RowReader newReader(BitSet wanted) {
     return RowReader.of(
-        relation, new CountedReader(relation.types(), keyOrder, relation.addedValues()));
+        relation,
+        new CountedReader(relation.types(), keyOrder, relation.addedValues()).wanting(wanted));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tidemark.dataflow.layout;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.dataflow.pipeline.ExprTrees;
+import io.tidemark.dataflow.pipeline.PartialPipeline;
 import io.tidemark.dataflow.pipeline.RowPicker;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.SortKey;
@@ -18,13 +19,15 @@ import java.util.List;
 
 /**
  * Reads counted rows, among which some may have failed. Such a row has NULL in each column that is
- * not known, and is followed by its error, its name and the set of its known columns.
+ * not known, and is followed by its error, its name and the set of its known columns. That has one
+ * more member if the row is sure to exist.
  */
 public final class CountedReader implements RowReader {
   private static final List<SqlType> TRAILER = List.of(SqlType.TEXT, SqlType.TEXT, SqlType.BYTEA);
 
   private final List<SqlType> types;
   private final CountedRows codec;
+  private BitSet wanted;
   private final List<FailedRow> failures = new ArrayList<>();
 
   public CountedReader(List<SqlType> types, List<SortKey> key) {
@@ -34,7 +37,14 @@ public final class CountedReader implements RowReader {
   /** Makes a reader of a table or an index, which has no failed rows if it has added columns. */
   public CountedReader(List<SqlType> types, List<SortKey> key, List<Expr.Literal> added) {
     this.types = types;
+    wanted = ExprTrees.allColumns(types.size());
     codec = new CountedRows(types, key, added);
+  }
+
+  /** Has a row count as sound if it fails only in other columns than these. */
+  CountedReader wanting(BitSet columns) {
+    wanted = (BitSet) columns.clone();
+    return this;
   }
 
   /** Returns the one stored key of a failed row. */
@@ -49,6 +59,7 @@ public final class CountedReader implements RowReader {
         columns[column].addNull();
       }
     }
+    known.set(columns.length, row.exists());
     Vector[] trailer = Batch.vectorsOf(TRAILER);
     ((BytesVector) trailer[0]).add(row.error().toText());
     ((BytesVector) trailer[1]).add(row.key());
@@ -83,10 +94,11 @@ public final class CountedReader implements RowReader {
     int count = 0;
     for (int row = 0; row < rows.size(); row++) {
       int at = codec.trailerAt(keys, row);
-      if (at < 0) {
+      FailedRow failed = at < 0 ? null : failedRow(rows, row, keys.data, at);
+      if (failed == null || (failed.exists() && PartialPipeline.areKnown(wanted, failed.known()))) {
         sound[count++] = row;
       } else {
-        failures.add(failedRow(rows, row, keys.data, at));
+        failures.add(failed);
       }
     }
     return new RowPicker(types, ExprTrees.allColumns(types.size())).pick(rows, sound, count);
@@ -96,13 +108,15 @@ public final class CountedReader implements RowReader {
     Vector[] trailer = Batch.vectorsOf(TRAILER);
     RowCodec.of(TRAILER).decodeAt(data, new int[] {at}, 1, trailer);
     Vector[] known = Batch.vectorsOf(types);
-    BitSet.valueOf(((BytesVector) trailer[2]).bytes(0)).stream()
+    BitSet members = BitSet.valueOf(((BytesVector) trailer[2]).bytes(0));
+    members.get(0, known.length).stream()
         .forEach(column -> known[column].addFrom(rows.column(column), row));
     return new FailedRow(
         SqlException.fromText(((BytesVector) trailer[0]).text(0)),
         ((BytesVector) trailer[1]).text(0),
         known,
-        rows.weight(row));
+        rows.weight(row),
+        members.get(known.length));
   }
 
   @Override

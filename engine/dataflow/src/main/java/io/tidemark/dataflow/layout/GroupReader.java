@@ -16,12 +16,18 @@ import io.tidemark.types.codec.KeyCodec;
 import io.tidemark.types.text.TextFormat;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads an aggregate's table through a pipeline, computing only what the wanted columns need. */
 public final class GroupReader implements RowReader.OfSingleRows {
   private final List<SqlType> keyTypes;
+  private final Function<BitSet, GroupReader> narrower;
+  private final Map<BitSet, GroupReader> narrowerReaders = new HashMap<>();
+  private final List<Integer> failedEntries = new ArrayList<>();
   private final Pipeline output;
   private final GroupDecoder decoder;
   private final PipelineRunner runner;
@@ -40,6 +46,7 @@ public final class GroupReader implements RowReader.OfSingleRows {
    */
   public GroupReader(AggregateSpec spec, Pipeline output, BitSet wanted, FailedGroups failed) {
     keyTypes = spec.keyTypes();
+    narrower = some -> new GroupReader(spec, output, some, failed);
     this.output = output;
     Pipeline narrowed = output.select(wanted.stream().boxed().toList());
     decoder = new GroupDecoder(spec, narrowed.columnsRead(), failed);
@@ -52,10 +59,12 @@ public final class GroupReader implements RowReader.OfSingleRows {
   public Batch read(BytesVector keys, BytesVector values) {
     Batch rows = runner.run(decoder.decode(keys, values), decoder.failures());
     failures.clear();
+    failedEntries.clear();
     for (RowFailure failure : runner.failures()) {
       Vector[] key = decoder.keyOf(keys, failure.row());
       if (!isLeftOut(key)) {
         failures.add(failedRow(failure.error(), key));
+        failedEntries.add(decoder.storedRow(failure.row()));
       }
     }
     for (int i = 0; i < wanted.length; i++) {
@@ -67,6 +76,27 @@ public final class GroupReader implements RowReader.OfSingleRows {
   @Override
   public int entryOf(int row) {
     return decoder.storedRow(runner.inputRow(row));
+  }
+
+  @Override
+  public Vector @Nullable [] soundColumnsOf(int failure, BytesVector keys, BytesVector values) {
+    BytesVector key = new BytesVector();
+    BytesVector value = new BytesVector();
+    key.addFrom(keys, failedEntries.get(failure));
+    value.addFrom(values, failedEntries.get(failure));
+    if (narrowerReaders.computeIfAbsent(new BitSet(), narrower).read(key, value).size() == 0) {
+      return null;
+    }
+    Vector[] sound = Batch.vectorsOf(output.types());
+    for (int column : wanted) {
+      BitSet one = new BitSet();
+      one.set(column);
+      Batch row = narrowerReaders.computeIfAbsent(one, narrower).read(key, value);
+      if (row.size() > 0) {
+        sound[column].addFrom(row.column(column), 0);
+      }
+    }
+    return sound;
   }
 
   /** Has a group that fails count for nothing if the conditions on its key leave it out. */

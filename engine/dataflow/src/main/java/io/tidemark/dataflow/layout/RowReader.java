@@ -8,6 +8,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.Vector;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Turns what a shard stores into rows, as {@link RowDecoder} does, but lists those that fail. */
 public interface RowReader {
@@ -21,6 +22,14 @@ public interface RowReader {
   /** Returns the rows that the last call left out because they hold an error. */
   default List<FailedRow> failures() {
     return List.of();
+  }
+
+  /**
+   * Returns what reads of single columns give for one of the last call's {@link #failures}: a
+   * vector that is empty where such a read fails too. Returns null if all reads of that row fail.
+   */
+  default Vector @Nullable [] soundColumnsOf(int failure, BytesVector keys, BytesVector values) {
+    return null;
   }
 
   /** A reader that makes at most one row of each entry, and keeps their order. */
@@ -54,8 +63,18 @@ public interface RowReader {
    * A stored row that has an error in place of its values, with its key as text.
    *
    * @param known the row's columns, of which those that depend on the error are empty
+   * @param exists whether it is sure to be a row, so that only reads of those columns fail
    */
-  record FailedRow(SqlException error, String key, Vector[] known, long copies) {
+  record FailedRow(SqlException error, String key, Vector[] known, long copies, boolean exists) {
+    public FailedRow(SqlException error, String key, Vector[] known, long copies) {
+      this(error, key, known, copies, false);
+    }
+
+    /** Returns the row as one that exists, and is sound in some columns. */
+    public FailedRow exceptIn(Vector[] sound) {
+      return new FailedRow(error, key, sound, copies, true);
+    }
+
     public SqlException in(Relation view) {
       String name =
           view instanceof Relation.View index && index.isIndex()

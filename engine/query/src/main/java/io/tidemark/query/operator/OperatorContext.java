@@ -3,17 +3,21 @@ package io.tidemark.query.operator;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.Relation;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +42,7 @@ public final class OperatorContext {
   private final QueryMemory memory;
   private final List<Reservation> reservations = new ArrayList<>();
   private final List<Runnable> endings = new ArrayList<>();
+  private final Map<RelationId, CompletableFuture<Batch>> systemRows = new HashMap<>();
   private final LongVector time = new LongVector();
   private final LongVector epoch = new LongVector();
   private @Nullable QueryContext context;
@@ -74,6 +79,7 @@ public final class OperatorContext {
 
   public void begin(QueryContext newContext) {
     context = newContext;
+    systemRows.clear();
     run++;
     work = 0;
     Vector[] parameters = newContext.parameters();
@@ -108,6 +114,7 @@ public final class OperatorContext {
       scan.close();
       scan = null;
     }
+    systemRows.clear();
     context = null;
     outerRows = null;
     usedBytes = 0;
@@ -131,6 +138,11 @@ public final class OperatorContext {
   /** Returns the same if this run has made any, and otherwise null. */
   public ShardAccess.@Nullable Scan startedScan() {
     return scan;
+  }
+
+  /** Returns a system table's rows, which are the same however often a run reads them. */
+  CompletableFuture<Batch> rowsOf(Relation.Virtual table) {
+    return systemRows.computeIfAbsent(table.id(), _ -> context().virtualRows().apply(table));
   }
 
   public QueryContext context() {

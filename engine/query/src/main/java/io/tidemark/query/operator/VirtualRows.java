@@ -19,7 +19,7 @@ public final class VirtualRows implements RowSource {
 
   @Override
   public void open() {
-    rows = execution.context().virtualRows().apply(table);
+    rows = execution.rowsOf(table);
   }
 
   @Override

@@ -1,11 +1,16 @@
 package io.tidemark.sql.logical;
 
 import com.google.common.math.LongMath;
+import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,14 +59,83 @@ public final class Sorts {
               rank.place());
       case LogicalNode.Window(var input, var partition, var order, int peerKeys, var calls) ->
           new LogicalNode.Window(input, partition, complete(order, input), peerKeys, calls);
+      case LogicalNode.Aggregate aggregate -> withOrderedCollections(aggregate);
       case LogicalNode other -> other;
     };
+  }
+
+  /** Elements that tie keep any order that their rows are given, and then go by their text. */
+  private static LogicalNode withOrderedCollections(LogicalNode.Aggregate aggregate) {
+    Map<Expr.ColumnRef, LogicalNode.Aggregation> calls = new LinkedHashMap<>(aggregate.calls());
+    calls.replaceAll((_, call) -> {
+      if (call.function() != AggregateCall.Function.COLLECT
+          || call.distinct()
+          || !readsTable(aggregate.input())
+          || !(call.argument() instanceof Expr.Call item && item.function().equals("concat"))) {
+        return call;
+      }
+      Expr element = item.arguments().getLast();
+      Set<Expr> parts = new LinkedHashSet<>(item.arguments());
+      parts.remove(element);
+      givenOrder(aggregate.input())
+          .forEach(key -> parts.add(sortKey(key.column(), key.descending(), key.nullsFirst())));
+      parts.add(sortKey(element, false, false));
+      parts.add(element);
+      return new LogicalNode.Aggregation(
+          call.function(),
+          new Expr.Call("concat", List.copyOf(parts), item.type()),
+          false,
+          call.filter());
+    });
+    return new LogicalNode.Aggregate(aggregate.input(), aggregate.keys(), calls);
+  }
+
+  private static boolean readsTable(LogicalNode node) {
+    return node instanceof LogicalNode.Scan
+        || LogicalNodes.inputs(node).stream().anyMatch(Sorts::readsTable);
+  }
+
+  /** Returns the order that sorts and arrays give a plan's rows. */
+  private static List<LogicalNode.Order> givenOrder(LogicalNode node) {
+    Set<Expr.ColumnRef> columns = LogicalNodes.columns(node);
+    List<LogicalNode.Order> order = new ArrayList<>();
+    if (node instanceof LogicalNode.Sort sort) {
+      order.addAll(sort.order());
+    }
+    LogicalNodes.inputs(node).forEach(input -> order.addAll(givenOrder(input)));
+    if (node instanceof LogicalNode.Unnest unnest) {
+      order.add(new LogicalNode.Order(unnest.position(), false, false));
+    }
+    order.removeIf(key -> !columns.contains(key.column()));
+    return order;
+  }
+
+  private static Expr sortKey(Expr value, boolean descending, boolean nullsFirst) {
+    return new Expr.Call(
+        "(sort key)", List.of(value, Exprs.bool(descending), Exprs.bool(nullsFirst)), SqlType.TEXT);
+  }
+
+  /** A computed column settles no tie that its arguments leave, and must not fail for trying. */
+  private static void removeFallible(LogicalNode node, Set<Expr.ColumnRef> columns) {
+    if (node instanceof LogicalNode.Extend extend) {
+      extend
+          .definitions()
+          .forEach((column, value) -> {
+            if (Failures.arePossible(value)) {
+              columns.remove(column);
+            }
+          });
+    }
+    if (!(node instanceof LogicalNode.Aggregate)) {
+      LogicalNodes.inputs(node).forEach(input -> removeFallible(input, columns));
+    }
   }
 
   private static List<LogicalNode.Order> complete(
       List<LogicalNode.Order> order, LogicalNode input) {
     Set<Expr.ColumnRef> others = LogicalNodes.columns(input);
     order.forEach(key -> others.remove(key.column()));
+    removeFallible(input, others);
     return Stream.concat(
             order.stream(),
             others.stream().map(column -> new LogicalNode.Order(column, false, false)))

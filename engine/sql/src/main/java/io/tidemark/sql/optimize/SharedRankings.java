@@ -8,6 +8,7 @@ import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.LogicalNodes;
+import io.tidemark.sql.logical.Sorts;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -158,9 +159,14 @@ final class SharedRankings {
     return definitions.getOrDefault(column, column);
   }
 
-  private LogicalNode plan(LogicalNode.Rank picker, LogicalNode rows) {
+  private LogicalNode plan(LogicalNode.Rank picker, LogicalNode input) {
     List<LogicalNode.Rank> others =
         rankings.stream().filter(other -> !other.place().equals(picker.place())).toList();
+    // A ranking that is joined computes the rows again, and must see the same.
+    LogicalNode rows =
+        others.stream().allMatch(other -> follows(other, picker))
+            ? input
+            : Sorts.withoutTies(input);
     LogicalNode node = over(rows, picker, picker.last());
     for (LogicalNode.Rank other : others) {
       if (follows(other, picker)) {

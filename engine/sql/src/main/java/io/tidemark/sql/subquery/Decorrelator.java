@@ -36,6 +36,9 @@ final class Decorrelator {
   private final List<ColumnRef> correlated;
   private final ColumnIds ids;
 
+  /** Whether the subquery computes the outer rows a second time. */
+  private boolean copiesOuter;
+
   Decorrelator(Correlation correlation, ColumnIds ids) {
     this.outer = correlation.outer();
     this.whole = correlation.subquery();
@@ -66,7 +69,7 @@ final class Decorrelator {
       } else {
         Keyed keyed = flatten(input);
         return new LogicalNode.Join(
-            kind, outer, keyed.node(), Exprs.concat(matching(correlated, keyed), conditions));
+            kind, outerRows(), keyed.node(), Exprs.concat(matching(correlated, keyed), conditions));
       }
     }
     return new LogicalNode.Join(kind, outer, input, conditions);
@@ -76,12 +79,27 @@ final class Decorrelator {
   LogicalNode join(JoinKind kind, List<Expr> conditions) {
     Keyed keyed = flatten(whole);
     return new LogicalNode.Join(
-        kind, outer, keyed.node(), Exprs.concat(matching(correlated, keyed), conditions));
+        kind, outerRows(), keyed.node(), Exprs.concat(matching(correlated, keyed), conditions));
   }
 
   /** Adds the columns of a subquery that {@link LogicalNodes#isOneRow} to each outer row. */
   LogicalNode attach() {
-    return attach(new Keyed(outer, correlated), whole);
+    LogicalNode attached = attach(new Keyed(outer, correlated), whole);
+    return copiesOuter ? attach(new Keyed(outerRows(), correlated), whole) : attached;
+  }
+
+  /** Returns the outer rows, which must equal any copy that the subquery has made of them. */
+  private LogicalNode outerRows() {
+    return copiesOuter ? withoutTies(outer, withoutAttachments(outer)) : outer;
+  }
+
+  private static LogicalNode withoutTies(LogicalNode node, LogicalNode copied) {
+    if (node.equals(copied)) {
+      return Sorts.withoutTies(node);
+    }
+    LogicalNode first = LogicalNodes.inputs(node).getFirst();
+    return LogicalNodes.mapInputs(
+        node, input -> input.equals(first) ? withoutTies(input, copied) : input);
   }
 
   private LogicalNode attach(Keyed rows, LogicalNode subquery) {
@@ -234,8 +252,10 @@ final class Decorrelator {
   /** Returns the distinct values of the correlated columns, under new ids. */
   private Keyed domain() {
     List<ColumnRef> keys = ids.next(Exprs.types(correlated));
+    copiesOuter = true;
     LogicalNode renamed =
-        LogicalNodes.extend(withoutAttachments(outer), Exprs.zip(keys, correlated));
+        LogicalNodes.extend(
+            Sorts.withoutTies(withoutAttachments(outer)), Exprs.zip(keys, correlated));
     return new Keyed(LogicalNodes.distinct(renamed, keys), keys);
   }
 

@@ -97,9 +97,19 @@ final class SelectBinder {
     }
     joinSubqueries();
     node = windows.over(node, List.of(), this::valueOf);
-    var _ = unnest(List.copyOf(current.values()));
+    // As in PostgreSQL, a sort puts off the functions that return rows, unless it needs them.
+    boolean choosesFirst =
+        !distinctOn.isEmpty()
+            && !order.isEmpty()
+            && Exprs.concat(distinctOn, SortItem.values(order)).stream()
+                .map(this::valueOf)
+                .noneMatch(RowFunctions::occurIn);
+    if (!choosesFirst) {
+      var _ = unnest(List.copyOf(current.values()));
+    }
     if (!distinctOn.isEmpty()) {
       keepFirstOfEach(distinctOn, order);
+      var _ = unnest(List.copyOf(current.values()));
     } else if (select.distinct != null) {
       distinct(OutputColumn.values(outputs), order);
     }

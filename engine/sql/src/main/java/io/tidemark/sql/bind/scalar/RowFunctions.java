@@ -45,6 +45,19 @@ public final class RowFunctions {
 
   private RowFunctions() {}
 
+  /** Returns whether a function returns rows. */
+  public static boolean returnsRows(String name) {
+    return name.equals("unnest")
+        || name.equals("generate_series")
+        || OF_JSON.matcher(name).matches();
+  }
+
+  /** Returns whether an expression has a call that {@link Expansion} has yet to finish. */
+  public static boolean occurIn(Expr expr) {
+    return Expansion.isPlaceholder(expr)
+        || expr.children().stream().anyMatch(RowFunctions::occurIn);
+  }
+
   /** Returns the function's columns, each with its array, or none if it returns no rows. */
   private static List<OutputColumn> arraysOf(String name, List<Expr> arguments, Typing typing) {
     if (name.equals("unnest")) {
