@@ -410,7 +410,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
         && replicas().lacksReplicas()) {
       trouble = Optional.of("a shard has too few copies");
     }
-    trouble = trouble.or(() -> judgeStall(driver));
+    trouble = trouble.or(driver::whyRollBack).or(() -> judgeStall(driver));
     trouble.ifPresent(this::recover);
     return trouble.isEmpty();
   }

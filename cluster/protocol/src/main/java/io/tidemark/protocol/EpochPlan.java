@@ -63,8 +63,9 @@ public record EpochPlan(
    *
    * @param budget how many events each lane may read for it, beyond two for each live one; with 0
    *     it stands still
+   * @param wholeBefore the view fails if the log has lost an event before these offsets
    */
-  public record Replay(RelationId view, long[] starts, int budget) {}
+  public record Replay(RelationId view, long[] starts, int budget, long[] wholeBefore) {}
 
   /** A new view has loaded the shards below {@code from}, and now loads those below {@code to}. */
   public record Load(RelationId view, int from, int to) {}

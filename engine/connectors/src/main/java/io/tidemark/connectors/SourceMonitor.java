@@ -15,7 +15,14 @@ public interface SourceMonitor extends AutoCloseable {
   sealed interface Finding {}
 
   /** There is no answer yet, or the latest attempt failed. */
-  record Unreachable(String reason) implements Finding {}
+  record Unreachable(String reason) implements Finding {
+    /** Ends the reason if the log's servers have answered that there is no such log. */
+    public static final String MISSING = " does not exist";
+
+    public boolean logIsMissing() {
+      return reason.startsWith("topic ") && reason.endsWith(MISSING);
+    }
+  }
 
   /**
    * The partitions, which are numbered from 0.

@@ -15,6 +15,9 @@ public interface SourceReader extends AutoCloseable {
 
   int NO_MARK = -1;
 
+  /** Part of the failure that {@link #needsAllBefore} asks for. */
+  String COMPACTED = "compaction has removed events";
+
   /**
    * Starts to read a partition at an offset, or goes back to one.
    *
@@ -42,6 +45,12 @@ public interface SourceReader extends AutoCloseable {
    * Has reading fail where the log may have forgotten one of these deletes. At first it needs none.
    */
   default void needs(NeededDeletes deletes) {}
+
+  /**
+   * Has reading fail where the log has lost an event before these offsets, by partition. Only what
+   * is fetched afterwards is checked.
+   */
+  default void needsAllBefore(long[] offsets) {}
 
   /** Keeps the partition's position from passing an offset, until it is limited anew. */
   void limit(int partition, long endOffset);

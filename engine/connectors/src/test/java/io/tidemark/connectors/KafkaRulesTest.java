@@ -30,6 +30,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each promise about Kafka, on a real broker. */
 @Tag("slow")
@@ -131,6 +133,7 @@ class KafkaRulesTest {
     topic.write(first, 0, 5);
     first.commitTransaction();
 
+    topic.reader.needsAllBefore(new long[] {8});
     topic.seek(0, 0);
     topic.readTo(0, 8);
     assertThat(topic.numbers()).containsExactly(3, 5);
@@ -159,8 +162,30 @@ class KafkaRulesTest {
     assertThat(topic.numbers()).containsExactly(1, 2, 3);
   }
 
+  @ParameterizedTest
+  @CsvSource({"latest, 3", "1970-01-02, 2"})
+  void anOpenTransactionDoesNotMoveWhereASourceBegins(String start, long offset) {
+    TestTopic topic = create("from" + start, 1, Map.of("retention.ms", "-1"));
+    var open = topic.transactionalProducer("open");
+    open.beginTransaction();
+    var _ = open.send(new ProducerRecord<>(topic.name, 0, 1L, "", TestTopic.event(0)));
+    open.flush();
+    var producer = topic.producer(Map.of());
+    var _ = producer.send(new ProducerRecord<>(topic.name, 0, 2L, "", TestTopic.event(1)));
+    topic.write(producer, 0, 2);
+
+    topics.add(new TestTopic(broker.address(), topic.name, " start_at=" + start));
+    TestTopic later = topics.getLast();
+    assertThat(later.awaitFound(_ -> true).chosen()).containsExactly(offset);
+
+    later.seek(0, offset);
+    open.abortTransaction();
+    later.readTo(0, 4);
+    assertThat(later.numbers()).isEqualTo(range((int) offset, 3));
+  }
+
   @Test
-  void gapsInACompactedTopicArePassed() {
+  void gapsInACompactedTopicArePassedUnlessAllEventsAreNeeded() {
     TestTopic topic =
         create(
             "compacted",
@@ -179,6 +204,13 @@ class KafkaRulesTest {
       topic.readTo(0, 5);
       return topic.numbers().equals(List.of(2, 21, 3));
     });
+
+    topic.reader.needsAllBefore(new long[] {5});
+    topic.seek(0, 2);
+    topic.readTo(0, 5);
+    topic.seek(0, 0);
+    topic.readUntil(() -> topic.reader.failure().isPresent() || topic.reader.position(0) == 5);
+    assertThat(topic.reader.failure().orElse("")).contains(SourceReader.COMPACTED);
   }
 
   @Test

@@ -35,12 +35,16 @@ public final class TestTopic implements AutoCloseable {
   private final List<KafkaProducer<String, String>> producers = new ArrayList<>();
 
   TestTopic(String brokers, String name) {
+    this(brokers, name, "");
+  }
+
+  TestTopic(String brokers, String name, String moreOptions) {
     this.brokers = brokers;
     this.name = name;
     Relation.Source source =
         Sources.source(
             List.of(new Column("n", SqlType.INTEGER)),
-            "connector=kafka format=json brokers=" + brokers + " topic=" + name);
+            "connector=kafka format=json brokers=" + brokers + " topic=" + name + moreOptions);
     Connectors connectors = new StandardConnectors(surroundings);
     monitor = connectors.monitor(source);
     reader = connectors.reader(source, Sources.allColumns(source));

@@ -1,6 +1,7 @@
 package io.tidemark.simulation;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -18,11 +19,24 @@ final class EventLog {
   static final String IDENTITY = "log";
 
   private String identity = IDENTITY;
-  private final List<NavigableMap<Long, Event>> partitions = new ArrayList<>();
-  private final List<Long> ends = new ArrayList<>();
+  private final List<NavigableMap<Long, Event>> partitions;
+  private final List<Long> ends;
+  private final EventLog original;
+  private long[] starts = {};
   private boolean reachable = true;
+  private boolean stalled;
+  private boolean broken;
+
+  private EventLog(EventLog original) {
+    this.original = original;
+    partitions = original.partitions;
+    ends = original.ends;
+  }
 
   EventLog(int partitionCount) {
+    original = this;
+    partitions = new ArrayList<>();
+    ends = new ArrayList<>();
     for (int i = 0; i < partitionCount; i++) {
       addPartition();
     }
@@ -43,6 +57,49 @@ final class EventLog {
         .get(partition)
         .put(offset, new Event(offset, timeMillis, payer, random.nextInt(40), amount));
     ends.set(partition, offset + (random.nextInt(10) == 0 ? 2 : 1));
+  }
+
+  void append(int partition, long payer, long payee, long amount) {
+    long offset = ends.get(partition);
+    partitions.get(partition).put(offset, new Event(offset, 0, payer, payee, amount));
+    ends.set(partition, offset + 1);
+  }
+
+  /** Returns the same events, which can be reached or not whether these can or not. */
+  EventLog overAnotherLink() {
+    return new EventLog(this);
+  }
+
+  EventLog original() {
+    return original;
+  }
+
+  /** Has the log say that it begins where it now ends. */
+  void expireAll() {
+    starts = ends();
+  }
+
+  long[] starts() {
+    return Arrays.copyOf(starts, ends.size());
+  }
+
+  /** Has its readers deliver nothing, although it answers. */
+  void stallReaders(boolean now) {
+    stalled = now;
+  }
+
+  boolean stallsReaders() {
+    return stalled;
+  }
+
+  /** Has its readers fail for good. */
+  void breakReaders() {
+    stalled = true;
+    broken = true;
+  }
+
+  boolean breaksReaders() {
+    return broken;
   }
 
   long[] ends() {

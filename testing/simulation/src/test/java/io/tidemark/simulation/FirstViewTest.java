@@ -1,6 +1,7 @@
 package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.Simulation;
 import java.time.Duration;
@@ -45,7 +46,17 @@ class FirstViewTest {
   }
 
   @Test
-  void itDoesNotWaitOutAnOutage() {
+  void itFailsIfTheSourceHasNeverGivenAnEvent() {
+    assertThatThrownBy(() -> await(session().define(VIEW)))
+        .hasMessageContaining("source wires cannot be read")
+        .hasMessageContaining("the log is down");
+
+    assertThat(await(session().latest()).catalog().find("seen")).isEmpty();
+  }
+
+  @Test
+  void itDoesNotWaitOutAnOutageOfASourceThatIsPaused() {
+    await(session().define("ALTER SOURCE wires PAUSE"));
     await(session().define(VIEW));
 
     assertThat(seen()).containsExactly("0");

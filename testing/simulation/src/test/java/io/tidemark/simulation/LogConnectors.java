@@ -24,11 +24,15 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock) implements Connect
   @Override
   public SourceMonitor monitor(Relation.Source source) {
     EventLog log = logs.get(source.name());
+    List<String> topic =
+        logs.keySet().stream()
+            .filter(name -> log != null && logs.get(name).equals(log.original()))
+            .toList();
     return new SourceMonitor() {
       @Override
       public Finding latest() {
         return log.isReachable()
-            ? new Found(log.identity(), new long[log.ends().length], log.ends(), clock.wallMillis())
+            ? new Found(log.identity() + " " + topic, log.starts(), log.ends(), clock.wallMillis())
             : new Unreachable("the log is down");
       }
 
@@ -73,7 +77,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock) implements Connect
 
     @Override
     public int poll(int maxEvents, long horizonMillis, Sink sink) {
-      if (!log.isReachable()) {
+      if (!log.isReachable() || log.stallsReaders()) {
         return 0;
       }
       Vector[] columns = Batch.vectorsOf(types);
@@ -128,7 +132,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock) implements Connect
 
     @Override
     public Optional<String> failure() {
-      return Optional.empty();
+      return Optional.of("the log is broken").filter(_ -> log.breaksReaders());
     }
 
     @Override

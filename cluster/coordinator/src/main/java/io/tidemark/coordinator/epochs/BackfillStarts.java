@@ -3,6 +3,7 @@ package io.tidemark.coordinator.epochs;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor.Found;
+import io.tidemark.coordinator.epochs.Coverage.Count;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
@@ -11,7 +12,6 @@ import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewOptions;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.RelationId;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,21 +38,10 @@ final class BackfillStarts {
   private final Map<RelationId, SourceProgress> sources;
   private final Function<RelationId, @Nullable Found> logs;
   private final Map<RelationId, SortedMap<RelationId, long[]>> starts = new HashMap<>();
-  private final Map<RelationId, Set<Count>> counts = new HashMap<>();
+  private final Coverage coverage;
   private final SortedMap<RelationId, SourceGaps> gaps = new TreeMap<>();
   private final Set<RelationId> lacking = new LinkedHashSet<>();
   private final Set<String> causes = new LinkedHashSet<>();
-
-  /**
-   * Says that a view counts a source's events from some offsets on.
-   *
-   * @param log is the same for all sources over one topic
-   */
-  private record Count(String view, RelationId source, String log, List<Long> from) {
-    long[] offsets() {
-      return from.stream().mapToLong(Long::longValue).toArray();
-    }
-  }
 
   BackfillStarts(
       Catalog catalog,
@@ -62,6 +52,7 @@ final class BackfillStarts {
     this.build = build;
     this.sources = sources;
     this.logs = logs;
+    coverage = new Coverage(catalog, sources, this::asPlanned);
     viewsOf(catalog, build).forEach(this::plan);
   }
 
@@ -118,16 +109,30 @@ final class BackfillStarts {
     if (lacking.stream().allMatch(view -> build.predecessorOf(view).isEmpty())) {
       return cause + "; create the view WITH (history = 'available') to use what is left";
     }
-    String views =
-        lacking.stream()
-            .map(view -> '"' + catalog.get(view).name() + '"')
-            .collect(Collectors.joining(", "));
-    return "cannot replace \"%s\" because %s would lose events: %s; replace it WITH (history = 'discard') to count only what is left"
-        .formatted(catalog.get(build.id()).name(), views, cause);
+    return refusal(catalog, build, lacking, cause);
+  }
+
+  /** Returns why a replacement fails in which some views would lose events. */
+  static String refusal(Catalog catalog, Build build, Set<RelationId> views, String cause) {
+    Relation replaced = catalog.get(build.id());
+    boolean hasDiscarded =
+        replaced instanceof Relation.View view && ViewOptions.discardHistory(view.options());
+    return "cannot replace \"%s\" because %s would lose events: %s; %s"
+        .formatted(
+            replaced.name(),
+            views.stream()
+                .map(view -> '"' + catalog.get(view).name() + '"')
+                .collect(Collectors.joining(", ")),
+            cause,
+            hasDiscarded
+                ? "history = 'discard' applies to one query only once, so drop the view and create it again to count only what is left"
+                : "replace it WITH (history = 'discard') to count only what is left");
   }
 
   private void plan(Relation.View view) {
-    Set<Count> counted = build.predecessorOf(view.id()).map(this::countsOf).orElse(Set.of());
+    // A version that discards history owes the old one nothing, and counts what a new view would.
+    Optional<RelationId> old = build.predecessorOf(view.id()).filter(_ -> !build.discards());
+    Set<Count> counted = old.map(coverage::of).orElse(Set.of());
     SortedMap<RelationId, long[]> own = new TreeMap<>();
     starts.put(view.id(), own);
     for (RelationId source : view.backfills()) {
@@ -139,8 +144,9 @@ final class BackfillStarts {
         }
       }
     }
-    if (!build.discards()) {
-      compare(view, counted);
+    if (old.isPresent() && !view.isIndex()) {
+      coverage.losses(old.get(), view.id()).forEach(loss -> lack(view, loss));
+      refuseCompacted(view, counted);
     }
     if (!view.isIndex() && !Collections.disjoint(view.reads(), lacking)) {
       lacking.add(view.id());
@@ -149,28 +155,68 @@ final class BackfillStarts {
 
   private long[] replayStart(Relation.View view, RelationId source, Set<Count> counted) {
     SourceProgress progress = progress(source);
-    List<Count> ofLog = inLog(counted, progress.identity());
-    List<Count> direct = ofLog.stream().filter(count -> count.view.equals(view.name())).toList();
+    // A source that is added beside those of the old version takes the place of none.
+    Set<RelationId> stillRead = Coverage.sourcesUnder(catalog, view.id());
+    List<Count> ofLog =
+        Coverage.inLog(counted, progress.identity()).stream()
+            .filter(count -> count.source().equals(source) || !stillRead.contains(count.source()))
+            .toList();
+    List<Count> direct =
+        ofLog.stream().filter(count -> count.holder().equals(view.name())).toList();
     long[] origins = progress.origins();
     long[] needed =
         earliest(direct.isEmpty() ? ofLog : direct)
             .map(offsets -> Offsets.later(origins, offsets))
             .orElse(origins);
-    Found log = logs.apply(source);
-    // Compaction leaves no trace of what it has removed.
-    if (log != null
-        && log.cleanup().compacts()
-        && !ofLog.isEmpty()
-        && !build.discards()
-        && !Offsets.behind(needed, log.ends()).isEmpty()) {
-      lack(
-          view,
-          log.cleanup().known()
-              ? "the topic of source %s is compacted, which removes history".formatted(name(source))
-              : "the topic of source %s may be compacted, and its login lacks the right DESCRIBE_CONFIGS to find out"
-                  .formatted(name(source)));
-    }
     return withinLog(view, source, needed);
+  }
+
+  /**
+   * Finds the logs that have been or will be read again for a new version, and may have lost events
+   * to compaction since the old version read them.
+   */
+  private void refuseCompacted(Relation.View view, Set<Count> counted) {
+    for (Count count : coverage.of(view.id())) {
+      List<Count> before =
+          Coverage.inLog(counted, count.log()).stream().filter(old -> !old.upserts()).toList();
+      boolean readsAgain =
+          count.holder().equals(view.name())
+              ? view.backfills().contains(count.source())
+              : !before.contains(count) && before.stream().noneMatch(old -> isOlder(count, old));
+      if (count.upserts() || before.isEmpty() || !readsAgain) {
+        continue;
+      }
+      Found log = logs.apply(count.source());
+      String source = name(count.source());
+      if (log == null) {
+        if (!count.holder().equals(view.name())) {
+          lack(view, "source %s cannot say whether its topic is compacted".formatted(source));
+        }
+      } else if (log.cleanup().compacts()
+          && !Offsets.behind(count.offsets(), log.ends()).isEmpty()) {
+        lack(
+            view,
+            log.cleanup().known()
+                ? "the topic of source %s is compacted, which removes history".formatted(source)
+                : "the topic of source %s may be compacted, and its login lacks the right DESCRIBE_CONFIGS to find out"
+                    .formatted(source));
+      }
+    }
+  }
+
+  /** Returns whether one view was reading a source before any state of another one was made. */
+  private boolean isOlder(Count count, Count other) {
+    return count.source().equals(other.source())
+        && catalog.find(count.holder()).orElse(null) instanceof Relation.View view
+        && !build.replaces().contains(view.id())
+        && catalog.find(other.holder()).orElse(null) instanceof Relation.View later
+        && Stream.concat(
+                Stream.of(later.id()),
+                Stream.ofNullable(later.inheritance())
+                    .flatMap(state -> state.kept().stream())
+                    .map(kept -> kept.tables().owner()))
+            .allMatch(made -> view.id().compareTo(made) < 0)
+        && Coverage.reads(coverage.of(view.id()), count.source());
   }
 
   /** Its rows are stored, so it needs only the records that it has not read. */
@@ -196,6 +242,11 @@ final class BackfillStarts {
   }
 
   private boolean acceptsLoss(Relation.View view) {
+    return acceptsLoss(build, view);
+  }
+
+  /** Returns whether a view of a build may go without events that are gone. */
+  static boolean acceptsLoss(Build build, Relation.View view) {
     return build.predecessorOf(view.id()).isEmpty()
         ? ViewOptions.acceptMissingHistory(view.options())
         : build.discards();
@@ -217,58 +268,17 @@ final class BackfillStarts {
     return Offsets.later(needed, log.starts());
   }
 
-  /**
-   * Finds what a new version would lose by coming to its events another way: through a view or a
-   * source that started later than the old version did.
-   */
-  private void compare(Relation.View view, Set<Count> counted) {
-    Set<Count> counting = countsOf(view.id());
-    for (Count count : counting) {
-      // What the old version read as well does no harm, as long as the rest reaches back as far.
-      long[] from =
-          counted.contains(count)
-              ? earliest(inLog(counting, count.log)).orElseThrow()
-              : count.offsets();
-      List<Integer> later =
-          earliest(inLog(counted, count.log))
-              .map(before -> Offsets.behind(before, from))
-              .orElse(List.of());
-      if (!later.isEmpty() && !view.isIndex()) {
-        lack(
-            view,
-            "\"%s\" lacks the early history of source %s in partitions %s"
-                .formatted(count.view, name(count.source), later));
-      }
+  /** Returns a relation with the starts or gaps that the build is going to record for it. */
+  private Relation asPlanned(Relation relation) {
+    if (relation instanceof Relation.View view && starts.containsKey(view.id())) {
+      Map<RelationId, List<Long>> all = new TreeMap<>(view.starts());
+      all.keySet().removeAll(view.backfills());
+      all.putAll(toRecord(view));
+      return view.startingAt(all);
     }
-  }
-
-  /** Returns what a relation counts of sources that only append, itself or through other views. */
-  private Set<Count> countsOf(RelationId relation) {
-    Set<Count> found = counts.get(relation);
-    if (found == null) {
-      found = new LinkedHashSet<>();
-      if (catalog.get(relation) instanceof Relation.View view) {
-        for (RelationId input : view.reads()) {
-          if (sources.containsKey(input) && Backfills.isReplayed(catalog, input)) {
-            found.add(
-                new Count(view.name(), input, progress(input).identity(), startOf(view, input)));
-          } else {
-            found.addAll(countsOf(input));
-          }
-        }
-      }
-      counts.put(relation, found);
-    }
-    return found;
-  }
-
-  private List<Long> startOf(Relation.View view, RelationId source) {
-    if (view.building() && view.backfills().contains(source)) {
-      return boxed(requireNonNull(of(view).get(source)));
-    }
-    List<Long> offsets = new ArrayList<>(view.starts().getOrDefault(source, List.of()));
-    LongStream.of(progress(source).origins()).skip(offsets.size()).forEach(offsets::add);
-    return offsets;
+    return relation instanceof Relation.Source source && gaps.containsKey(source.id())
+        ? source.skipping(requireNonNull(gaps.get(source.id())))
+        : relation;
   }
 
   private void lack(Relation.View view, String cause) {
@@ -282,10 +292,6 @@ final class BackfillStarts {
 
   private String name(RelationId relation) {
     return catalog.get(relation).name();
-  }
-
-  private static List<Count> inLog(Set<Count> counts, String log) {
-    return counts.stream().filter(count -> count.log.equals(log)).toList();
   }
 
   private static Optional<long[]> earliest(List<Count> counts) {

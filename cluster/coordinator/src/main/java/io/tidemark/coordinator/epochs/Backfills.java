@@ -22,10 +22,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -47,8 +47,9 @@ final class Backfills {
   private final SortedMap<RelationId, Course> started = new TreeMap<>();
   private final Set<RelationId> finished = new HashSet<>();
 
-  /** When each build was first seen, by the wall clock. */
-  private final Map<RelationId, Long> askedMillis = new HashMap<>();
+  private final BuildSources buildSources;
+  private final Handovers handovers;
+  private final SpoiltState spoiltState;
 
   /** One view's way through history. */
   private static final class Course {
@@ -67,6 +68,9 @@ final class Backfills {
     this.state = state;
     this.watch = watch;
     this.log = log;
+    buildSources = new BuildSources(clock, state, watch);
+    handovers = new Handovers(clock, state, watch, this::fail);
+    spoiltState = new SpoiltState(log);
   }
 
   /** Starts the views that can start, and returns the shards that each loads in the next epoch. */
@@ -75,7 +79,9 @@ final class Backfills {
     int shards = state.placement().shards().size();
     List<Relation.View> building = catalog.views().filter(Relation.View::building).toList();
     started.keySet().retainAll(building.stream().map(Relation::id).toList());
-    askedMillis.keySet().retainAll(catalog.builds().stream().map(Build::id).toList());
+    List<RelationId> builds = catalog.builds().stream().map(Build::id).toList();
+    buildSources.retain(builds);
+    handovers.retain(builds);
     List<EpochPlan.Load> loads = new ArrayList<>();
     for (Relation.View view : building) {
       Course course = started.computeIfAbsent(view.id(), _ -> start(catalog, view, sources));
@@ -108,10 +114,38 @@ final class Backfills {
         long[] starts =
             Offsets.extend(build.starts.getOrDefault(source, new long[0]), progress.origins());
         long[] committed = state.history().latest().replayOffsets(view, source);
-        replays.add(new EpochPlan.Replay(view, Offsets.later(starts, committed), budget));
+        replays.add(
+            new EpochPlan.Replay(
+                view,
+                Offsets.later(starts, committed),
+                budget,
+                wholeBefore(catalog, view, progress)));
       }
     });
     return replays;
+  }
+
+  /**
+   * Returns up to where a view needs every event of a log: as far as its source has read that, or
+   * as far as the versions that are being replaced have.
+   */
+  private long[] wholeBefore(Catalog catalog, RelationId view, SourceProgress progress) {
+    Build build = catalog.buildOf(view).orElseThrow();
+    long[] ends =
+        BackfillStarts.acceptsLoss(build, (Relation.View) catalog.get(view))
+            ? new long[0]
+            : progress.offsets();
+    for (RelationId old : build.discards() ? List.<RelationId>of() : build.replaces()) {
+      for (RelationId source : Coverage.sourcesUnder(catalog, old)) {
+        SourceProgress counted = state.history().latest().sources().get(source);
+        if (counted != null
+            && counted.identity().equals(progress.identity())
+            && isReplayed(catalog, source)) {
+          ends = Offsets.later(Offsets.extend(ends, counted.offsets()), counted.offsets());
+        }
+      }
+    }
+    return ends;
   }
 
   /** Returns where the started views that read a source begin. Offsets that they lack are 0. */
@@ -122,24 +156,28 @@ final class Backfills {
         .toList();
   }
 
+  /** Returns whether a source must rest in an epoch, so that another can take over from it. */
+  boolean holds(RelationId source, long epoch) {
+    return handovers.holds(source, epoch);
+  }
+
+  /** See {@link SpoiltState#whyRollBack}. */
+  Optional<String> whyRollBack(Catalog catalog, CommittedEpoch epoch, List<RelationId> written) {
+    return spoiltState.whyRollBack(catalog, epoch.errors(), written);
+  }
+
   /**
-   * Publishes the builds whose views are all level with the rest in an epoch that is committing.
+   * Publishes the builds whose views are all whole in an epoch that is committing, and fails those
+   * that cannot become so.
    */
   void review(Catalog catalog, CommittedEpoch epoch) {
+    spoiltState.review(catalog, epoch.errors());
     epoch
         .builds()
         .forEach((view, progress) ->
-            progress
-                .offsets()
-                .keySet()
-                .forEach(source -> {
-                  String stopped = state.whyStopped(source);
-                  if (stopped != null) {
-                    fail(
-                        view,
-                        "source %s has stopped: %s".formatted(catalog.get(source).name(), stopped));
-                  }
-                }));
+            buildSources
+                .deadEnd(catalog, (Relation.View) catalog.get(view), progress, epoch)
+                .ifPresent(reason -> fail(view, reason)));
     for (ViewError error : epoch.errors()) {
       if (error.lastsForGood() && catalog.buildOf(error.view()).isPresent()) {
         fail(error.view(), error.state(), error.in(catalog.get(error.view()).name()).getMessage());
@@ -148,10 +186,17 @@ final class Backfills {
     for (Build build : catalog.builds()) {
       List<RelationId> views =
           build.adds().stream().filter(id -> catalog.get(id) instanceof Relation.View).toList();
-      if (Collections.disjoint(views, finished)
-          && views.stream().allMatch(view -> isLevel(view, epoch))
-          && views.stream().allMatch(view -> hasDrained(catalog, view, epoch))) {
+      if (!Collections.disjoint(views, finished) || spoiltState.hasFailed(build.id())) {
+        continue;
+      }
+      handovers.tick(build);
+      if (views.stream().allMatch(view -> isLevel(view, epoch))
+          && views.stream().allMatch(view -> hasDrained(catalog, view, epoch))
+          && handovers.losesNothing(catalog, build, epoch)) {
         finished.addAll(views);
+        if (build.transaction() == null || !build.transaction().writes()) {
+          spoiltState.switching(build.id());
+        }
         log.accept(new CommitLogRecord.FinishBuild(build.id(), null));
       }
     }
@@ -192,7 +237,12 @@ final class Backfills {
       return course;
     }
     Build build = catalog.buildOf(view.id()).orElseThrow();
-    if (!Collections.disjoint(build.adds(), finished) || !knowsLogs(catalog, build, sources)) {
+    if (!Collections.disjoint(build.adds(), finished)) {
+      return null;
+    }
+    Optional<String> silence = buildSources.silence(catalog, build, sources);
+    silence.ifPresent(reason -> fail(view.id(), reason));
+    if (silence.isPresent() || !buildSources.knowsLogs(catalog, build, sources)) {
       return null;
     }
     BackfillStarts starts = new BackfillStarts(catalog, build, sources, watch::found);
@@ -209,58 +259,25 @@ final class Backfills {
     return course;
   }
 
-  /**
-   * Returns whether each source of a build has said what it holds since the build was asked for, or
-   * has had the time to. An earlier answer may name history that is gone.
-   */
-  private boolean knowsLogs(
-      Catalog catalog, Build build, SortedMap<RelationId, SourceProgress> sources) {
-    long sinceMillis = askedMillis.merge(build.id(), clock.wallMillis(), Math::min);
-    return BackfillStarts.viewsOf(catalog, build).stream()
-        .flatMap(view -> sourcesOf(catalog, view).stream())
-        .allMatch(source ->
-            watch.finding(source) instanceof SourceMonitor.Found found
-                ? sources.containsKey(source) && found.askedMillis() >= sinceMillis
-                : isGivenUp(catalog, source) && !mustAnswer(catalog, build, source, sources));
-  }
-
-  /** Without a published reader, only the log can say how much a new view has to take in. */
-  private boolean isGivenUp(Catalog catalog, RelationId source) {
-    return hasPublishedReader(catalog, source) ? watch.isUnreachable(source) : watch.isDown(source);
-  }
-
-  /** A replacement cannot tell what it would lose of a source that does not say what it holds. */
-  private boolean mustAnswer(
-      Catalog catalog, Build build, RelationId source, Map<RelationId, SourceProgress> sources) {
-    return !build.replaces().isEmpty()
-        && sources.containsKey(source)
-        && isReplayed(catalog, source)
-        && state.whyStopped(source) == null;
-  }
-
   /** The first view on a source takes in what the log already holds before anyone can query it. */
   private boolean hasDrained(Catalog catalog, RelationId view, CommittedEpoch epoch) {
     Course course = requireNonNull(started.get(view));
-    for (RelationId source : sourcesOf(catalog, (Relation.View) catalog.get(view))) {
-      if (!hasPublishedReader(catalog, source) && !watch.isDown(source)) {
+    for (RelationId source : BuildSources.sourcesOf(catalog, (Relation.View) catalog.get(view))) {
+      if (!course.goals.containsKey(source)
+          && buildSources.mustBeDrained(
+              catalog, (Relation.Source) catalog.get(source), epoch.sources().get(source))) {
         SourceMonitor.Found found = watch.found(source);
         if (found == null) {
           return false;
         }
-        if (course.goals.putIfAbsent(source, found.ends()) == null) {
-          course.lastRound += Offsets.total(found.ends()) - Offsets.total(found.starts());
-        }
+        course.goals.put(source, found.ends());
+        course.lastRound += Offsets.total(found.ends()) - Offsets.total(found.starts());
       }
     }
     for (Map.Entry<RelationId, long[]> goal : course.goals.entrySet()) {
       SourceProgress progress = epoch.sources().get(goal.getKey());
-      boolean moving =
-          !((Relation.Source) catalog.get(goal.getKey())).paused()
-              && !isGivenUp(catalog, goal.getKey())
-              && state.whyStopped(goal.getKey()) == null;
-      if (moving
-          && progress != null
-          && !Offsets.behind(progress.offsets(), goal.getValue()).isEmpty()) {
+      if (!((Relation.Source) catalog.get(goal.getKey())).paused()
+          && (progress == null || !Offsets.behind(progress.offsets(), goal.getValue()).isEmpty())) {
         return false;
       }
     }
@@ -281,13 +298,6 @@ final class Backfills {
         watch.finding(source) instanceof SourceMonitor.Found found ? found.ends() : old);
     course.goalsSetNanos = clock.nanos();
     return false;
-  }
-
-  private static List<RelationId> sourcesOf(Catalog catalog, Relation.View view) {
-    return SourceWatch.sourcesOf(catalog).stream()
-        .map(Relation::id)
-        .filter(view.backfills()::contains)
-        .toList();
   }
 
   /** New views load an upsert source's stored rows, as they do a table's. */

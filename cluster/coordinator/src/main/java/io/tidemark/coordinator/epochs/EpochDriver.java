@@ -32,6 +32,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -77,6 +78,7 @@ public final class EpochDriver {
   private long wantedEpoch;
   private boolean windingDown;
   private boolean lastClosed;
+  private Optional<String> whyRollBack = Optional.empty();
 
   /** Where the driver's records go, and whose replicas they wait for. */
   public interface Commits {
@@ -176,6 +178,11 @@ public final class EpochDriver {
   public void placed() {
     Assignment next = Assignment.of(state.placement());
     assignment = next.worksLike(assignment) ? assignment : next;
+  }
+
+  /** Returns why the oldest epoch under way must not commit, if there is a reason. */
+  public Optional<String> whyRollBack() {
+    return whyRollBack;
   }
 
   public boolean hasBegun() {
@@ -448,11 +455,14 @@ public final class EpochDriver {
     if (epochs.stream().skip(1).findFirst().orElseThrow().opener.resting()) {
       next = next.beforeRest();
     }
+    List<RelationId> written =
+        epoch.results.stream().flatMap(result -> result.written().stream()).toList();
+    whyRollBack = builds.whyRollBack(epoch.planned.catalog(), next, written);
+    if (whyRollBack.isPresent()) {
+      return false;
+    }
     handOn(CutOffWorkers.in(epoch.assignment.members(), epoch.results, proposed, watch));
-    commits.commit(
-        proposed.stamp(),
-        next,
-        epoch.results.stream().flatMap(result -> result.written().stream()).toList());
+    commits.commit(proposed.stamp(), next, written);
     proposed = next;
     pacing.trailing(next.lagMillis(), timings(), clock.nanos());
     proposedNanos = clock.nanos();

@@ -164,7 +164,10 @@ final class EpochPlanner {
       starts = Offsets.later(starts, builders.stream().reduce(Offsets::earlier).orElseThrow());
     }
     int[] marks = Arrays.equals(starts, progress.offsets()) ? progress.marks() : new int[0];
-    boolean reading = isReadable(catalog, source) && (live || !builders.isEmpty());
+    boolean reading =
+        !builds.holds(source, stamp.epoch())
+            && isReadable(catalog, source)
+            && (live || !builders.isEmpty());
     return new EpochPlan.Feed(
         source,
         progress.identity(),

@@ -28,6 +28,7 @@ final class SourcePosition implements AutoCloseable {
   private String identity = "";
   private WantedColumns columns = new WantedColumns(new BitSet());
   private NeededDeletes deletes = NeededDeletes.NONE;
+  private long[] wholeBefore = {};
   private @Nullable SourceReader reader;
   private boolean announces;
 
@@ -107,6 +108,22 @@ final class SourcePosition implements AutoCloseable {
     deletes = needed;
   }
 
+  /** See {@link SourceReader#needsAllBefore}. A reader that has failed for less goes on. */
+  synchronized void needsAllBefore(long[] offsets) {
+    wholeBefore = offsets;
+    if (offsets.length == 0 && lacksEvents()) {
+      close();
+    } else if (reader != null) {
+      reader.needsAllBefore(offsets);
+    }
+  }
+
+  /** Returns whether it has failed for want of the events that it was told to need. */
+  synchronized boolean lacksEvents() {
+    String failure = failure();
+    return failure != null && failure.contains(SourceReader.COMPACTED);
+  }
+
   int poll(int maxEvents, long horizonMillis, SourceReader.Sink sink) {
     SourceReader open;
     synchronized (this) {
@@ -171,6 +188,7 @@ final class SourcePosition implements AutoCloseable {
   private SourceReader reader() {
     if (reader == null) {
       SourceReader opened = connectors.reader(source, columns);
+      opened.needsAllBefore(wholeBefore);
       positions.forEach((partition, position) -> seek(opened, partition, position));
       announces = opened.onArrival(onArrival);
       reader = opened;

@@ -14,6 +14,7 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +96,14 @@ final class SourceReading implements AutoCloseable {
     replays.values().forEach(replay -> replay.connectAs(source));
     live.assign(feed.identity(), columns, partitions, feed.starts(), feed.marks(), rewinds);
     live.needs(feed.deletes());
+    // Until a view is published, the live cursor reads history for those that are being built.
+    live.needsAllBefore(
+        catalog.hasPublishedReader(source.id())
+            ? new long[0]
+            : feed.replays().stream()
+                .map(EpochPlan.Replay::wholeBefore)
+                .max(Comparator.comparingLong(offsets -> LongStream.of(offsets).sum()))
+                .orElse(new long[0]));
     if (!reading) {
       live.close();
     }
@@ -118,9 +128,11 @@ final class SourceReading implements AutoCloseable {
             .filter(now::containsKey)
             .forEach(p -> starts[p] = requireNonNull(now.get(p)));
       }
-      replays
-          .computeIfAbsent(replay.view(), _ -> new SourcePosition(connectors, source, onArrival))
-          .assign(feed.identity(), columns, partitions, starts, new int[0], false);
+      SourcePosition cursor =
+          replays.computeIfAbsent(
+              replay.view(), _ -> new SourcePosition(connectors, source, onArrival));
+      cursor.needsAllBefore(replay.wholeBefore());
+      cursor.assign(feed.identity(), columns, partitions, starts, new int[0], false);
     }
     Set<RelationId> views = new HashSet<>();
     // An upsert source feeds a table of its own.
@@ -236,7 +248,8 @@ final class SourceReading implements AutoCloseable {
         view,
         cursor.positions(),
         cursor.marks(),
-        cursor.failure(),
+        // Only the views that need those events fail, and the source does not stop.
+        view == null && cursor.lacksEvents() ? null : cursor.failure(),
         cursor.obstacle(),
         cursor.isCutOff());
   }

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import java.util.HashMap;
 import java.util.Map;
@@ -35,6 +36,7 @@ final class FetchAnswers {
   private final Tombstones tombstones;
   private final Map<Integer, Integer> damagedFetches = new HashMap<>();
   private final Map<Integer, Integer> outdatedFetches = new HashMap<>();
+  private volatile long[] wholeBefore = {};
   private long served;
 
   FetchAnswers(TopicLink link, Partitions partitions, FetchBudget budget, Tombstones tombstones) {
@@ -42,6 +44,10 @@ final class FetchAnswers {
     this.partitions = partitions;
     this.budget = budget;
     this.tombstones = tombstones;
+  }
+
+  void needsAllBefore(long[] offsets) {
+    wholeBefore = offsets;
   }
 
   Next take(Layout layout, Node leader, long askedMillis, Asked asked, PartitionData data)
@@ -113,6 +119,7 @@ final class FetchAnswers {
     }
     try {
       FetchedBatches fetched = FetchedBatches.of(data, granted);
+      requireWhole(asked, fetched);
       boolean first = tombstones.isFirst(asked);
       if (!tombstones.allow(leader, asked, fetched)) {
         return Next.GO_ON;
@@ -134,6 +141,16 @@ final class FetchAnswers {
       if (granted > 0) {
         budget.fetched.giveBack(granted);
       }
+    }
+  }
+
+  private void requireWhole(Asked asked, FetchedBatches fetched) throws UnreadableLog {
+    long[] ends = wholeBefore;
+    int index = asked.partition().index;
+    if (index < ends.length && fetched.hasGapBetween(asked.offset(), ends[index])) {
+      throw new UnreadableLog(
+          "%s after offset %d; to count only those that are left, create the view WITH (history = 'available') or replace it WITH (history = 'discard')"
+              .formatted(SourceReader.COMPACTED, asked.offset()));
     }
   }
 

@@ -77,8 +77,16 @@ record FetchedBatches(
 
   /** Returns whether compaction has removed a record at or after the offset. */
   boolean hasGapFrom(long offset) {
+    return hasGapBetween(offset, Long.MAX_VALUE);
+  }
+
+  /** Does the same for the batches that begin before an end. */
+  boolean hasGapBetween(long offset, long end) {
     long expected = offset;
     for (DefaultRecordBatch batch : all) {
+      if (expected >= end) {
+        break;
+      }
       if (batch.baseOffset() > expected
           || countFrom(batch, expected) < batch.nextOffset() - expected) {
         return true;

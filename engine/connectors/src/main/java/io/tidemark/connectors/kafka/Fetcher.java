@@ -134,6 +134,11 @@ final class Fetcher {
     tombstones.needs(deletes);
   }
 
+  /** See {@link SourceReader#needsAllBefore}. Safe from any thread. */
+  void needsAllBefore(long[] offsets) {
+    answers.needsAllBefore(offsets);
+  }
+
   /** Has a fetch go out at this instant, whatever the pace. Safe from any thread. */
   void aimAt(long nanos) {
     aimNanos = nanos;

@@ -150,8 +150,20 @@ final class KafkaMonitor implements SourceMonitor {
     for (Node broker : layout.replicas()) {
       started.unsent.add(new Question(broker, link.question(), answer -> confirm(broker, answer)));
       if (layout.leaders().containsValue(broker)) {
-        started.unsent.add(offsets(layout, broker, ListOffsetsRequest.EARLIEST_TIMESTAMP, starts));
-        started.unsent.add(offsets(layout, broker, ListOffsetsRequest.LATEST_TIMESTAMP, ends));
+        started.unsent.add(
+            offsets(
+                layout,
+                broker,
+                ListOffsetsRequest.EARLIEST_TIMESTAMP,
+                starts,
+                IsolationLevel.READ_COMMITTED));
+        started.unsent.add(
+            offsets(
+                layout,
+                broker,
+                ListOffsetsRequest.LATEST_TIMESTAMP,
+                ends,
+                IsolationLevel.READ_COMMITTED));
       }
     }
     started.unsent.add(cleanup(started));
@@ -180,11 +192,13 @@ final class KafkaMonitor implements SourceMonitor {
     }
     long[] chosen = new long[found.ends().length];
     asking.finding = found.beginningAt(chosen);
+    // What is committed ends at the first open transaction, however much has been written since.
+    IsolationLevel all = IsolationLevel.READ_UNCOMMITTED;
     for (Node leader : new LinkedHashSet<>(asking.layout.leaders().values())) {
       asking.unsent.add(
-          offsets(asking.layout, leader, ListOffsetsRequest.LATEST_TIMESTAMP, chosen));
+          offsets(asking.layout, leader, ListOffsetsRequest.LATEST_TIMESTAMP, chosen, all));
       if (startAt != ListOffsetsRequest.LATEST_TIMESTAMP) {
-        asking.unsent.add(offsets(asking.layout, leader, startAt, chosen));
+        asking.unsent.add(offsets(asking.layout, leader, startAt, chosen, all));
       }
     }
   }
@@ -214,7 +228,8 @@ final class KafkaMonitor implements SourceMonitor {
         });
   }
 
-  private Question offsets(Layout layout, Node leader, long which, long[] answers) {
+  private Question offsets(
+      Layout layout, Node leader, long which, long[] answers, IsolationLevel seen) {
     ListOffsetsTopic topic = new ListOffsetsTopic().setName(link.topic());
     layout
         .leaders()
@@ -231,8 +246,7 @@ final class KafkaMonitor implements SourceMonitor {
         });
     return new Question(
         leader,
-        ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_COMMITTED)
-            .setTargetTimes(List.of(topic)),
+        ListOffsetsRequest.Builder.forConsumer(false, seen).setTargetTimes(List.of(topic)),
         response -> readOffsets(leader, response, answers));
   }
 

@@ -67,6 +67,11 @@ final class KafkaReader implements SourceReader {
   }
 
   @Override
+  public void needsAllBefore(long[] offsets) {
+    fetcher.needsAllBefore(offsets);
+  }
+
+  @Override
   public boolean onArrival(Runnable listener) {
     partitions.onArrival(listener);
     return true;

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
@@ -178,7 +179,7 @@ final class TopicLink implements AutoCloseable {
             .map(node -> new Node(Integer.MIN_VALUE / 2 + node.id(), node.host(), node.port()));
     contacts = Stream.concat(source.seeds().stream(), named).toList();
     if (topic.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
-      return "topic \"" + topic() + "\" does not exist";
+      return "topic \"" + topic() + "\"" + SourceMonitor.Unreachable.MISSING;
     } else if (topic.error() != Errors.NONE) {
       return "topic \"" + topic() + "\": " + topic.error().message();
     } else if (topic.topicId().equals(Uuid.ZERO_UUID)) {

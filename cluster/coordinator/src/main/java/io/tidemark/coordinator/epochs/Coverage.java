@@ -1,0 +1,213 @@
+package io.tidemark.coordinator.epochs;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SourceGaps;
+import io.tidemark.plan.Upserts;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Works out which events of which logs a view has, itself or through other views. */
+final class Coverage {
+  private final Catalog catalog;
+  private final Map<RelationId, SourceProgress> sources;
+  private final UnaryOperator<Relation> planned;
+  private final Map<RelationId, Set<Count>> counts = new HashMap<>();
+
+  /**
+   * Says that a view counts a source's events from some offsets on, except for those of its gaps.
+   *
+   * @param holder the name of that view, or of the source if it stores its rows itself
+   * @param log is the same for all sources over one topic
+   */
+  record Count(
+      String holder,
+      RelationId source,
+      boolean upserts,
+      String log,
+      List<Long> from,
+      List<SourceGaps.Gap> gaps) {
+    long[] offsets() {
+      return from.stream().mapToLong(Long::longValue).toArray();
+    }
+
+    private boolean has(int partition, long offset) {
+      return (partition >= from.size() || offset >= from.get(partition))
+          && gaps.stream()
+              .noneMatch(
+                  gap -> gap.partition() == partition && gap.from() <= offset && offset < gap.to());
+    }
+
+    /** Returns the offsets at which it begins or ceases to have a partition's events. */
+    private LongStream edges(int partition) {
+      return LongStream.concat(
+          LongStream.of(partition < from.size() ? from.get(partition) : 0),
+          gaps.stream()
+              .filter(gap -> gap.partition() == partition)
+              .flatMapToLong(gap -> LongStream.of(gap.from(), gap.to())));
+    }
+  }
+
+  /** Two sources of one log, of which the second takes over events from the first. */
+  record Move(RelationId from, RelationId to) {}
+
+  /**
+   * Makes the coverage of a catalog's views.
+   *
+   * @param planned gives a relation the starts or gaps that are not in the catalog yet
+   */
+  Coverage(
+      Catalog catalog, Map<RelationId, SourceProgress> sources, UnaryOperator<Relation> planned) {
+    this.catalog = catalog;
+    this.sources = sources;
+    this.planned = planned;
+  }
+
+  /** Returns the users' sources that a view reads, directly or not. */
+  static SortedSet<RelationId> sourcesUnder(Catalog catalog, RelationId view) {
+    SortedSet<RelationId> below = new TreeSet<>(Set.of(view));
+    for (Relation relation : catalog.userRelations().reversed()) {
+      if (below.contains(relation.id()) && relation instanceof Relation.View reader) {
+        below.addAll(reader.reads());
+      }
+    }
+    below.retainAll(catalog.sources().stream().map(Relation::id).toList());
+    return below;
+  }
+
+  /** Returns what a relation counts of the sources that have ever answered. */
+  Set<Count> of(RelationId relation) {
+    Set<Count> found = counts.get(relation);
+    if (found == null) {
+      found = new LinkedHashSet<>();
+      if (planned.apply(catalog.get(relation)) instanceof Relation.View view) {
+        for (RelationId input : view.reads()) {
+          found.addAll(sources.containsKey(input) ? Set.of(count(view, input)) : of(input));
+        }
+      }
+      counts.put(relation, found);
+    }
+    return found;
+  }
+
+  private Count count(Relation.View view, RelationId id) {
+    Relation.Source source = (Relation.Source) planned.apply(catalog.get(id));
+    SourceProgress progress = requireNonNull(sources.get(id));
+    boolean upserts = Upserts.feed(source);
+    List<Long> from = new ArrayList<>(view.starts().getOrDefault(id, List.of()));
+    // Unless it was told where to start, an upsert source lacks no key but those of its gaps.
+    boolean hasAllKeys =
+        upserts
+            && source.options().getOrDefault("start_at", "earliest").equalsIgnoreCase("earliest");
+    LongStream.of(progress.origins())
+        .skip(from.size())
+        .forEach(origin -> from.add(hasAllKeys ? 0 : origin));
+    return new Count(
+        upserts ? source.name() : view.name(),
+        id,
+        upserts,
+        progress.identity(),
+        from,
+        source.gaps().all());
+  }
+
+  /**
+   * Says what a new version would lose by coming to its events another way: through a view or a
+   * source that started later than the old version did, or has gone on without some.
+   */
+  List<String> losses(RelationId old, RelationId fresh) {
+    Set<Count> counted = of(old);
+    Set<Count> counting = of(fresh);
+    List<String> losses = new ArrayList<>();
+    for (Count count : counting) {
+      // What the old version read as well does no harm, as long as the rest has all the events.
+      List<Count> having = counted.contains(count) ? inLog(counting, count.log) : List.of(count);
+      List<Integer> partitions = lacking(rivals(count, counted, counting), having);
+      if (!partitions.isEmpty()) {
+        losses.add(
+            "\"%s\" lacks %s history of source %s in partitions %s"
+                .formatted(
+                    count.holder,
+                    count.gaps.isEmpty() ? "the early" : "a part of the",
+                    catalog.get(count.source).name(),
+                    partitions));
+      }
+      counted.stream()
+          .filter(before -> !before.log.equals(count.log) && !counting.contains(before))
+          .filter(before -> topicOf(before).isPresent() && topicOf(before).equals(topicOf(count)))
+          .forEach(before ->
+              losses.add(
+                  "the topic of source %s was deleted and created again"
+                      .formatted(catalog.get(before.source).name())));
+    }
+    return losses;
+  }
+
+  /** Returns the sources that must have come as far as others before a new version is published. */
+  Set<Move> moves(RelationId old, RelationId fresh) {
+    Set<Count> counted = of(old);
+    Set<Count> counting = of(fresh);
+    Set<Move> moves = new LinkedHashSet<>();
+    for (Count count : counting) {
+      for (Count before : rivals(count, counted, counting)) {
+        if (!before.source.equals(count.source)
+            && !(reads(counted, count.source) && reads(counting, before.source))) {
+          moves.add(new Move(before.source, count.source));
+        }
+      }
+    }
+    return moves;
+  }
+
+  /** Returns the old counts whose place a new one may take. A log's keys are not its events. */
+  static List<Count> rivals(Count count, Set<Count> counted, Set<Count> counting) {
+    return inLog(counted, count.log).stream()
+        .filter(before -> before.upserts == count.upserts || !counting.contains(before))
+        .toList();
+  }
+
+  static List<Count> inLog(Set<Count> counts, String log) {
+    return counts.stream().filter(count -> count.log.equals(log)).toList();
+  }
+
+  static boolean reads(Collection<Count> counts, RelationId source) {
+    return counts.stream().anyMatch(count -> count.source.equals(source));
+  }
+
+  /** Returns the partitions in which some counts have an event that none of the others has. */
+  private static List<Integer> lacking(List<Count> had, List<Count> having) {
+    List<Count> all = Stream.concat(had.stream(), having.stream()).toList();
+    return IntStream.range(0, all.stream().mapToInt(count -> count.from.size()).max().orElse(0))
+        .filter(p ->
+            all.stream()
+                .flatMapToLong(count -> count.edges(p))
+                .anyMatch(offset ->
+                    had.stream().anyMatch(count -> count.has(p, offset))
+                        && having.stream().noneMatch(count -> count.has(p, offset))))
+        .boxed()
+        .toList();
+  }
+
+  private Optional<List<String>> topicOf(Count count) {
+    Map<String, String> options = ((Relation.Source) catalog.get(count.source)).options();
+    return Optional.ofNullable(options.get("topic"))
+        .map(topic -> List.of(Objects.toString(options.get("brokers")), topic));
+  }
+}

@@ -1,0 +1,81 @@
+package io.tidemark.coordinator.epochs;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.coordinator.epochs.Coverage.Move;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the epoch at which a replacement can move from some sources to others of the same logs. Two
+ * readers of a busy log are never level in all partitions at once. So when the new ones are close,
+ * the old ones rest until the switch, and no count falls there.
+ */
+final class Handover {
+  private static final long CLOSE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long LONGEST_REST_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final Clock clock;
+  private final Set<Move> moves;
+
+  /** The epoch whose offsets the new sources have to pass, to show how close they are. */
+  private @Nullable CommittedEpoch goal;
+
+  private long sinceNanos;
+  private boolean resting;
+  private long firstRestingEpoch;
+
+  Handover(Clock clock, Set<Move> moves) {
+    this.clock = clock;
+    this.moves = moves;
+  }
+
+  /** Returns whether a source must not be read in an epoch that is being planned. */
+  boolean holds(RelationId source, long epoch) {
+    if (resting && moves.stream().anyMatch(move -> move.from().equals(source))) {
+      firstRestingEpoch = Math.min(firstRestingEpoch, epoch);
+      return true;
+    }
+    return false;
+  }
+
+  /** Ends a rest that has led to nothing, since it makes the old sources' views stale. */
+  void tick() {
+    if (resting && clock.nanos() - sinceNanos > LONGEST_REST_NANOS) {
+      resting = false;
+      goal = null;
+    }
+  }
+
+  /** Returns whether the new sources have all that the old ones have, from this epoch on. */
+  boolean isDue(CommittedEpoch epoch) {
+    if (moves.isEmpty()) {
+      return true;
+    }
+    if (resting) {
+      return epoch.epoch() >= firstRestingEpoch && hasPassed(epoch, epoch);
+    }
+    if (goal == null || hasPassed(epoch, goal)) {
+      resting = goal != null && clock.nanos() - sinceNanos < CLOSE_NANOS;
+      firstRestingEpoch = Long.MAX_VALUE;
+      goal = epoch;
+      sinceNanos = clock.nanos();
+    }
+    return false;
+  }
+
+  private boolean hasPassed(CommittedEpoch epoch, CommittedEpoch other) {
+    return moves.stream().noneMatch(move -> isBehind(move, epoch, other));
+  }
+
+  /** Returns whether a new source lacks events in one epoch that the old one has in another. */
+  static boolean isBehind(Move move, CommittedEpoch epoch, CommittedEpoch other) {
+    long[] had = requireNonNull(other.sources().get(move.from())).offsets();
+    long[] has = requireNonNull(epoch.sources().get(move.to())).offsets();
+    return !Offsets.behind(Offsets.extend(has, new long[had.length]), had).isEmpty();
+  }
+}

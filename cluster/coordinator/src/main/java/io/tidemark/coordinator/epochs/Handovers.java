@@ -1,0 +1,103 @@
+package io.tidemark.coordinator.epochs;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.epochs.Coverage.Move;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.plan.Build;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+
+/** Checks at the end of each replacement that its new versions have the old ones' events. */
+final class Handovers {
+  private final Clock clock;
+  private final ClusterState state;
+  private final SourceWatch watch;
+  private final BiConsumer<RelationId, String> fail;
+  private final Map<RelationId, Handover> byBuild = new HashMap<>();
+
+  Handovers(
+      Clock clock, ClusterState state, SourceWatch watch, BiConsumer<RelationId, String> fail) {
+    this.clock = clock;
+    this.state = state;
+    this.watch = watch;
+    this.fail = fail;
+  }
+
+  /** Forgets all other builds. */
+  void retain(List<RelationId> builds) {
+    byBuild.keySet().retainAll(builds);
+  }
+
+  /** See {@link Handover#holds}. */
+  boolean holds(RelationId source, long epoch) {
+    boolean held = false;
+    for (Handover handover : byBuild.values()) {
+      held |= handover.holds(source, epoch);
+    }
+    return held;
+  }
+
+  /** Notes that an epoch commits while a build is not yet being published. */
+  void tick(Build build) {
+    Optional.ofNullable(byBuild.get(build.id())).ifPresent(Handover::tick);
+  }
+
+  /**
+   * Returns whether a replacement has all events of the old versions, from an epoch on. It fails if
+   * it is not going to.
+   */
+  boolean losesNothing(Catalog catalog, Build build, CommittedEpoch epoch) {
+    Coverage coverage = new Coverage(catalog, epoch.sources(), UnaryOperator.identity());
+    Set<Move> moves = new LinkedHashSet<>();
+    for (Relation.View view : BackfillStarts.viewsOf(catalog, build)) {
+      RelationId old = build.predecessorOf(view.id()).orElse(null);
+      if (old != null && !build.discards() && !view.isIndex()) {
+        List<String> losses = new ArrayList<>(coverage.losses(old, view.id()));
+        for (Move move : coverage.moves(old, view.id())) {
+          moves.add(move);
+          standstill(catalog, move, epoch).ifPresent(losses::add);
+        }
+        if (!losses.isEmpty()) {
+          fail.accept(
+              view.id(),
+              BackfillStarts.refusal(catalog, build, Set.of(view.id()), String.join("; ", losses)));
+          return false;
+        }
+      }
+    }
+    return byBuild.computeIfAbsent(build.id(), _ -> new Handover(clock, moves)).isDue(epoch);
+  }
+
+  /** Returns why a source is not going to get as far as the one whose place it takes. */
+  private Optional<String> standstill(Catalog catalog, Move move, CommittedEpoch epoch) {
+    Relation.Source source = (Relation.Source) catalog.get(move.to());
+    SourceMonitor.Found log = watch.found(move.to());
+    long[] needed = requireNonNull(epoch.sources().get(move.from())).offsets();
+    boolean isCutShort =
+        state.whyStopped(move.from()) != null
+            && log != null
+            && !Offsets.behind(log.ends(), needed).isEmpty();
+    boolean stands = source.paused() || state.whyStopped(move.to()) != null;
+    return Optional.of(
+            "source %s %s before events that source %s has read"
+                .formatted(
+                    source.name(),
+                    isCutShort ? "ends" : source.paused() ? "is paused" : "has stopped",
+                    catalog.get(move.from()).name()))
+        .filter(_ -> (isCutShort || stands) && Handover.isBehind(move, epoch, epoch));
+  }
+}

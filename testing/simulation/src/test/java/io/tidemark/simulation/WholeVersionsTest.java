@@ -1,0 +1,207 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.fakes.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A view is published only when it has all that it should. */
+class WholeVersionsTest {
+  private static final String SOURCE =
+      "CREATE SOURCE %s (payer BIGINT, payee BIGINT, amount BIGINT) WITH (connector = 'simulated')";
+  private static final String SEEN = "CREATE OR REPLACE MATERIALIZED VIEW seen AS SELECT ";
+  private static final String MOVED = SEEN + "count(*) FROM again";
+
+  /** Divides by zero for the payee 1000, whom no random event has. */
+  private static final String SHARES = "count(*), sum(amount / (payee - 1000)) FROM wires";
+
+  private final Simulation simulation = new Simulation(1);
+  private final EventLog wires = new EventLog(2);
+
+  /** The source {@code again} reads the same log as {@code wires}, over a link of its own. */
+  private final EventLog again = wires.overAnotherLink();
+
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, 3, Map.of("wires", wires, "again", again));
+
+  WholeVersionsTest() {
+    append(300);
+    simulation.runFor(Duration.ofSeconds(2));
+    define(SOURCE.formatted("wires"));
+  }
+
+  @Test
+  void aReplacementDoesNotMoveToASourceThatHasNeverAnswered() {
+    define(SEEN + "count(*) FROM wires");
+    again.setReachable(false);
+    define(SOURCE.formatted("again"));
+    define("ALTER SOURCE again PAUSE");
+
+    assertThatThrownBy(() -> define(MOVED)).hasMessageContaining("again cannot be read");
+    assertThat(seen()).isEqualTo(readable());
+  }
+
+  @Test
+  void aReplacementDoesNotMoveToAPausedSource() {
+    define(SEEN + "count(*) FROM wires");
+    define(SOURCE.formatted("again"));
+    define("ALTER SOURCE again PAUSE");
+
+    assertThatThrownBy(() -> define(MOVED)).hasMessageContaining("again is paused");
+    assertThat(seen()).isEqualTo(readable());
+  }
+
+  @Test
+  void aReplacementWaitsForASourceThatTrailsAndNoCountFalls() {
+    define(SEEN + "count(*) FROM wires");
+    define(SOURCE.formatted("again"));
+    define("CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM again");
+    again.stallReaders(true);
+    append(300);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    CompletableFuture<?> replaced = session().define(SEEN + "* FROM other");
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(replaced).isNotDone();
+
+    again.stallReaders(false);
+    long before = seen();
+    for (int stepsAfter = 0; stepsAfter < 10; stepsAfter += replaced.isDone() ? 1 : 0) {
+      assertThat(simulation.now()).isLessThan(Duration.ofMinutes(2));
+      append(5);
+      simulation.runFor(Duration.ofMillis(30));
+      long now = seen();
+      assertThat(now).isGreaterThanOrEqualTo(before);
+      before = now;
+    }
+    assertThat(replaced).isCompleted();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(seen()).isEqualTo(readable());
+  }
+
+  @Test
+  void aFirstViewThatHasBegunToReadWaitsOutAnOutage() {
+    append(20_000);
+    CompletableFuture<?> created = createFirstViewUntilItReads(SEEN + "count(*) FROM wires");
+    wires.setReachable(false);
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(created).isNotDone();
+
+    wires.setReachable(true);
+    await(created);
+    assertThat(seen()).isEqualTo(readable());
+  }
+
+  @Test
+  void theFirstViewOfAnUpsertSourceFailsIfTheSourceStops() {
+    define(
+        "CREATE SOURCE again (payer BIGINT PRIMARY KEY, payee BIGINT, amount BIGINT) WITH (connector = 'simulated', envelope = 'upsert')");
+    simulation.runFor(Duration.ofSeconds(1));
+    again.breakReaders();
+
+    assertThatThrownBy(() -> define(MOVED)).hasMessageContaining("again has stopped");
+  }
+
+  @Test
+  void aViewDoesNotWaitForAPausedSourceWhoseUnreadEventsAreGone() {
+    define(SEEN + "count(*) FROM wires");
+    define("ALTER SOURCE wires PAUSE");
+    append(20);
+    wires.expireAll();
+
+    assertThatThrownBy(() ->
+            define(
+                "CREATE MATERIALIZED VIEW rest WITH (history = 'available') AS SELECT count(*) FROM wires"))
+        .hasMessageContaining("resume it first");
+  }
+
+  /** The event comes at every moment from before the statement to after the switch. */
+  @Test
+  void anEventThatFailsWhileItsArgumentIsBeingDroppedIsNeverLost() {
+    IntStream.range(0, 40)
+        .parallel()
+        .forEach(step -> new WholeVersionsTest().dropArgumentAndFailAfter(8L * step));
+  }
+
+  private void dropArgumentAndFailAfter(long millis) {
+    define(SEEN + SHARES);
+    CompletableFuture<?> replaced = session().define(SEEN + "count(*) FROM wires");
+    simulation.runFor(Duration.ofMillis(millis));
+    wires.append(0, 1, 1000, 1);
+    simulation.await("the replacement", Duration.ofSeconds(30), replaced::isDone);
+    if (replaced.isCompletedExceptionally()) {
+      assertThat(replaced.exceptionNow()).hasMessageContaining("run the statement again");
+      define(SEEN + "count(*) FROM wires");
+    }
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(seen()).as("after %d ms", millis).isEqualTo(readable());
+  }
+
+  @Test
+  void aTransactionWhoseOwnWriteSpoilsTheKeptStateHasNoEffect() {
+    String query = " AS SELECT count(*), max(amount / n) FROM wires JOIN rates ON payer = id";
+    define("CREATE TABLE rates (id BIGINT, n BIGINT)");
+    define("CREATE MATERIALIZED VIEW seen" + query);
+
+    CompletableFuture<?> committed =
+        session()
+            .commit(
+                await(session().latest()),
+                1,
+                List.of(
+                    "CREATE OR REPLACE MATERIALIZED VIEW seen WITH (on_error = 'skip')" + query),
+                List.of("INSERT INTO rates VALUES (0, 0)"),
+                new CompletableFuture<>());
+
+    assertThatThrownBy(() -> await(committed)).hasMessageContaining("had no effect");
+    assertThat(query("SELECT count(*) FROM rates")).isZero();
+    assertThat(seen()).isZero();
+  }
+
+  private CompletableFuture<?> createFirstViewUntilItReads(String sql) {
+    CompletableFuture<?> created = session().define(sql);
+    while (query("SELECT coalesce(sum(next_offset), 0) FROM tidemark.source_offsets") == 0) {
+      simulation.runFor(Duration.ofMillis(10));
+    }
+    return created;
+  }
+
+  private void append(int events) {
+    IntStream.range(0, events).forEach(_ -> wires.append(simulation.random(), 0));
+  }
+
+  private long readable() {
+    return IntStream.range(0, 2)
+        .mapToObj(partition -> wires.before(partition, Long.MAX_VALUE))
+        .flatMap(events -> events.stream().filter(event -> event.amount() != null))
+        .count();
+  }
+
+  private long seen() {
+    return query("SELECT count FROM seen");
+  }
+
+  private long query(String sql) {
+    return Long.parseLong(
+        await(session().latest().thenCompose(epoch -> session().query(sql, epoch))).getFirst());
+  }
+
+  private void define(String sql) {
+    await(session().define(sql));
+  }
+
+  private <T> T await(CompletableFuture<T> operation) {
+    simulation.await("a statement", Duration.ofSeconds(60), operation::isDone);
+    return operation.join();
+  }
+
+  private Session session() {
+    return cluster.sessionOn(simulation.nodes().getFirst());
+  }
+}
