@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -148,6 +149,51 @@ class TransactionTest extends GatewayFixture {
   }
 
   @Test
+  void aTransactionsDdlIsLimited() throws IOException {
+    client.query("BEGIN; " + "DROP TABLE IF EXISTS nothing;".repeat(2000));
+    assertThat(client.query(CREATE)).containsExactly("ERROR 54000", "ready E");
+  }
+
+  @Test
+  void beginDoesNotHideThatPartOfItsStringHasCommitted() throws IOException {
+    String start = CREATE + "; SELECT relname FROM pg_class; BEGIN";
+    assertThat(client.query(start + "; SELECT 1 / 0")).endsWith("ERROR 40003", "ready E");
+    client.query("ROLLBACK");
+    client.query(start);
+    assertThat(client.query("ROLLBACK")).containsExactly("ERROR 40003", "ready I");
+    assertThat(client.query(start + "; COMMIT; SELECT 1 / 0")).contains("ERROR 22012");
+  }
+
+  @Test
+  void setLocalOutlastsACommitInTheMiddleOfItsString() throws IOException {
+    String start = "SET LOCAL application_name = 'local'; " + CREATE;
+    assertThat(client.query(start + "; SELECT relname FROM pg_class; SHOW application_name"))
+        .anyMatch(message -> message.contains("local"));
+    assertThat(cluster.ddl).hasSize(1);
+    assertThat(client.value("SHOW application_name")).isNotEqualTo("local");
+  }
+
+  @Test
+  void commitFailsIfADriverHasTriedToRollBackToASavepoint() throws IOException {
+    client.query("BEGIN; " + INSERT_1 + "; SAVEPOINT auto");
+    client.query("SELECT 1 / 0");
+    client.run("ROLLBACK TO SAVEPOINT auto").sync();
+    client.query("SAVEPOINT auto");
+    assertThat(client.query("COMMIT")).containsExactly("ERROR 25P02", "ready I");
+    client.query("BEGIN; SELECT 1 / 0");
+    assertThat(client.query("COMMIT")).containsExactly("ROLLBACK", "ready I");
+  }
+
+  @Test
+  void aSessionIsAtRestAfterAFailedCopy() throws Exception {
+    client.message('Q', "COPY notes FROM STDIN").send();
+    client.next();
+    assertThat(client.message('d', "seven\tx\n").message('c').untilReady()).contains("ERROR 22P02");
+    gateway.retire(Duration.ofSeconds(10));
+    assertThat(client.next()).contains("57P01");
+  }
+
+  @Test
   void aMalformedCloseBeforeSyncUndoesTheWrite() throws IOException {
     assertThat(client.run(INSERT_1).message('C', 'x', "name").sync()).contains("ERROR 08P01");
     assertThat(client.run(INSERT_1).message('C', 'S', 'a').sync()).contains("ERROR 08P01");
@@ -161,7 +207,8 @@ class TransactionTest extends GatewayFixture {
     for (String undo : List.of("ROLLBACK TO a", "RELEASE b", "RELEASE a; RELEASE a")) {
       client.query("BEGIN; SAVEPOINT a; " + INSERT_1);
       assertThat(client.query(undo)).endsWith("ready E");
-      assertThat(client.query("COMMIT")).startsWith("ROLLBACK");
+      assertThat(client.query("COMMIT"))
+          .containsExactly(undo.startsWith("ROLLBACK") ? "ERROR 25P02" : "ROLLBACK", "ready I");
     }
     assertThat(cluster.writes).isEmpty();
     client.query("BEGIN; SAVEPOINT a; " + INSERT_1 + "; RELEASE a; COMMIT");

@@ -23,7 +23,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,24 +114,12 @@ final class DefinitionChanges {
         .thenCompose(snapshot -> {
           Catalog catalog = catalogFor(ddl, snapshot);
           List<ViewError> errors = ((EpochSnapshot) snapshot).committed().errors();
-          Statement.Ddl planned =
-              withTargetsOf(ddl, StateReuse.plan(ddl, catalog, snapshot.shardCount(), errors));
+          Statement.Ddl planned = StateReuse.plan(ddl, catalog, snapshot.shardCount(), errors);
           checkCompiles(planned, catalog, snapshot);
           return commands.define(planned, cancel);
         })
         .thenCompose(version ->
             visibility.await(snapshot -> snapshot.catalog().version() >= version, ifUnseen));
-  }
-
-  private static Statement.Ddl withTargetsOf(Statement.Ddl bound, Statement.Ddl planned) {
-    if (!(bound instanceof Statement.Steps(long token, var steps, boolean writes))) {
-      return planned;
-    }
-    List<Statement.Ddl> parts = planned.parts();
-    return new Statement.Steps(
-        token,
-        IntStream.range(0, steps.size()).mapToObj(i -> steps.get(i).with(parts.get(i))).toList(),
-        writes);
   }
 
   /** A source that starts at its log's end must not miss what is sent after its CREATE returns. */

@@ -36,7 +36,7 @@ public final class CatalogChanges {
       case Statement.AddColumns change -> Alterations.addColumns(catalog, change);
       case Statement.PauseSource pause -> pause(catalog, pause);
       case Statement.ReconnectSource change -> reconnect(catalog, change);
-      case Statement.ChangeRights change -> RightsChanges.apply(catalog, change);
+      case Statement.ChangeRights change -> RightsChanges.apply(catalog, change, rules);
       case Statement.ChangeUser change -> UserChanges.apply(catalog, change);
     };
   }

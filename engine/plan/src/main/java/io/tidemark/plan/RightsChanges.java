@@ -12,19 +12,23 @@ import java.util.stream.Stream;
 final class RightsChanges {
   private RightsChanges() {}
 
-  static Catalog apply(Catalog catalog, ChangeRights change) {
+  static Catalog apply(Catalog catalog, ChangeRights change, Rules rules) {
     List<RelationId> relations = relationsOf(catalog, change).map(Relation::id).toList();
     Catalog after = catalog;
     for (String grantee : change.grantees()) {
       if (!grantee.equals(User.BUILT_IN)) {
-        after = apply(after, change, grantee, relations);
+        after = apply(after, change, grantee, relations, rules);
       }
     }
     return after;
   }
 
   private static Catalog apply(
-      Catalog catalog, ChangeRights change, String grantee, List<RelationId> relations) {
+      Catalog catalog,
+      ChangeRights change,
+      String grantee,
+      List<RelationId> relations,
+      Rules rules) {
     Grants grants = catalog.grants();
     if (!grantee.equals(Grants.PUBLIC)) {
       User user =
@@ -34,16 +38,16 @@ final class RightsChanges {
                   new SqlException(
                       SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(grantee)));
       if (change.scope() == ChangeRights.Scope.EVERYTHING) {
-        return needingGrants(catalog, user, !change.grants());
+        Catalog after = needingGrants(catalog, user, !change.grants());
+        return rules == Rules.V1 ? after : after.withGrants(grants.withoutThoseForRole(grantee));
       }
       if (!change.grants() && !user.needsGrants() && !change.names().isEmpty()) {
         // A REVOKE that left the user reading everything would be a trap. The other relations of
         // users stay readable, but not the system tables, which show events and failed rows.
-        return needingGrants(catalog, user, true)
-            .withGrants(
-                grants
-                    .adding(grantee, inSchema(catalog, "public").map(Relation::id).toList())
-                    .removing(grantee, relations));
+        List<RelationId> all = inSchema(catalog, "public").map(Relation::id).toList();
+        Grants instead =
+            rules == Rules.V1 ? grants.adding(grantee, all) : grants.addingForRole(grantee, all);
+        return needingGrants(catalog, user, true).withGrants(instead.removing(grantee, relations));
       }
     }
     return catalog.withGrants(
@@ -52,7 +56,8 @@ final class RightsChanges {
 
   private static Catalog needingGrants(Catalog catalog, User user, boolean needsGrants) {
     return catalog.withUser(
-        user.name(), new User(user.name(), user.administrator(), user.password(), needsGrants));
+        user.name(),
+        new User(user.name(), user.administrator(), user.password(), needsGrants, user.id()));
   }
 
   private static Stream<Relation> relationsOf(Catalog catalog, ChangeRights change) {

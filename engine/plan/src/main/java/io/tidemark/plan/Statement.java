@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +70,26 @@ public sealed interface Statement {
    *
    * @param token tells the transaction from all others
    * @param writes whether the transaction has writes too, whose success then decides it
+   * @param author who must still have the right to it when it takes effect. Release 0.2.0 named
+   *     nobody.
    */
-  record Steps(long token, List<Step> steps, boolean writes) implements Ddl {
+  record Steps(long token, List<Step> steps, boolean writes, @Nullable Principal author)
+      implements Ddl {
+    public Steps(long token, List<Step> steps, boolean writes) {
+      this(token, steps, writes, null);
+    }
+
+    public Steps with(List<Step> others) {
+      return new Steps(token, others, writes, author);
+    }
+
+    /** Fails unless a catalog lets its author commit it. */
+    public void requireRights(Catalog catalog) {
+      if (author != null) {
+        author.requireMayCommit(catalog, parts(), writes);
+      }
+    }
+
     @Override
     public List<Ddl> parts() {
       return steps.stream().map(Step::ddl).toList();
@@ -96,10 +113,6 @@ public sealed interface Statement {
       SortedMap<String, RelationId> targets) {
     /** The target of a name that no relation has. No catalog has a relation of this id. */
     public static final RelationId ABSENT = new RelationId(0);
-
-    public Step(Ddl ddl, int firstId, int idCount, @Nullable SourceGaps gaps) {
-      this(ddl, firstId, idCount, gaps, new TreeMap<>());
-    }
 
     public Step with(Ddl other) {
       return new Step(other, firstId, idCount, gaps, targets);
@@ -245,6 +258,7 @@ public sealed interface Statement {
    *
    * @param needsGrants whether a new user starts without rights. It is null in the statements of
    *     release 0.1.0, which had no grants.
+   * @param id that of a new user, which the gateway draws when it sends the statement
    */
   record ChangeUser(
       Verb verb,
@@ -252,8 +266,13 @@ public sealed interface Statement {
       boolean ifExists,
       @Nullable Boolean administrator,
       @Nullable Password password,
-      @Nullable Boolean needsGrants)
+      @Nullable Boolean needsGrants,
+      long id)
       implements Ddl {
+    public ChangeUser withId(long drawn) {
+      return new ChangeUser(verb, name, ifExists, administrator, password, needsGrants, drawn);
+    }
+
     /** The statement's first word. */
     public enum Verb {
       CREATE,

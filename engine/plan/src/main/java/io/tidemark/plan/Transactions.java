@@ -61,6 +61,7 @@ public final class Transactions {
   /** Returns the catalog with the transaction's build, or with its result if it needs none. */
   static Catalog stage(
       Catalog catalog, Statement.Steps transaction, List<ViewError> errors, Rules rules) {
+    transaction.requireRights(catalog);
     SortedMap<RelationId, RelationId> ids = new TreeMap<>();
     List<Statement.Step> effective = new ArrayList<>();
     Catalog after = catalog;

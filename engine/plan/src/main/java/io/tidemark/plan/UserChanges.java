@@ -39,13 +39,20 @@ final class UserChanges {
     User old =
         catalog
             .user(name)
-            .orElse(new User(name, false, null, requireNonNullElse(change.needsGrants(), false)));
+            .orElse(
+                new User(
+                    name,
+                    false,
+                    null,
+                    requireNonNullElse(change.needsGrants(), false),
+                    change.id()));
     return catalog.withUser(
         name,
         new User(
             name,
             requireNonNullElse(change.administrator(), old.administrator()),
             change.password() == null ? old.password() : change.password(),
-            old.needsGrants()));
+            old.needsGrants(),
+            old.id()));
   }
 }

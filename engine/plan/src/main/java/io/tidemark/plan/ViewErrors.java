@@ -3,6 +3,7 @@ package io.tidemark.plan;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +13,7 @@ import java.util.stream.Stream;
 /** Keeps count of the views' errors from epoch to epoch. */
 public final class ViewErrors {
   /** Messages can hold values, and each commit record lists all causes. */
-  private static final int MAX_CONFINED_CAUSES = 4;
+  private static final int MAX_CAUSES = 4;
 
   private ViewErrors() {}
 
@@ -20,31 +21,78 @@ public final class ViewErrors {
   public static List<ViewError> after(
       List<ViewError> before, List<ViewError> changes, Catalog catalog) {
     Map<List<Object>, ViewError> byCause = new LinkedHashMap<>();
-    Map<List<Object>, List<ViewError>> confined = new HashMap<>();
     for (ViewError error :
         Stream.concat(before.stream().flatMap(each -> inherited(each, catalog)), changes.stream())
             .toList()) {
       // A count without an operator is from release 0.1.0, and any operator's rows may end it.
       List<Object> cause = causeOf(error, 0);
       cause = byCause.containsKey(cause) ? cause : causeOf(error, error.operator());
-      if (error.confined() && !byCause.containsKey(cause)) {
-        List<ViewError> others =
-            confined.computeIfAbsent(
-                List.of(error.view(), error.operator()), _ -> new ArrayList<>());
-        if (others.size() < MAX_CONFINED_CAUSES && error.rows() > 0) {
-          others.add(error);
-        } else if (!others.isEmpty()) {
-          cause = causeOf(others.getLast(), error.operator());
-        }
-      }
       byCause.merge(cause, error, ViewError::plus);
     }
-    return byCause.values().stream()
+    return bounded(byCause.values()).stream()
         .filter(error -> !catalog.suspended().containsKey(error.view()))
         // Release 0.1.0 did not count the confined rows that may now be retracted.
         .filter(error -> error.confined() ? error.rows() > 0 : error.rows() != 0)
         .filter(error -> catalog.find(error.view()).isPresent())
         .toList();
+  }
+
+  /**
+   * Counts the rows of one kind under a few causes. Their total stays exact: a retraction whose
+   * cause is not listed is taken from those that are.
+   */
+  private static List<ViewError> bounded(Collection<ViewError> errors) {
+    List<ViewError> kept = new ArrayList<>();
+    Map<List<Object>, List<Integer>> positionsByKind = new HashMap<>();
+    for (ViewError error : errors) {
+      if (!error.isOfRows()) {
+        kept.add(error);
+      } else if (error.rows() > 0) {
+        List<Integer> positions =
+            positionsByKind.computeIfAbsent(
+                kindOf(error, error.operator()), _ -> new ArrayList<>());
+        if (positions.size() < MAX_CAUSES) {
+          positions.add(kept.size());
+          kept.add(error);
+        } else {
+          kept.set(positions.getLast(), more(kept.get(positions.getLast()), error.rows()));
+        }
+      }
+    }
+    Map<List<Object>, ViewError> unmatched = new LinkedHashMap<>();
+    for (ViewError error : errors) {
+      if (error.isOfRows() && error.rows() < 0) {
+        long left = -error.rows();
+        for (int operator : new int[] {error.operator(), 0}) {
+          for (int position :
+              positionsByKind.getOrDefault(kindOf(error, operator), List.of()).reversed()) {
+            long taken = Math.min(left, kept.get(position).rows());
+            kept.set(position, more(kept.get(position), -taken));
+            left -= taken;
+          }
+        }
+        unmatched.merge(
+            kindOf(error, error.operator()), more(error, -left - error.rows()), ViewError::plus);
+      }
+    }
+    kept.addAll(unmatched.values());
+    return kept;
+  }
+
+  /** Only the errors that fail reads need their own code. */
+  private static List<Object> kindOf(ViewError error, int operator) {
+    return List.of(error.view(), operator, error.confined() ? "confined" : error.state());
+  }
+
+  private static ViewError more(ViewError error, long rows) {
+    return new ViewError(
+        error.view(),
+        error.state(),
+        error.message(),
+        error.example(),
+        error.rows() + rows,
+        error.operator(),
+        error.confined());
   }
 
   private static List<Object> causeOf(ViewError error, int operator) {

@@ -111,9 +111,7 @@ public final class Resumptions {
       }
     }
     return new CommitLogRecord.Submitted(
-        request.gateway(),
-        request.id(),
-        new Command.Define(new Statement.Steps(transaction.token(), steps, transaction.writes())));
+        request.gateway(), request.id(), new Command.Define(transaction.with(steps)));
   }
 
   /** Returns the source that a step resumes, unless its own transaction creates that. */

@@ -23,6 +23,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,12 @@ public final class ReadableEpochs {
    */
   public record Pin(long epoch, int count, long serial) {}
 
-  /** All of this in a snapshot. */
+  /**
+   * All of this in a snapshot.
+   *
+   * @param catalogs the oldest. Releases up to 0.2.0 stored them all here.
+   * @param laterCatalogs the others, each as its difference from the one before
+   */
   record Image(
       List<CommittedEpoch> epochs,
       List<Catalog> catalogs,
@@ -63,7 +69,8 @@ public final class ReadableEpochs {
       SortedMap<NodeId, List<Long>> holds,
       long floor,
       long pinSerial,
-      @Nullable Withheld withheld) {
+      @Nullable Withheld withheld,
+      List<CatalogDelta> laterCatalogs) {
     static final Image EMPTY =
         new Image(
             List.of(CommittedEpoch.ORIGIN),
@@ -72,12 +79,14 @@ public final class ReadableEpochs {
             Collections.emptySortedMap(),
             0,
             0,
-            null);
+            null,
+            List.of());
   }
 
   ReadableEpochs(Image image) {
     image.epochs().forEach(epoch -> epochs.put(epoch.epoch(), epoch));
     image.catalogs().forEach(this::define);
+    image.laterCatalogs().forEach(delta -> define(delta.after(newestCatalog())));
     image.pins().forEach(pin -> pins.put(pin.epoch(), pin));
     holds = image.holds();
     floor = image.floor();
@@ -86,14 +95,18 @@ public final class ReadableEpochs {
   }
 
   Image image() {
+    List<Catalog> all = List.copyOf(catalogs.values());
     return new Image(
         List.copyOf(epochs.values()),
-        List.copyOf(catalogs.values()),
+        List.of(all.getFirst()),
         pins(),
         holds,
         floor,
         pinSerial,
-        withheld);
+        withheld,
+        IntStream.range(1, all.size())
+            .mapToObj(i -> CatalogDelta.between(all.get(i - 1), all.get(i)))
+            .toList());
   }
 
   public CommittedEpoch latest() {

@@ -109,6 +109,6 @@ class EarlierLogsTest {
   }
 
   private static Statement.Ddl user(Statement.ChangeUser.Verb verb, @Nullable Boolean needsGrants) {
-    return new Statement.ChangeUser(verb, "intern", false, null, null, needsGrants);
+    return new Statement.ChangeUser(verb, "intern", false, null, null, needsGrants, 0);
   }
 }

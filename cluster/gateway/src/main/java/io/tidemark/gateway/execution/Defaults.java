@@ -1,11 +1,14 @@
 package io.tidemark.gateway.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
@@ -39,6 +42,13 @@ final class Defaults {
                 each.value(),
                 literal(
                     table.types().get(each.column()), valueOf(each.valueIn(zone), timeMicros))));
+    for (ColumnDefault each : defaults) {
+      if (each.column() >= earlierWidth
+          && table.notNull().contains(each.column())
+          && requireNonNull(each.earlier()).text() == null) {
+        throw SqlException.unsupported("adding a NOT NULL column whose DEFAULT is null");
+      }
+    }
     return new Statement.AddColumns(
         new Relation.Table(
             table.id(),

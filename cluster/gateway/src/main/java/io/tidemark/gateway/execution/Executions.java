@@ -9,6 +9,7 @@ import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
 import io.tidemark.gateway.session.Variables;
+import io.tidemark.plan.Principal;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.router.Cluster;
@@ -33,7 +34,7 @@ public final class Executions {
   public static Execution start(
       Session session, Planning planning, Vector[] parameters, boolean last) {
     Plan plan = planning.plan();
-    Privileges.check(session.services().cluster(), session.user(), plan);
+    Privileges.check(session.services().cluster(), session.principal(), plan);
     if (plan.query() == null || !plan.calls().isEmpty()) {
       session.confirmations().expire();
     }
@@ -63,8 +64,15 @@ public final class Executions {
         session.begin(begin.readOnly());
         yield Execution.done("BEGIN");
       }
-      case Statement.Commit _ when session.status() == Session.Status.FAILED -> rollBack(session);
-      case Statement.Commit _ -> commit(session, () -> Execution.done("COMMIT"));
+      case Statement.Commit _ when session.status() == Session.Status.FAILED ->
+          commitFailed(session);
+      case Statement.Commit _ ->
+          commit(
+              session,
+              () -> {
+                session.changes().setPartlyCommitted(false);
+                return Execution.done("COMMIT");
+              });
       case Statement.Rollback _ -> rollBack(session);
       case Statement.Savepoint point -> savepoint(session, point);
       case Statement.SetVariable set -> set(session, set);
@@ -80,7 +88,7 @@ public final class Executions {
    * what it shows.
    */
   public static @Nullable Restriction checkShortQuery(
-      Cluster cluster, String user, Duration maxStaleness, Plan plan, Snapshot snapshot) {
+      Cluster cluster, Principal user, Duration maxStaleness, Plan plan, Snapshot snapshot) {
     Restriction restriction = Privileges.check(cluster, user, plan);
     Reads.checkStaleness(requireNonNull(plan.query()).reads(), snapshot, maxStaleness);
     return restriction;
@@ -110,11 +118,21 @@ public final class Executions {
         });
   }
 
+  private static Execution commitFailed(Session session) {
+    if (!session.wasRefusedToRecover()) {
+      return rollBack(session);
+    }
+    session.rollBack();
+    throw new SqlException(
+        SqlState.IN_FAILED_SQL_TRANSACTION,
+        "the whole transaction was rolled back: it had failed, and ROLLBACK TO is not supported");
+  }
+
   private static Execution rollBack(Session session) {
+    session.rollBack();
     if (session.changes().isPartlyCommitted()) {
       throw SqlException.unsupported("rolling back CREATE, ALTER or DROP after a query");
     }
-    session.rollBack();
     return Execution.done("ROLLBACK");
   }
 
@@ -128,7 +146,7 @@ public final class Executions {
       session.transaction().releaseSavepoint(point.name());
       return Execution.done("RELEASE");
     }
-    session.transaction().addSavepoint(point.name());
+    session.addSavepoint(point.name());
     return Execution.done("SAVEPOINT");
   }
 

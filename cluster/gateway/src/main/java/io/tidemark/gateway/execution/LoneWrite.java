@@ -59,7 +59,7 @@ final class LoneWrite implements Execution {
   @Override
   public boolean isReady() {
     if (attempt == null && planning.advance()) {
-      Privileges.check(session.services().cluster(), session.user(), planning.plan());
+      Privileges.check(session.services().cluster(), session.principal(), planning.plan());
       attempt = start(valuesForNewPlan());
     }
     return attempt != null;

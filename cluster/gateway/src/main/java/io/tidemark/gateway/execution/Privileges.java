@@ -3,6 +3,7 @@ package io.tidemark.gateway.execution;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Principal;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.User;
@@ -16,19 +17,13 @@ final class Privileges {
   private Privileges() {}
 
   /** Throws unless the user may run the plan. Returns null if the user reads everything. */
-  static @Nullable Restriction check(Cluster cluster, String name, Plan plan) {
-    if (name.equals(User.BUILT_IN)) {
+  static @Nullable Restriction check(Cluster cluster, Principal principal, Plan plan) {
+    if (principal.isBuiltIn()) {
       return null;
     }
     // The newest catalog and not the statement's, or a pin would bring a dropped user back.
     Catalog newest = cluster.newest().catalog();
-    User user =
-        newest
-            .user(name)
-            .orElseThrow(() ->
-                new SqlException(
-                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-                    "role \"%s\" was dropped".formatted(name)));
+    User user = principal.in(newest);
     if (!user.administrator()
         && plan.query() != null
         && plan.query().reads().contains(SystemRelations.SESSIONS.id())) {
@@ -36,34 +31,29 @@ final class Privileges {
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: only administrators may see other sessions");
     }
-    if (!user.administrator() && !isForEverybody(plan, name)) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied: role \"%s\" may only read".formatted(name));
+    if (!user.administrator() && !isForEverybody(plan, principal)) {
+      throw principal.mayOnlyRead();
     }
     if (!user.restricted()) {
       return null;
     }
-    Restriction restriction = new Restriction(name, newest, plan);
+    Restriction restriction = new Restriction(user.name(), newest, plan);
     restriction.requireGrants();
     return restriction;
   }
 
   /** Checks a subscription, which follows its names from epoch to epoch. */
-  static void checkRunning(Cluster cluster, String name, Plan plan) {
-    Restriction restriction = check(cluster, name, plan);
+  static void checkRunning(Cluster cluster, Principal principal, Plan plan) {
+    Restriction restriction = check(cluster, principal, plan);
     if (restriction != null) {
       restriction.requireGrantsIn(restriction.newest());
     }
   }
 
-  private static boolean isForEverybody(Plan plan, String user) {
+  private static boolean isForEverybody(Plan plan, Principal principal) {
     return switch (plan.statement()) {
-      case Statement.ChangeUser change ->
-          change.verb() == Statement.ChangeUser.Verb.ALTER
-              && change.name().equals(user)
-              && change.administrator() == null;
-      case Statement.Ddl _, Statement.Write _, Statement.CopyIn _ -> false;
+      case Statement.Ddl ddl -> principal.changesOwnPassword(ddl);
+      case Statement.Write _, Statement.CopyIn _ -> false;
       case Statement.Query _ -> plan.calls().stream().allMatch(Privileges::isForEverybody);
       case Statement.CopyOut _, Statement.Explain _, Statement.Subscribe _ -> true;
       case Statement.Begin _, Statement.Commit _, Statement.Rollback _, Statement.Savepoint _ ->

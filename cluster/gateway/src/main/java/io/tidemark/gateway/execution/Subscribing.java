@@ -100,7 +100,7 @@ public record Subscribing(
         subscription,
         statement.columns(),
         statement.copy(),
-        () -> Privileges.checkRunning(cluster, session.user(), plan),
+        () -> Privileges.checkRunning(cluster, session.principal(), plan),
         error -> {
           Restriction now = Restriction.of(cluster, session.user(), plan);
           return now == null ? error : now.withoutValues(error);

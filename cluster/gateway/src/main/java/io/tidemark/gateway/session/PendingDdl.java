@@ -8,6 +8,8 @@ import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
 import io.tidemark.query.planning.RelationsRead;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,9 +25,13 @@ public final class PendingDdl {
   /** Plans are cached by catalog version, so each provisional catalog has one of its own. */
   private static final AtomicLong LAST_VERSION = new AtomicLong();
 
+  /** Coordinators work through the catalog for each, and commit no epoch meanwhile. */
+  private static final int MAX_CHANGES_OF_RELATIONS = 2000;
+
   private final int firstProvisionalId;
   private final List<Statement.Step> steps = new ArrayList<>();
   private Catalog catalog;
+  private int changesOfRelations;
 
   PendingDdl(Catalog committed) {
     catalog = committed;
@@ -34,6 +40,13 @@ public final class PendingDdl {
 
   /** Adds a statement, or throws what the cluster would say to it at the transaction's epoch. */
   void add(Statement.Ddl ddl) {
+    if (!(ddl instanceof Statement.ChangeUser || ddl instanceof Statement.ChangeRights)
+        && ++changesOfRelations > MAX_CHANGES_OF_RELATIONS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction can have at most %d statements that create, alter or drop relations"
+              .formatted(MAX_CHANGES_OF_RELATIONS));
+    }
     Catalog after = Transactions.applyAtOnce(catalog, ddl, List.of());
     steps.add(Transactions.step(catalog, ddl, after));
     catalog = after.asVersion(LAST_VERSION.decrementAndGet());

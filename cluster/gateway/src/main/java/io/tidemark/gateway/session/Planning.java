@@ -138,8 +138,7 @@ public final class Planning implements AutoCloseable {
       return false;
     }
     var _ = ClientFutures.result(earlyCommit);
-    session.committed();
-    session.changes().setPartlyCommitted(true);
+    session.committedEarly();
     earlyCommit = null;
     snapshot = null;
     plan = null;

@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.planning.SqlText;
+import io.tidemark.plan.Principal;
 import io.tidemark.plan.User;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.router.Snapshot;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.OptionalLong;
@@ -34,7 +37,7 @@ public final class Session implements AutoCloseable {
 
   private final Services services;
   private final Waiter waiter;
-  private final String user;
+  private final Principal principal;
   private final Confirmations confirmations;
   private final ChangeSender changes;
   private final Variables variables;
@@ -46,9 +49,11 @@ public final class Session implements AutoCloseable {
   private Status status = Status.IMPLICIT;
   private int blocksEnded;
   private boolean admitted;
+  private boolean hadSavepoint;
+  private boolean refusedToRecover;
 
-  public Session(Services services, Waiter waiter, String user, Settings settings) {
-    this.user = user;
+  public Session(Services services, Waiter waiter, Principal principal, Settings settings) {
+    this.principal = principal;
     this.services = services;
     this.waiter = waiter;
     confirmations = new Confirmations(services.rounds(), waiter);
@@ -64,7 +69,11 @@ public final class Session implements AutoCloseable {
   }
 
   public String user() {
-    return user;
+    return principal.name();
+  }
+
+  public Principal principal() {
+    return principal;
   }
 
   public Activity activity() {
@@ -147,8 +156,8 @@ public final class Session implements AutoCloseable {
    * An old epoch needs no confirmation, but a REVOKE through another gateway must count at once.
    */
   private CompletableFuture<Snapshot> withPresentRights(CompletableFuture<Snapshot> old) {
-    return user.equals(User.BUILT_IN)
-            || services.cluster().newest().catalog().user(user).filter(User::restricted).isEmpty()
+    return principal.isBuiltIn()
+            || services.cluster().newest().catalog().user(user()).filter(User::restricted).isEmpty()
         ? old
         : confirmations.next(false).thenCompose(_ -> old);
   }
@@ -161,7 +170,6 @@ public final class Session implements AutoCloseable {
   /** Takes null for a block that says neither READ ONLY nor READ WRITE. */
   public void begin(@Nullable Boolean readOnly) {
     status = Status.IN_BLOCK;
-    changes.setPartlyCommitted(false);
     if (readOnly != null) {
       variables.set(Setting.TRANSACTION_READ_ONLY, readOnly ? "on" : "off", true);
     }
@@ -191,7 +199,29 @@ public final class Session implements AutoCloseable {
     changes.settle();
   }
 
+  /** Notes a commit in the middle of an implicit transaction, whose settings then last on. */
+  void committedEarly() {
+    changes.settle();
+    changes.setPartlyCommitted(true);
+  }
+
+  /** Only notes the name: nothing can roll back to it. */
+  public void addSavepoint(String name) {
+    transaction.addSavepoint(name);
+    hadSavepoint = true;
+  }
+
+  /**
+   * Returns whether the failed block may have been refused a ROLLBACK TO. Drivers send that by
+   * themselves and hide its error, so their programs believe that the block goes on.
+   */
+  public boolean wasRefusedToRecover() {
+    return refusedToRecover;
+  }
+
   private void endBlock() {
+    hadSavepoint = false;
+    refusedToRecover = false;
     blocksEnded += inBlock() ? 1 : 0;
     status = Status.IMPLICIT;
   }
@@ -203,13 +233,18 @@ public final class Session implements AutoCloseable {
   }
 
   /** Handles an error in a statement. */
-  public void fail() {
+  public void fail(SqlException error) {
     boolean wasInBlock = inBlock();
+    boolean couldRecover = hadSavepoint;
+    boolean refused =
+        refusedToRecover || (couldRecover && error.state() == SqlState.FEATURE_NOT_SUPPORTED);
     rollBack();
     changes.settle();
     changes.setPartlyCommitted(false);
     if (wasInBlock) {
       status = Status.FAILED;
+      hadSavepoint = couldRecover;
+      refusedToRecover = refused;
     }
   }
 

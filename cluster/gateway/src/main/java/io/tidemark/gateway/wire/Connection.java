@@ -13,6 +13,7 @@ import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.session.Services;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Waiter;
+import io.tidemark.plan.Principal;
 import io.tidemark.plan.SessionOrder;
 import io.tidemark.plan.SessionRow;
 import io.tidemark.types.SqlException;
@@ -301,10 +302,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   private void connect(Startup.Connect request) {
     cancelStartupTimeout();
+    Principal principal = requireNonNull(login).principal();
     login = null;
     chargeMemory();
     cancelKey = sessions.add(this);
-    session = new Session(services, waiter, request.user(), request.settings());
+    session = new Session(services, waiter, principal, request.settings());
     session.activity().setPid(OpenSessions.pidOf(cancelKey));
     idleWatch = new IdleWatch(session, channel.eventLoop(), this::refuse);
     conversation = new MessageHandler(new Client(session, in, out), channel.eventLoop());

@@ -10,6 +10,7 @@ import io.tidemark.gateway.auth.Security;
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Waiter;
+import io.tidemark.plan.Principal;
 import io.tidemark.plan.User;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
@@ -105,6 +106,11 @@ final class Login {
     return request;
   }
 
+  /** Returns the user whose password was checked, once the session is granted. */
+  Principal principal() {
+    return ClientFutures.result(requireNonNull(user)).orElseThrow().principal();
+  }
+
   private void encrypt(boolean tls) {
     if (!tls || security == null || isEncrypted(channel)) {
       out.answerEncryption(false);
@@ -139,7 +145,8 @@ final class Login {
     if (name.equals(User.BUILT_IN)) {
       return CompletableFuture.completedFuture(
           Optional.of(
-              new User(name, true, security == null ? null : security.builtInPassword(), false)));
+              new User(
+                  name, true, security == null ? null : security.builtInPassword(), false, 0)));
     }
     return cluster
         .confirmed(channel.eventLoop())

@@ -144,6 +144,10 @@ final class MessageHandler implements AutoCloseable {
       if (client.in().nextType() == ClientInput.NONE || !client.out().hasRoom()) {
         return false;
       }
+      if (isRestOfFailedCopy(client.in().nextType())) {
+        var _ = client.in().take();
+        return true;
+      }
       if (beganNanos == 0) {
         beganNanos = System.nanoTime();
       }
@@ -168,6 +172,11 @@ final class MessageHandler implements AutoCloseable {
     return true;
   }
 
+  /** Such a message begins no request, so the session stays at rest. */
+  private static boolean isRestOfFailedCopy(int type) {
+    return type == Message.COPY_DATA || type == Message.COPY_DONE || type == Message.COPY_FAIL;
+  }
+
   private void dispatch(Message message) {
     if (skipping && type != Message.SYNC && type != Message.TERMINATE) {
       return;
@@ -185,8 +194,6 @@ final class MessageHandler implements AutoCloseable {
       case Message.CLOSE -> extended.close(message);
       case Message.FLUSH -> client.out().flushSoon();
       case Message.TERMINATE -> terminated = true;
-      // The rest of a COPY that has failed.
-      case Message.COPY_DATA, Message.COPY_DONE, Message.COPY_FAIL -> {}
       case Message.FUNCTION_CALL -> throw SqlException.unsupported("the function call protocol");
       default ->
           throw new Fatal(SqlState.PROTOCOL_VIOLATION, "invalid frontend message type " + type);
@@ -207,7 +214,7 @@ final class MessageHandler implements AutoCloseable {
     abandonTask();
     client.out().error("ERROR", session.changes().asReported(error));
     session.confirmations().failed(error);
-    session.fail();
+    session.fail(error);
     if (endsWithReady()) {
       readyForQuery();
     } else {

@@ -13,6 +13,7 @@ import io.tidemark.gateway.session.Prepared;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Settings;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Principal;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.text.Zone;
 import java.io.IOException;
@@ -39,7 +40,7 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
   private static final Named[] NONE = {};
 
   /** The settings that a short query depends on. */
-  record Profile(String user, Zone zone, Duration maxStaleness, Duration statementTimeout) {}
+  record Profile(Principal user, Zone zone, Duration maxStaleness, Duration statementTimeout) {}
 
   private record Named(String name, Prepared statement) {}
 
@@ -89,7 +90,7 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
       profile =
           shared.share(
               new Profile(
-                  session.user(),
+                  session.principal(),
                   settings.zone(),
                   settings.maxStaleness(),
                   settings.statementTimeout()));

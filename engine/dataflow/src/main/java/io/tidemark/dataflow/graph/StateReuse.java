@@ -144,7 +144,7 @@ public final class StateReuse {
       }
       steps.add(step.with(part));
     }
-    return new Statement.Steps(transaction.token(), steps, transaction.writes());
+    return transaction.with(steps);
   }
 
   /** Returns the form of a new version that needs the least history, and then is the plainest. */

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class ErrorLog {
   private static final int MAX_EXAMPLE_CHARS = 500;
 
+  /** Beyond this many causes, a lane counts further rows of one kind together. */
+  private static final int MAX_CAUSES = 64;
+
   private static final Pattern QUOTED = Pattern.compile("(?s)\".*\"");
 
   private record Cause(
@@ -124,9 +127,13 @@ final class ErrorLog {
     // What follows a colon quotes the value, which would make a cause of each bad row.
     String whole = EventNotes.textOf(error.getMessage()).split(": ", 2)[0];
     // So do values in quotes, and a view may go on for ever with rows that are confined.
-    String message = confined ? QUOTED.matcher(shortened(whole)).replaceAll("...") : whole;
+    String message =
+        confined ? QUOTED.matcher(shortened(whole)).replaceAll("...") : shortened(whole);
+    Cause own = new Cause(view, error.state(), message, operator(), confined);
     errors.compute(
-        new Cause(view, error.state(), message, operator(), confined),
+        errors.size() < MAX_CAUSES || errors.containsKey(own)
+            ? own
+            : new Cause(view, error.state(), "", operator(), confined),
         (_, old) -> {
           long rows = weight + (old == null ? 0 : old.rows());
           // A row that is being retracted is no example of what is still wrong.

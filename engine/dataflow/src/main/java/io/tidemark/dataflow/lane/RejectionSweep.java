@@ -14,19 +14,18 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the rejected events of dropped sources, a bounded part in each epoch, and has reads of
  * them wait meanwhile. Rows have only a source's name, so a shard with rows also stores which
- * sources it knows, each with the number of chunks that were there before it.
+ * sources it knows, each with the number of chunks that were there before it, and {@linkplain
+ * RejectionOwners when they had which names}.
  */
 final class RejectionSweep {
   /** What all shards together sweep in an epoch, which is up to half a million events. */
@@ -41,6 +40,8 @@ final class RejectionSweep {
   private static final int PAGE_CHUNKS = 64;
 
   private static final byte[] SOURCES = "sources".getBytes(UTF_8);
+
+  private static final byte[] OWNERS = "owners".getBytes(UTF_8);
 
   /** Has the key to go on after, while a sweep is under way. */
   private static final byte[] PROGRESS = "sweep".getBytes(UTF_8);
@@ -72,7 +73,7 @@ final class RejectionSweep {
       boolean adding,
       Supplier<ActiveRoutes> readers) {
     BytesVector stored = new BytesVector();
-    state.get(rejections.counter(), vectorOf(SOURCES, PROGRESS, COUNT), stored);
+    state.get(rejections.counter(), vectorOf(SOURCES, PROGRESS, COUNT, OWNERS), stored);
     long chunks = Counts.read(stored, 2);
     if (stored.isNull(0) && !adding && chunks == 0) {
       return false;
@@ -87,12 +88,22 @@ final class RejectionSweep {
     if (stored.isNull(0) || !known.equals(before)) {
       state.put(rejections.counter(), vectorOf(SOURCES), vectorOf(format(known).getBytes(UTF_8)));
     }
+    RejectionOwners owners =
+        (stored.isNull(3)
+                ? RejectionOwners.assumed(
+                    sources, source -> known.getOrDefault(source.id().value(), 0L))
+                : RejectionOwners.parse(stored.text(3)))
+            .following(sources, chunks);
+    String text = owners.format();
+    if (stored.isNull(3) || !text.equals(stored.text(3))) {
+      state.put(rejections.counter(), vectorOf(OWNERS), vectorOf(text.getBytes(UTF_8)));
+    }
     boolean starts = stored.isNull(0) || !known.keySet().containsAll(before.keySet());
     boolean wasUnderWay = !stored.isNull(1);
     if (!starts && !wasUnderWay) {
       return false;
     }
-    byte[] reached = sweep(known, starts ? null : stored.bytes(1), rejections, state, readers);
+    byte[] reached = sweep(owners, starts ? null : stored.bytes(1), rejections, state, readers);
     if (wasUnderWay || reached != null) {
       BytesVector progress = new BytesVector();
       if (reached == null) {
@@ -149,17 +160,11 @@ final class RejectionSweep {
 
   /** Returns the key to go on after, or null at the end. */
   private byte @Nullable [] sweep(
-      Map<Integer, Long> known,
+      RejectionOwners owners,
       byte @Nullable [] after,
       OperatorNode.Appending rejections,
       ShardWriter state,
       Supplier<ActiveRoutes> readers) {
-    Map<String, Long> firstChunks = new HashMap<>();
-    for (Relation.Source source : sources) {
-      long first = known.getOrDefault(source.id().value(), 0L) + 1;
-      Stream.concat(Stream.of(source.name()), source.formerNames().stream())
-          .forEach(name -> firstChunks.merge(name, first, Math::min));
-    }
     Chunks format = new Chunks(rejections.input().types(), rejections.input().key());
     int pages = 0;
     do {
@@ -171,9 +176,7 @@ final class RejectionSweep {
       BytesVector changedChunks = new BytesVector();
       BytesVector removed = new BytesVector();
       format.retain(
-          (chunk, name) ->
-              Varints.read(keys.data, keys.starts[chunk])
-                  >= firstChunks.getOrDefault(name, Long.MAX_VALUE),
+          (chunk, name) -> owners.own(name, Varints.read(keys.data, keys.starts[chunk])),
           keys,
           chunks,
           changedKeys,

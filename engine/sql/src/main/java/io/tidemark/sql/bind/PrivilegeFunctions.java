@@ -111,7 +111,9 @@ final class PrivilegeFunctions {
       if (CatalogSchema.find(table.id()).isPresent()) {
         granted.put(entry.oid() + " " + Grants.PUBLIC, true);
       }
-      catalog.granted().keySet().stream()
+      catalog
+          .grants()
+          .grantees()
           .filter(grantee -> catalog.grants().has(grantee, table.id()))
           .forEach(grantee -> granted.put(entry.oid() + " " + grantee, true));
     }

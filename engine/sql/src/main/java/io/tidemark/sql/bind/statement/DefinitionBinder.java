@@ -4,6 +4,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewOptions;
+import io.tidemark.plan.postgres.ClassEntry;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
@@ -45,6 +46,10 @@ final class DefinitionBinder {
       Pattern.compile(
           "brokers|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema|on_truncate");
 
+  private static final List<String> SYSTEM_SCHEMAS =
+      List.of("tidemark", "pg_catalog", "information_schema");
+  private static final String KEY_SUFFIX = "_pkey";
+
   private DefinitionBinder() {}
 
   static Statement bind(DefinitionContext definition, String script, Binding binding) {
@@ -71,13 +76,13 @@ final class DefinitionBinder {
       case CreateIndexContext create ->
           new Statement.Create(
               ViewBinder.bind(create, script, binding), create.ifNotExists() != null, false);
-      case DropContext drop -> drop(drop);
+      case DropContext drop -> drop(drop, binding.catalog());
       case RenameContext rename ->
           new Statement.Rename(
               kindOf(rename.kind),
-              userName(rename.qualifiedName()),
+              existingName(rename.qualifiedName(), binding.catalog()),
               rename.exists != null,
-              rename.name().getText());
+              outsideSystemSchemas(rename.name().getText()));
       case AddColumnsContext alter -> AlterBinder.bind(alter, kindOf(alter.kind), binding);
       case AlterSourceContext alter ->
           new Statement.PauseSource(
@@ -171,19 +176,41 @@ final class DefinitionBinder {
     };
   }
 
-  private static Statement drop(DropContext drop) {
+  private static Statement drop(DropContext drop, Catalog catalog) {
     List<String> names =
-        drop.qualifiedName().stream().map(DefinitionBinder::userName).distinct().toList();
+        drop.qualifiedName().stream().map(name -> existingName(name, catalog)).distinct().toList();
     return new Statement.Drop(kindOf(drop.kind), names, drop.exists != null, drop.cascade != null);
+  }
+
+  /** Returns the name of a relation to drop or rename. Earlier releases let some have any name. */
+  private static String existingName(QualifiedNameContext written, Catalog catalog) {
+    String name = Names.relation(written);
+    if (catalog.find(name).filter(found -> found.id().value() >= Catalog.FIRST_USER_ID).isPresent()
+        && name.equals(Names.parts(written).getLast())) {
+      return name;
+    }
+    if (name.endsWith(KEY_SUFFIX)
+        && ClassEntry.allOf(catalog).stream().anyMatch(entry -> entry.name().equals(name))) {
+      throw Errors.of(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "cannot drop or rename index \"%s\", because it is a primary key",
+          name);
+    }
+    return userName(written);
+  }
+
+  /** A name in quotes can have a dot, and would then hide a system relation. */
+  static String outsideSystemSchemas(String name) {
+    if (SYSTEM_SCHEMAS.stream().anyMatch(schema -> name.startsWith(schema + "."))) {
+      throw Errors.of(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"%s\" is in a system schema", name);
+    }
+    return name;
   }
 
   /** Returns the name of a relation that users may define, which lies in the schema public. */
   static String userName(QualifiedNameContext written) {
-    String name = Names.relation(written);
-    if (name.startsWith("tidemark.") || name.startsWith("pg_catalog.")) {
-      throw Errors.of(
-          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"%s\" is in a system schema", name);
-    }
+    String name = outsideSystemSchemas(Names.relation(written));
     List<String> parts = Names.parts(written);
     if (!name.equals(parts.getLast())) {
       throw Errors.of(

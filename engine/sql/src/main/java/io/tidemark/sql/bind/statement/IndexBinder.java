@@ -50,7 +50,10 @@ final class IndexBinder {
           written.nulls == null ? descending : written.nulls.getText().equals("first");
       key.putIfAbsent(column, new SortKey(column, descending, nullsFirst));
     }
-    String name = create.index != null ? create.index.getText() : nameFor(base, create, binding);
+    String name =
+        create.index != null
+            ? DefinitionBinder.outsideSystemSchemas(create.index.getText())
+            : nameFor(base, create, binding);
     String written = Names.relation(create.qualifiedName());
     Definition definition =
         new Definition(sql, List.of(new Definition.Input(base.id(), written, base.columns())));

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.tidemark.plan.Grants;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Statement.ChangeRights;
+import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.User;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
@@ -69,13 +70,16 @@ final class RightsBinder {
     if (!includes(privileges, "select", grants)) {
       return new ChangeRights(grants, ChangeRights.Scope.RELATIONS, List.of(), grantees);
     }
-    return target.all != null
-        ? new ChangeRights(grants, ChangeRights.Scope.SCHEMAS, names, grantees)
-        : new ChangeRights(
-            grants,
-            ChangeRights.Scope.RELATIONS,
-            target.qualifiedName().stream().map(Names::relation).toList(),
-            grantees);
+    if (target.all != null) {
+      return new ChangeRights(grants, ChangeRights.Scope.SCHEMAS, names, grantees);
+    }
+    List<String> relations = target.qualifiedName().stream().map(Names::relation).toList();
+    if (grants && relations.contains(SystemRelations.SESSIONS.name())) {
+      throw SqlException.unsupported(
+          "granting %s, which only administrators may read,"
+              .formatted(SystemRelations.SESSIONS.name()));
+    }
+    return new ChangeRights(grants, ChangeRights.Scope.RELATIONS, relations, grantees);
   }
 
   /** Returns whether a list has the one privilege that users can hold on its kind of object. */

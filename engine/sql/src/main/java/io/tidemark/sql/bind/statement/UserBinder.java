@@ -45,12 +45,12 @@ final class UserBinder {
     if (verb == Verb.CREATE && (name.equals("public") || name.equals(User.READ_ALL))) {
       throw Errors.of(SqlState.DUPLICATE_OBJECT, "role name \"%s\" is reserved", name);
     }
-    return new Statement.ChangeUser(verb, name, false, administrator, password, true);
+    return new Statement.ChangeUser(verb, name, false, administrator, password, true, 0);
   }
 
   static Statement bind(DropUserContext user) {
     return new Statement.ChangeUser(
-        Verb.DROP, user.name().getText(), user.exists != null, null, null, false);
+        Verb.DROP, user.name().getText(), user.exists != null, null, null, false, 0);
   }
 
   private static Password password(String text) {

@@ -1,0 +1,105 @@
+package io.tidemark.coordinator.state;
+
+import io.tidemark.plan.Build;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.User;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * A catalog as its difference from an earlier one. A snapshot has a catalog for each readable
+ * epoch, and whole copies of them all would not fit in memory.
+ *
+ * @param own the catalog with only those relations, builds, users and grants that are new
+ * @param ungranted the grantees of the earlier catalog that this one lacks
+ */
+record CatalogDelta(
+    Catalog own, List<Run> relations, List<Run> builds, List<Run> users, List<String> ungranted) {
+  private static final int OWN = -1;
+
+  /** So many items in a row, from a position in the earlier list or else from {@code own}. */
+  record Run(int from, int count) {}
+
+  static CatalogDelta between(Catalog earlier, Catalog later) {
+    List<Relation> relations = new ArrayList<>();
+    List<Build> builds = new ArrayList<>();
+    List<User> users = new ArrayList<>();
+    List<Run> relationRuns =
+        split(earlier.userRelations(), later.userRelations(), Relation::id, relations);
+    List<Run> buildRuns = split(earlier.builds(), later.builds(), Build::id, builds);
+    List<Run> userRuns = split(earlier.users(), later.users(), User::name, users);
+    SortedMap<String, List<RelationId>> granted = new TreeMap<>(later.granted());
+    granted
+        .entrySet()
+        .removeIf(each -> each.getValue().equals(earlier.granted().get(each.getKey())));
+    return new CatalogDelta(
+        new Catalog(
+            later.version(), later.nextId(), relations, builds, users, later.suspended(), granted),
+        relationRuns,
+        buildRuns,
+        userRuns,
+        earlier.granted().keySet().stream()
+            .filter(grantee -> !later.granted().containsKey(grantee))
+            .toList());
+  }
+
+  Catalog after(Catalog earlier) {
+    SortedMap<String, List<RelationId>> granted = earlier.granted();
+    if (!ungranted.isEmpty() || !own.granted().isEmpty()) {
+      granted = new TreeMap<>(granted);
+      ungranted.forEach(granted::remove);
+      granted.putAll(own.granted());
+    }
+    return new Catalog(
+        own.version(),
+        own.nextId(),
+        join(earlier.userRelations(), own.userRelations(), relations),
+        join(earlier.builds(), own.builds(), builds),
+        join(earlier.users(), own.users(), users),
+        own.suspended(),
+        granted);
+  }
+
+  /** Returns where the items of a later list come from, and adds those that are new to a list. */
+  private static <T> List<Run> split(
+      List<T> earlier, List<T> later, Function<T, ?> key, List<T> own) {
+    Map<Object, Integer> positions = new HashMap<>();
+    for (int i = 0; i < earlier.size(); i++) {
+      positions.put(key.apply(earlier.get(i)), i);
+    }
+    List<Run> runs = new ArrayList<>();
+    for (T item : later) {
+      int from = positions.getOrDefault(key.apply(item), OWN);
+      if (from == OWN || !item.equals(earlier.get(from))) {
+        from = OWN;
+        own.add(item);
+      }
+      Run last = runs.isEmpty() ? null : runs.getLast();
+      if (last != null && from == (last.from == OWN ? OWN : last.from + last.count)) {
+        runs.set(runs.size() - 1, new Run(last.from, last.count + 1));
+      } else {
+        runs.add(new Run(from, 1));
+      }
+    }
+    return runs;
+  }
+
+  private static <T> List<T> join(List<T> earlier, List<T> own, List<Run> runs) {
+    Iterator<T> added = own.iterator();
+    List<T> all = new ArrayList<>();
+    for (Run run : runs) {
+      for (int i = 0; i < run.count; i++) {
+        all.add(run.from == OWN ? added.next() : earlier.get(run.from + i));
+      }
+    }
+    return List.copyOf(all);
+  }
+}

@@ -1,0 +1,73 @@
+package io.tidemark.coordinator.state;
+
+import static io.tidemark.coordinator.state.LoggedDdl.rename;
+import static io.tidemark.coordinator.state.LoggedDdl.source;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.coordinator.epochs.Resumptions;
+import io.tidemark.coordinator.epochs.SourceWatch;
+import io.tidemark.plan.NeededDeletes;
+import io.tidemark.plan.Statement;
+import io.tidemark.protocol.Command;
+import io.tidemark.protocol.RequestId;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A RESUME is decided for the source that it will act on, whatever is renamed around it. */
+class ResumptionsTest {
+  private static final RequestId REQUEST = new RequestId(1, 1000, 0);
+  private static final Statement.Ddl RESUME = new Statement.PauseSource("orders", false);
+
+  private final LoggedDdl log = new LoggedDdl().adopt();
+  private final List<CommitLogRecord> decided = new ArrayList<>();
+  private final RelationId missingDeletes;
+
+  ResumptionsTest() {
+    log.define(source("orders"), source("next"));
+    missingDeletes = log.id("next");
+    log.state.apply(new CommitLogRecord.StopSource(missingDeletes, NeededDeletes.MAY_BE_GONE));
+  }
+
+  @Test
+  void aRenameInItsTransactionDoesNotGetRoundARefusal() {
+    decide(log.transaction(false, rename("orders", "old"), rename("next", "orders"), _ -> RESUME));
+    decided.forEach(log.state::apply);
+
+    assertThat(log.failureOf(REQUEST)).isEqualTo(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+    assertThat(log.state.whyStopped(missingDeletes)).isNotNull();
+  }
+
+  @Test
+  void norDoesOneThatOvertakesItsRecord() {
+    decide(RESUME);
+    log.define(rename("orders", "old"), rename("next", "orders"));
+    decided.forEach(log.state::apply);
+
+    assertThat(log.failureOf(REQUEST)).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(log.state.whyStopped(missingDeletes)).isNotNull();
+  }
+
+  private void decide(Statement.Ddl ddl) {
+    Clock clock =
+        new Clock() {
+          @Override
+          public long nanos() {
+            return 0;
+          }
+
+          @Override
+          public long wallMillis() {
+            return 0;
+          }
+        };
+    // No source has been read, so none is asked.
+    new Resumptions(clock, log.state, new SourceWatch(clock, null), decided::add)
+        .take(
+            new CommitLogRecord.Submitted(new NodeId("gateway"), REQUEST, new Command.Define(ddl)));
+  }
+}
