@@ -16,6 +16,8 @@ import java.util.function.Function;
  * @param timeMicros what {@code now()} returns
  * @param errors the failures of views at this epoch
  * @param virtualRows gives a system table's rows, and is asked only for those that are read
+ * @param fixedOrder whether stored rows must come in an order that does not depend on where their
+ *     shards are, so that every run at this epoch gives the same result
  */
 public record QueryContext(
     Vector[] parameters,
@@ -23,4 +25,19 @@ public record QueryContext(
     long epoch,
     long timeMicros,
     List<ViewError> errors,
-    Function<Relation.Virtual, CompletableFuture<Batch>> virtualRows) {}
+    Function<Relation.Virtual, CompletableFuture<Batch>> virtualRows,
+    boolean fixedOrder) {
+  public QueryContext(
+      Vector[] parameters,
+      ShardAccess shards,
+      long epoch,
+      long timeMicros,
+      List<ViewError> errors,
+      Function<Relation.Virtual, CompletableFuture<Batch>> virtualRows) {
+    this(parameters, shards, epoch, timeMicros, errors, virtualRows, false);
+  }
+
+  public QueryContext inFixedOrder() {
+    return new QueryContext(parameters, shards, epoch, timeMicros, errors, virtualRows, true);
+  }
+}

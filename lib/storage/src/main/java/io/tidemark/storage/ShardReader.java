@@ -81,6 +81,28 @@ public interface ShardReader {
   }
 
   /**
+   * How far a step of a scan has come.
+   *
+   * @param lastKey the key to go on after, or null at the end
+   */
+  record Stride(byte @Nullable [] lastKey, int visitedRows) {}
+
+  /**
+   * Works as {@link #scanPage} does, but looks at no more than {@code limit} rows. A reader that
+   * passes over some may find none, although more follow.
+   */
+  default Stride stride(
+      TableId table,
+      KeyRange range,
+      byte @Nullable [] after,
+      int limit,
+      BytesVector keys,
+      BytesVector values) {
+    boolean more = scanPage(table, range, after, limit, keys, values);
+    return new Stride(more ? keys.bytes(keys.size - 1) : null, keys.size);
+  }
+
+  /**
    * Appends the last rows in a range of an ordered table, the greatest key first, as a scan does.
    */
   default int scanBackward(

@@ -1,8 +1,6 @@
 package io.tidemark.gateway.subscribe;
 
-import io.tidemark.query.ChangedRows;
 import io.tidemark.query.Cursor;
-import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.Batch;
@@ -40,30 +38,32 @@ final class Differences {
   }
 
   /** Reads a result, but stops once it is too large to keep. */
-  CompletableFuture<Rows> start(Followed query, Snapshot epoch) {
-    return new Reading(query, query.open(epoch, epoch), 1, new Rows(), KEPT_BYTES).start();
+  CompletableFuture<Rows> start(Followed query, Snapshot epoch, Runnable progress) {
+    return new Reading(query, query.open(epoch), 1, new Rows(), KEPT_BYTES, progress).start();
   }
 
   /**
    * Returns what turns one result into a later one.
    *
    * @param rereads whether to read a kept result again even if the shards could name its changes
+   * @param progress runs at each turn, and may throw to end the work
    */
-  @SuppressWarnings("ReferenceEquality") // A query that still suits is the same object.
-  CompletableFuture<Rows> between(Position from, Followed query, Snapshot epoch, boolean rereads) {
+  CompletableFuture<Rows> between(
+      Position from, Followed query, Snapshot epoch, boolean rereads, Runnable progress) {
     Followed.Planned planned = query.planned();
     Rows kept = from.result();
-    long earlier = from.epoch().epoch();
-    if (planned == from.query().planned()
-        && planned.linear()
+    if (planned.linear() != null
+        && planned.linear().equals(from.query().planned().linear())
         && planned.query().mayScan()
         && !(rereads && kept != null)) {
-      return add(query, epoch, new ChangedRows(epoch, earlier, false), 1, new Rows())
-          .thenCompose(rows -> add(query, epoch, new ChangedRows(epoch, earlier, true), -1, rows));
+      return add(query, query.openChanged(from.epoch(), epoch, false), 1, new Rows(), progress)
+          .thenCompose(
+              rows -> add(query, query.openChanged(from.epoch(), epoch, true), -1, rows, progress));
     }
-    CompletableFuture<Rows> later = add(query, epoch, epoch, 1, new Rows());
+    CompletableFuture<Rows> later = add(query, query.open(epoch), 1, new Rows(), progress);
     if (kept == null) {
-      return later.thenCompose(rows -> add(from.query(), from.epoch(), from.epoch(), -1, rows));
+      return later.thenCompose(
+          rows -> add(from.query(), from.query().open(from.epoch()), -1, rows, progress));
     }
     return later.thenApply(rows -> {
       rows.addAll(kept, -1);
@@ -72,8 +72,8 @@ final class Differences {
   }
 
   private CompletableFuture<Rows> add(
-      Followed query, Snapshot epoch, ShardAccess shards, int sign, Rows into) {
-    return new Reading(query, query.open(epoch, shards), sign, into, Long.MAX_VALUE).start();
+      Followed query, Cursor cursor, int sign, Rows into, Runnable progress) {
+    return new Reading(query, cursor, sign, into, Long.MAX_VALUE, progress).start();
   }
 
   /** Adds a cursor's rows to a multiset, until they end or it has passed a size. */
@@ -85,14 +85,17 @@ final class Differences {
     private final int sign;
     private final Rows into;
     private final long enoughBytes;
+    private final Runnable progress;
     private long chargedBytes;
 
-    Reading(Followed query, Cursor cursor, int sign, Rows into, long enoughBytes) {
+    Reading(
+        Followed query, Cursor cursor, int sign, Rows into, long enoughBytes, Runnable progress) {
       codec = RowCodec.of(query.types());
       this.cursor = cursor;
       this.sign = sign;
       this.into = into;
       this.enoughBytes = enoughBytes;
+      this.progress = progress;
     }
 
     CompletableFuture<Rows> start() {
@@ -103,6 +106,7 @@ final class Differences {
     @Override
     public void run() {
       try {
+        progress.run();
         if (advance()) {
           end();
           result.complete(into);

@@ -8,16 +8,21 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
+import io.tidemark.query.ChangedRows;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.router.Snapshot;
 import io.tidemark.sql.ParsedStatement;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.Zone;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A query with its parameters, as it is planned for some range of epochs. */
 record Followed(Planned planned, Vector[] parameters) {
@@ -25,10 +30,14 @@ record Followed(Planned planned, Vector[] parameters) {
    * The part that is the same whatever the parameters.
    *
    * @param indexes those that it may read
-   * @param linear whether each stored row adds to the result on its own, and the same at any epoch
+   * @param linear is set if each stored row adds to the result on its own, and the same at any
+   *     epoch
    */
   record Planned(
-      Statement.Query bound, PreparedQuery query, List<Relation.View> indexes, boolean linear) {
+      Statement.Query bound,
+      PreparedQuery query,
+      List<RelationId> indexes,
+      @Nullable Chain linear) {
     static Planned of(String sql, List<SqlType> parameterTypes, Zone zone, Catalog catalog) {
       Statement.Query bound =
           (Statement.Query)
@@ -40,17 +49,13 @@ record Followed(Planned planned, Vector[] parameters) {
       return new Planned(
           bound,
           query,
-          query.reads().stream().flatMap(id -> catalog.indexesOf(id).stream()).toList(),
-          isChain(bound.plan(), catalog)
-              && Rels.expressions(bound.plan()).stream().noneMatch(Planned::varies));
-    }
-
-    private static boolean isChain(Rel plan, Catalog catalog) {
-      return switch (plan) {
-        case Rel.Filter _, Rel.Project _ -> isChain(plan.inputs().getFirst(), catalog);
-        case Rel.Scan scan -> !(catalog.get(scan.relation()) instanceof Relation.Virtual);
-        default -> false;
-      };
+          query.reads().stream()
+              .flatMap(id -> catalog.indexesOf(id).stream())
+              .map(Relation::id)
+              .toList(),
+          Rels.expressions(bound.plan()).stream().anyMatch(Planned::varies)
+              ? null
+              : Chain.of(bound.plan(), catalog));
     }
 
     private static boolean varies(Expr expr) {
@@ -58,10 +63,44 @@ record Followed(Planned planned, Vector[] parameters) {
           || expr.children().stream().anyMatch(Planned::varies);
     }
 
-    /** Returns whether it can go on, given how another catalog would have it. */
-    boolean suits(Planned other, Catalog catalog) {
-      return bound.equals(other.bound)
-          && indexes.stream().allMatch(index -> catalog.find(index.id()).isPresent());
+    /**
+     * Returns whether it can go on, given how another catalog would have it. Each epoch is read
+     * with its own indexes, since they may choose among rows that tie.
+     */
+    boolean suits(Planned other) {
+      return bound.equals(other.bound) && indexes.equals(other.indexes);
+    }
+  }
+
+  /**
+   * Filters and projections of one stored relation, in terms of its columns. That stays equal when
+   * the relation gains columns or indexes that make no difference to the query.
+   */
+  record Chain(RelationId relation, List<Expr> conditions, List<Expr> values) {
+    static @Nullable Chain of(Rel plan, Catalog catalog) {
+      if (plan instanceof Rel.Scan(RelationId relation, List<SqlType> types)) {
+        List<Expr> columns =
+            IntStream.range(0, types.size())
+                .<Expr>mapToObj(i -> new Expr.ColumnRef(i, types.get(i)))
+                .toList();
+        return catalog.get(relation) instanceof Relation.Virtual
+            ? null
+            : new Chain(relation, List.of(), columns);
+      }
+      Chain input =
+          plan instanceof Rel.Filter || plan instanceof Rel.Project
+              ? of(plan.inputs().getFirst(), catalog)
+              : null;
+      return input == null ? null : input.then(plan);
+    }
+
+    private Chain then(Rel step) {
+      if (step instanceof Rel.Filter filter) {
+        Stream<Expr> added = Stream.of(filter.condition().substitute(values));
+        return new Chain(relation, Stream.concat(conditions.stream(), added).toList(), values);
+      }
+      List<Expr> projected = ((Rel.Project) step).expressions();
+      return new Chain(relation, conditions, Expr.map(projected, each -> each.substitute(values)));
     }
   }
 
@@ -69,8 +108,24 @@ record Followed(Planned planned, Vector[] parameters) {
     return planned.bound.plan().types();
   }
 
-  Cursor open(Snapshot epoch, ShardAccess shards) {
-    return planned.query.open(
+  Cursor open(Snapshot epoch) {
+    return open(planned.query, epoch, epoch);
+  }
+
+  /**
+   * Reads what the rows that differ between two epochs give at one of the two. It does without
+   * indexes, since both sides must read the same table, and an index may be missing or failing at
+   * either.
+   */
+  Cursor openChanged(Snapshot earlier, Snapshot later, boolean before) {
+    return open(
+        planned.query.withoutIndexes(),
+        before ? earlier : later,
+        new ChangedRows(later, earlier.epoch(), before));
+  }
+
+  private Cursor open(PreparedQuery query, Snapshot epoch, ShardAccess shards) {
+    return query.open(
         new QueryContext(
             parameters, shards, epoch.epoch(), epoch.timeMicros(), epoch.errors(), epoch::rows));
   }

@@ -65,10 +65,14 @@ final class Mailbox {
 
   /** Returns the update that is being sent, if there is one, or throws what ended the stream. */
   synchronized @Nullable Update peek() {
+    throwIfFailed();
+    return sealed ? null : updates.peek();
+  }
+
+  synchronized void throwIfFailed() {
     if (failure != null) {
       throw failure;
     }
-    return sealed ? null : updates.peek();
   }
 
   synchronized void removeFirst() {

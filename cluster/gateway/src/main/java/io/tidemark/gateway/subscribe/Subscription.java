@@ -108,6 +108,11 @@ public final class Subscription implements AutoCloseable {
     return chunk;
   }
 
+  /** Notes that the client is taking the rows of a chunk, which may be many. */
+  public void rowsTaken() {
+    mailbox.touch();
+  }
+
   public CompletableFuture<?> awaited() {
     return awaited;
   }

@@ -53,6 +53,7 @@ final class SubscriptionFeed {
   private long round;
   private long keptBytes;
   private long advancedNanos = System.nanoTime();
+  private long workedNanos = advancedNanos;
   private long publishedNanos;
   private boolean failedLast;
   private boolean closed;
@@ -95,8 +96,8 @@ final class SubscriptionFeed {
         .thenCompose(_ -> {
           Followed query = plannedFor(epoch, from);
           return (from == null
-                  ? all.differences.start(query, epoch)
-                  : all.differences.between(from, query, epoch, failedLast))
+                  ? all.differences.start(query, epoch, this::progress)
+                  : all.differences.between(from, query, epoch, failedLast, this::progress))
               .thenAccept(rows -> arrive(query, epoch, rows, next));
         })
         .exceptionally(failure -> {
@@ -105,6 +106,8 @@ final class SubscriptionFeed {
           SqlException error = ClientFutures.forClient(failure);
           if (!PASSING.contains(error.state())) {
             close(error);
+          } else if (System.nanoTime() - advancedNanos > PATIENCE.toNanos()) {
+            close(noEpoch());
           }
           return null;
         });
@@ -112,12 +115,8 @@ final class SubscriptionFeed {
 
   /** Drops the subscribers that are gone or stalled, and returns whether any are left. */
   boolean tidy() {
-    if (System.nanoTime() - advancedNanos > PATIENCE.toNanos()) {
-      close(
-          new SqlException(
-              SqlState.CANNOT_CONNECT_NOW,
-              "the subscription could read no new epoch for %d s; subscribe again"
-                  .formatted(PATIENCE.toSeconds())));
+    if (System.nanoTime() - workedNanos > PATIENCE.toNanos()) {
+      close(noEpoch());
     }
     for (Mailbox subscriber : subscribers) {
       if (subscriber.stalled().compareTo(Subscriptions.MAX_STALL) > 0) {
@@ -132,6 +131,21 @@ final class SubscriptionFeed {
       close(Subscription.ended());
     }
     return !closed;
+  }
+
+  /** A step may take longer than the patience, as long as its reads are answered. */
+  private void progress() {
+    if (closed) {
+      throw Subscription.ended();
+    }
+    workedNanos = System.nanoTime();
+  }
+
+  private static SqlException noEpoch() {
+    return new SqlException(
+        SqlState.CANNOT_CONNECT_NOW,
+        "the subscription could read no new epoch for %d s; subscribe again"
+            .formatted(PATIENCE.toSeconds()));
   }
 
   boolean isClosed() {
@@ -167,7 +181,7 @@ final class SubscriptionFeed {
           "the subscribed query depends on current_user at epoch %d; subscribe again"
               .formatted(epoch.epoch()));
     }
-    return from != null && from.query().planned().suits(planned, catalog)
+    return from != null && from.query().planned().suits(planned)
         ? from.query()
         : new Followed(planned, Plan.withUser(parameters, request.user()));
   }
@@ -255,9 +269,13 @@ final class SubscriptionFeed {
       all.capacity.startScan();
     }
     Snapshot.Hold held = at.epoch().hold();
+    // The pin may lapse or be released meanwhile.
+    Snapshot.Hold heldPin = joiner.epoch().hold();
     var _ =
         ClientFutures.NOW
-            .thenCompose(_ -> all.differences.between(pin, at.query(), at.epoch(), false))
+            .thenCompose(_ ->
+                all.differences.between(
+                    pin, at.query(), at.epoch(), false, joiner.mailbox()::throwIfFailed))
             .thenAccept(rows -> {
               List<Update> first = new ArrayList<>();
               if (joiner.wantsSnapshot()) {
@@ -268,6 +286,7 @@ final class SubscriptionFeed {
             })
             .whenComplete((_, failure) -> {
               held.close();
+              heldPin.close();
               if (scans) {
                 all.capacity.endScan();
               }

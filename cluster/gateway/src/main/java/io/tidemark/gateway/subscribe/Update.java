@@ -93,7 +93,7 @@ final class Update {
     return new Update(
         query,
         epoch,
-        () -> query.open(epoch, epoch),
+        () -> query.open(epoch),
         List.of(Chunk.marker(epoch.epoch(), Chunk.Change.COMMIT, query.types().size())),
         () -> {
           hold.close();

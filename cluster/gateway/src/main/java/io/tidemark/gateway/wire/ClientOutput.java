@@ -3,6 +3,7 @@ package io.tidemark.gateway.wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.tidemark.gateway.session.QueryBatcher;
 
 /**
@@ -12,6 +13,7 @@ import io.tidemark.gateway.session.QueryBatcher;
 final class ClientOutput extends MessageWriter {
   private static final int FIRST_BUFFER_BYTES = 512;
   private static final int CHUNK_BYTES = 32 << 10;
+  private static final int STREAM_SOCKET_BYTES = 128 << 10;
 
   private final Channel channel;
   private final QueryBatcher rounds;
@@ -36,6 +38,14 @@ final class ClientOutput extends MessageWriter {
   @Override
   ByteBuf newBuffer() {
     return channel.alloc().ioBuffer(FIRST_BUFFER_BYTES);
+  }
+
+  /**
+   * A socket takes more only once much of its buffer is free. Left to grow to megabytes, that would
+   * hide for a minute that a slow client is reading.
+   */
+  void limitSocketBuffer() {
+    channel.config().setOption(ChannelOption.SO_SNDBUF, STREAM_SOCKET_BYTES);
   }
 
   @Override

@@ -50,6 +50,7 @@ final class Streaming {
     zone = client.session().variables().current().zone();
     writer = copy == null ? null : new CopyWriter(CopyOptions.of(copy), columns, zone);
     encoding = List.of(zone, copy == null ? Arrays.toString(formats.binary()) : copy);
+    client.out().limitSocketBuffer();
     if (writer != null) {
       client.out().startCopyOut(writer);
     }
@@ -119,6 +120,7 @@ final class Streaming {
     } else {
       encode(rows, count);
     }
+    subscription.rowsTaken();
     row += count;
     rowsSent += count;
   }

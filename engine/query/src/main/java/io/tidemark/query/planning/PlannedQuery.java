@@ -2,6 +2,7 @@ package io.tidemark.query.planning;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
@@ -16,9 +17,11 @@ import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.query.operator.Spares;
+import io.tidemark.types.DoubleVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.Vector;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +43,7 @@ public final class PlannedQuery implements PreparedQuery {
   private final Supplier<PlannedQuery> replanner;
   private @Nullable PlannedQuery withoutIndexes;
   private final boolean mayScan;
+  private final boolean needsFixedOrder;
   private final @Nullable Sharing sharing;
   private volatile Extent lastRun;
   private final Spares<Tree> trees;
@@ -60,6 +64,7 @@ public final class PlannedQuery implements PreparedQuery {
     Shape shape = Shape.whole(plan.types());
     RowSource.Factory root = Steps.unweighted(planner.plan(plan, shape.needed()), shape);
     mayScan = trace.scans();
+    needsFixedOrder = dependsOnOrder(plan);
     lastRun = mayScan ? Extent.SCAN : Extent.FEW_ROWS;
     sharing = trace.isWorthSharing() ? new Sharing(plan, trace.layouts(), mayScan) : null;
     reads = List.copyOf(Rels.scanned(plan));
@@ -77,6 +82,27 @@ public final class PlannedQuery implements PreparedQuery {
     trees.giveBack(trees.take());
     Supplier<JointRun> joint = planner.joint(plan);
     jointRuns = joint == null ? null : new Spares<>(joint);
+  }
+
+  /**
+   * Returns whether the rows of a result can depend on the order in which they are read. Sorts with
+   * a limit and rankings do not, since they break ties by the other columns.
+   */
+  private static boolean dependsOnOrder(Rel plan) {
+    boolean own =
+        switch (plan) {
+          case Rel.Sort sort ->
+              sort.order().isEmpty() && (sort.limit() != null || sort.offset() != null);
+          case Rel.Window _ -> true;
+          case Rel.Aggregate aggregate ->
+              aggregate.calls().stream()
+                  .anyMatch(call ->
+                      call.function() == AggregateCall.Function.COLLECT
+                          || (call.function() == AggregateCall.Function.SUM
+                              && Vector.of(call.type()) instanceof DoubleVector));
+          default -> false;
+        };
+    return own || plan.inputs().stream().anyMatch(PlannedQuery::dependsOnOrder);
   }
 
   /** Describes how a query would run, each operator above its inputs. */
@@ -147,12 +173,16 @@ public final class PlannedQuery implements PreparedQuery {
 
   private Cursor run(QueryContext context) {
     Tree tree = trees.take();
-    tree.execution().begin(context);
+    tree.execution().begin(needsFixedOrder ? context.inFixedOrder() : context);
     tree.root().open();
     return new TreeCursor(tree);
   }
 
-  private synchronized PlannedQuery withoutIndexes() {
+  @Override
+  public synchronized PlannedQuery withoutIndexes() {
+    if (indexes.isEmpty()) {
+      return this;
+    }
     if (withoutIndexes == null) {
       withoutIndexes = replanner.get();
     }

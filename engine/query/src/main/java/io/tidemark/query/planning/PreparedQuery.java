@@ -40,6 +40,9 @@ public interface PreparedQuery {
   /** Returns the relations that it names, in order of their ids. */
   List<RelationId> reads();
 
+  /** Returns the same query as it would be planned if there were no indexes. */
+  PreparedQuery withoutIndexes();
+
   /** Returns whether it only looks up a few keys, so that its runs can be made {@link #jointly}. */
   boolean isJoinable();
 

@@ -114,7 +114,11 @@ final class Steps {
   /** Plans the sorted rows up to the end of a sort's window, with those before its start. */
   static RowSource.Factory leadingRows(Rel.Sort sort, BitSet needed, RowSource.Factory input) {
     Shape shape = new Shape(sort.types(), inputColumns(sort, needed));
-    List<Field> order = SortKey.fields(sort.order(), shape.types());
+    List<Field> order = new ArrayList<>(SortKey.fields(sort.order(), shape.types()));
+    if (sort.limit() != null || sort.offset() != null) {
+      // Which of the rows that tie are kept must not depend on which arrive first.
+      order.addAll(Field.of(shape.types(), shape.needed().stream().boxed().toList()));
+    }
     return execution ->
         new Sorter(execution, input.create(execution), order, RowWindow.of(execution, sort), shape);
   }

@@ -87,36 +87,50 @@ public final class Lookup implements RowSource {
   /** Gathers stored rows until there are enough or all that is left is in flight. */
   private void collect() {
     while (!rows.isFull()) {
-      if (!inFlight.isEmpty() && inFlight.getFirst().answer().isDone()) {
+      if (!unfinished.isEmpty() && execution.context().fixedOrder()) {
+        goOn(true);
+      } else if (!inFlight.isEmpty() && inFlight.getFirst().answer().isDone()) {
         PendingRead read = inFlight.removeFirst();
         remember(
             read.shard(),
             KeyRead.readAnswer(Futures.resultOf(read.answer()), rows.keys, rows.values));
-      } else if (inFlight.size() == MAX_IN_FLIGHT) {
+      } else if (inFlight.size() >= MAX_IN_FLIGHT) {
         return;
       } else if (!unfinished.isEmpty()) {
-        Unfinished rest = unfinished.removeFirst();
-        WireReader request = new WireReader(rest.request());
-        read(rest.shard(), KeyRead.decode(RequestKind.read(request), request));
+        goOn(false);
       } else if (wanted.hasMore()) {
         read(
             wanted.nextGroup(group),
-            new KeyRead(table, whole, group, within, rows.batchRows(), null));
+            new KeyRead(table, whole, group, within, rows.batchRows(), null),
+            false);
       } else {
         return;
       }
     }
   }
 
-  private void read(int shard, KeyRead read) {
+  private void goOn(boolean first) {
+    Unfinished rest = unfinished.removeFirst();
+    WireReader request = new WireReader(rest.request());
+    read(rest.shard(), KeyRead.decode(RequestKind.read(request), request), first);
+  }
+
+  /** Takes whether its rows come before those of the reads in flight. */
+  private void read(int shard, KeyRead read, boolean first) {
     ShardAccess shards = execution.context().shards();
-    ShardReader local = shards.local(shard);
+    boolean wouldOvertake = !first && !inFlight.isEmpty() && execution.context().fixedOrder();
+    ShardReader local = wouldOvertake ? null : shards.local(shard);
     if (local == null
         || !KeyRead.tryInPlace(
             rows.keys,
             rows.values,
             () -> remember(shard, read.run(local, rows.keys, rows.values)))) {
-      inFlight.add(new PendingRead(shard, shards.read(shard, read.encode(), false)));
+      PendingRead pending = new PendingRead(shard, shards.read(shard, read.encode(), false));
+      if (first) {
+        inFlight.addFirst(pending);
+      } else {
+        inFlight.addLast(pending);
+      }
     }
   }
 

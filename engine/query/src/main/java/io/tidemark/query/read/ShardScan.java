@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Has the workers run a {@link Fragment}, and yields their pages. Each worker is asked once for all
  * its shards, and only a scan that takes more pages splits them up to read several at a time. Pages
  * are taken in the order in which they were asked for, so that the result does not depend on which
- * worker was fastest.
+ * worker was fastest. For a fixed order, each shard is asked by itself.
  */
 public final class ShardScan implements RowSource {
   private static final int MAX_IN_FLIGHT = 32;
@@ -83,7 +83,12 @@ public final class ShardScan implements RowSource {
     bindings = Bindings.encode(fragment.parameters(), execution.context());
     cancelPages();
     ShardAccess shards = execution.context().shards();
-    unasked.addAll(Shards.byWorker(shards, Shards.of(layout, shards)));
+    if (execution.context().fixedOrder()) {
+      Shards.band(layout, shards.shardCount()).stream()
+          .forEach(shard -> unasked.add(new int[] {shard}));
+    } else {
+      unasked.addAll(Shards.byWorker(shards, Shards.of(layout, shards)));
+    }
     window = fragment.needsAllRows() ? Math.min(unasked.size(), MAX_IN_FLIGHT) : 1;
     range = span.range();
   }

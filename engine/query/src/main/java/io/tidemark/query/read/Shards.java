@@ -18,12 +18,16 @@ final class Shards {
   /** Returns the shards that may have rows of the relation. */
   static BitSet of(StoredLayout layout, ShardAccess access) {
     int shardCount = access.shardCount();
+    return layout.spreadOf(0, shardCount) == shardCount
+        ? access.shardsWith(layout.table())
+        : band(layout, shardCount);
+  }
+
+  /** Returns the shards that the layout spreads rows over, whatever this process knows of them. */
+  static BitSet band(StoredLayout layout, int shardCount) {
     int spread = layout.spreadOf(0, shardCount);
-    if (spread == shardCount) {
-      return access.shardsWith(layout.table());
-    }
     int first =
-        layout.isSingleton()
+        layout.isSingleton() || spread == shardCount
             ? Dataflow.SINGLETON_SHARD
             : layout.newKeyEncoder(0, shardCount).encode(new Vector[0], 1, new BytesVector())[0];
     BitSet band = new BitSet();

@@ -95,13 +95,13 @@ final class PageReader implements RowSource {
   }
 
   private void readChunk(ShardReader from) {
-    boolean more = from.scanPage(table, range, lastKey, chunkRows, keys, values);
-    int count = keys.size;
+    ShardReader.Stride stride = from.stride(table, range, lastKey, chunkRows, keys, values);
+    int count = stride.visitedRows();
     int bytes = keys.used + values.used;
     execution.spend(count + bytes / 128);
     rowsLeft -= count;
     bytesLeft -= bytes;
-    lastKey = more ? keys.bytes(count - 1) : null;
+    lastKey = stride.lastKey();
     if (lastKey == null) {
       rowsLeft -= ROWS_PER_SHARD;
       shard = ++finished < shards.length ? others.apply(shards[finished]) : null;

@@ -4,11 +4,14 @@ import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.table.Row;
+import io.tidemark.storage.table.RowPage;
 import io.tidemark.storage.table.ScanOrder;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.codec.RowOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +24,22 @@ import org.jspecify.annotations.Nullable;
  * compared. Both ways give the same rows in the same order. It belongs to one thread.
  */
 final class ChangeReader implements ShardReader {
+  /** Each page of a scan lists them again on the heap, so with more all keys are compared. */
+  private static final int MAX_TOUCHED_KEYS = 200_000;
+
+  /** Nothing is known of the rows' size until they have been read. */
+  private static final int KEYS_PER_GET = 16;
+
   private final ShardState state;
   private final EpochState earlier;
   private final EpochState later;
   private final ShardReader shown;
   private final ShardReader other;
   private final Map<TableId, Optional<List<byte[]>>> touched = new HashMap<>();
+  private final BytesVector myKeys = new BytesVector();
+  private final BytesVector myValues = new BytesVector();
+  private final BytesVector theirKeys = new BytesVector();
+  private final BytesVector theirValues = new BytesVector();
 
   ChangeReader(ShardState state, EpochState earlier, EpochState later, boolean showsEarlier) {
     this.state = state;
@@ -43,7 +56,7 @@ final class ChangeReader implements ShardReader {
     shown.get(table, keys, mine);
     other.get(table, keys, theirs);
     for (int i = 0; i < keys.size; i++) {
-      if (mine.isNull(i) || (!theirs.isNull(i) && same(mine, theirs, i))) {
+      if (mine.isNull(i) || (!theirs.isNull(i) && same(mine, i, theirs, i))) {
         values.addNull();
       } else {
         values.addFrom(mine, i);
@@ -59,45 +72,94 @@ final class ChangeReader implements ShardReader {
       int limit,
       BytesVector keys,
       BytesVector values) {
-    BytesVector candidates = new BytesVector();
-    BytesVector found = new BytesVector();
+    BytesVector someKeys = new BytesVector();
+    BytesVector someValues = new BytesVector();
     byte[] last = after;
     int count = 0;
-    while (count < limit) {
-      candidates.clear();
-      addCandidates(table, range, last, limit, candidates);
-      if (candidates.size == 0) {
-        break;
+    do {
+      last = stride(table, range, last, RowPage.MAX_ROWS, someKeys, someValues).lastKey();
+      for (int i = 0; i < someKeys.size && count < limit; i++, count++) {
+        keys.addFrom(someKeys, i);
+        values.addFrom(someValues, i);
       }
-      found.clear();
-      get(table, candidates, found);
-      for (int i = 0; i < candidates.size && count < limit; i++) {
-        if (!found.isNull(i)) {
-          keys.addFrom(candidates, i);
-          values.addFrom(found, i);
-          count++;
-        }
-      }
-      last = candidates.bytes(candidates.size - 1);
-    }
+    } while (last != null && count < limit);
     return count;
   }
 
-  private void addCandidates(
-      TableId table, KeyRange range, byte @Nullable [] after, int limit, BytesVector into) {
-    List<byte[]> keys = touched.computeIfAbsent(table, this::touchedKeys).orElse(null);
-    if (keys == null) {
-      shown.scan(table, range, after, limit, into, new BytesVector());
-      return;
+  @Override
+  public Stride stride(
+      TableId table,
+      KeyRange range,
+      byte @Nullable [] after,
+      int limit,
+      BytesVector keys,
+      BytesVector values) {
+    keys.clear();
+    values.clear();
+    List<byte[]> known = touched.computeIfAbsent(table, this::touchedKeys).orElse(null);
+    if (known == null) {
+      return comparePages(table, range, after, limit, keys, values);
     }
-    int next = after == null ? -1 : Collections.binarySearch(keys, after, ScanOrder.of(table));
-    for (next = next < 0 ? -next - 1 : next + 1; next < keys.size() && into.size < limit; next++) {
-      byte[] key = keys.get(next);
+    int found = after == null ? -1 : Collections.binarySearch(known, after, ScanOrder.of(table));
+    int first = found < 0 ? -found - 1 : found + 1;
+    int end = first + Math.min(limit, known.size() - first);
+    int next = first;
+    while (next < end && keys.used + values.used < RowPage.MAX_BYTES) {
+      List<byte[]> some = known.subList(next, Math.min(end, next + KEYS_PER_GET));
+      addChanged(table, range, some, keys, values);
+      next += some.size();
+    }
+    return new Stride(next < known.size() ? known.get(next - 1) : null, next - first);
+  }
+
+  private void addChanged(
+      TableId table, KeyRange range, List<byte[]> some, BytesVector keys, BytesVector values) {
+    BytesVector candidates = new BytesVector();
+    for (byte[] key : some) {
       if (Arrays.compareUnsigned(key, range.from()) >= 0
           && (range.to() == null || Arrays.compareUnsigned(key, range.to()) < 0)) {
-        into.add(key);
+        candidates.add(key);
       }
     }
+    BytesVector found = new BytesVector();
+    get(table, candidates, found);
+    for (int i = 0; i < candidates.size; i++) {
+      if (!found.isNull(i)) {
+        keys.addFrom(candidates, i);
+        values.addFrom(found, i);
+      }
+    }
+  }
+
+  /** Merges one page of each epoch, as far as both are known. */
+  private Stride comparePages(
+      TableId table,
+      KeyRange range,
+      byte @Nullable [] after,
+      int limit,
+      BytesVector keys,
+      BytesVector values) {
+    boolean moreMine = shown.scanPage(table, range, after, limit, myKeys, myValues);
+    boolean moreTheirs = other.scanPage(table, range, after, limit, theirKeys, theirValues);
+    Comparator<byte[]> order = ScanOrder.of(table);
+    int theirs = 0;
+    for (int mine = 0; mine < myKeys.size; mine++) {
+      while (theirs < theirKeys.size
+          && !same(myKeys, mine, theirKeys, theirs)
+          && order.compare(theirKeys.bytes(theirs), myKeys.bytes(mine)) < 0) {
+        theirs++;
+      }
+      if (theirs == theirKeys.size && moreTheirs) {
+        return new Stride(theirKeys.bytes(theirs - 1), theirs);
+      }
+      boolean isInBoth = theirs < theirKeys.size && same(myKeys, mine, theirKeys, theirs);
+      if (!isInBoth || !same(myValues, mine, theirValues, theirs)) {
+        keys.addFrom(myKeys, mine);
+        values.addFrom(myValues, mine);
+      }
+      theirs += isInBoth ? 1 : 0;
+    }
+    return new Stride(moreMine ? myKeys.bytes(myKeys.size - 1) : null, myKeys.size);
   }
 
   /** Returns the keys that were put between the epochs in scan order, if the undo log has them. */
@@ -113,6 +175,9 @@ final class ChangeReader implements ShardReader {
           if (run.table.id.equals(table)) {
             // Each key has just one entry that the earlier epoch sees.
             for (long position : undo.versionsIn(run, 0, earlier.mark, true)) {
+              if (keys.size() == MAX_TOUCHED_KEYS) {
+                return Optional.empty();
+              }
               keys.add(Row.keyBytes(undo.entry(position)));
             }
           }
@@ -123,13 +188,7 @@ final class ChangeReader implements ShardReader {
     return Optional.of(keys);
   }
 
-  private static boolean same(BytesVector left, BytesVector right, int row) {
-    return Arrays.equals(
-        left.data,
-        left.starts[row],
-        left.starts[row] + left.lengths[row],
-        right.data,
-        right.starts[row],
-        right.starts[row] + right.lengths[row]);
+  private static boolean same(BytesVector left, int leftRow, BytesVector right, int rightRow) {
+    return RowOrder.compareBytes(left, leftRow, right, rightRow) == 0;
   }
 }

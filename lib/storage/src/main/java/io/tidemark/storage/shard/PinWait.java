@@ -48,12 +48,15 @@ final class PinWait {
   Horizon limit(Horizon target, long rowMemory, boolean isNeeded) {
     wanted = target;
     needsArchive = false;
-    if (target.pins().length == 0 || tables.isSpilled() || budget.needsEviction()) {
+    if (target.pins().length == 0 || budget.needsEviction()) {
       return target;
     }
-    if (isNeeded
-        || chain.pins().stream().anyMatch(pin -> pin.archive == null && target.keeps(pin))) {
+    if (isNeeded) {
       return catchingUp(target);
+    }
+    if (tables.isSpilled()
+        || chain.pins().stream().anyMatch(pin -> pin.archive == null && target.keeps(pin))) {
+      return waitingBriefly(target, rowMemory);
     }
     if (target.pins()[target.pins().length - 1] < chain.horizon().number()) {
       return target;
@@ -82,6 +85,19 @@ final class PinWait {
     needsArchive = false;
     List<EpochState> waiting = waitingPins();
     return new Horizon(waiting.isEmpty() ? 0 : waiting.getLast().number(), wanted.pins());
+  }
+
+  /**
+   * No archive can come of this wait. But the undo log also names the rows that have changed since
+   * a subscription's epoch, and without it each of its steps would compare the whole replica.
+   */
+  private Horizon waitingBriefly(Horizon target, long rowMemory) {
+    List<EpochState> waiting = waitingPins();
+    boolean waits =
+        !waiting.isEmpty()
+            && chain.head().number() - waiting.getFirst().number() <= MAX_EPOCHS
+            && tables.undo.heldBytes() <= Math.max(rowMemory / 8, budget.smallTableBytes() / 2);
+    return waits ? new Horizon(waiting.getFirst().number(), target.pins()) : catchingUp(target);
   }
 
   private List<EpochState> waitingPins() {

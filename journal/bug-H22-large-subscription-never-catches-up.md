@@ -1,0 +1,17 @@
+# H22: a subscription on a large table never caught up or resumed
+
+**Found by** a tester of pins and subscriptions.
+
+**How it showed.** It ended with `57P03`, and other clients' streams and scans starved meanwhile.
+
+**Cause.** A page of changes looked up every key of the shard twice until it had found enough rows, and the router asked for it
+again each second. A spilled replica let its horizon pass the stream's epoch at once, so each step had to compare everything. A
+step of over 20 s ended the stream.
+
+**Fix.** `ShardReader.stride` bounds a page by the rows that it looks at, and `ChangeReader` merges two scans. A replica that can
+make no archive still waits at a held epoch while its undo log is small. A stream goes on while its reads are answered, and its
+reads stop when it ends.
+
+**Test.** `ChangesTest`.
+
+**Cost.** Such a replica keeps an undo log of up to an eighth of its rows' memory while an epoch is held.
