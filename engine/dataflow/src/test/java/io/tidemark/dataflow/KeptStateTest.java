@@ -222,6 +222,28 @@ class KeptStateTest {
     assertThat(replayed("v")).containsExactly("f");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k - h AS w, count(*) AS c FROM e CROSS JOIN generate_series(0, 40) h GROUP BY 1",
+        "SELECT u.q AS w, count(*) AS c FROM e JOIN u USING (k) GROUP BY 1"
+      })
+  void aViewThatAddsUpBeforeAJoinSwitchesToSkippingWithoutHistory(String query) {
+    engine.create("CREATE TABLE u (k int PRIMARY KEY, q int)");
+    create("v AS " + query);
+    engine.insert("e", "1,1", "1,2", "2,1").insert("u", "1,7").commit();
+
+    replace("v " + SKIP + query);
+    assertThat(replayed("v")).isEmpty();
+    String changed = SKIP + "SELECT c + 1 AS d, w FROM (%s) x".formatted(query);
+    replace("v " + changed);
+    assertThat(replayed("v")).isEmpty();
+
+    create("afresh " + changed);
+    engine.insert("e", "2,1").insert("u", "2,7").commit();
+    assertThat(engine.read("v")).isNotEmpty().isEqualTo(engine.read("afresh"));
+  }
+
   @Test
   void aViewOfTheFirstReleaseMayHaveFailedRowsThatItNeverCounted() {
     create("v AS SELECT k, count(*), sum(10 / q) FROM e GROUP BY k");

@@ -63,25 +63,35 @@ final class Leniency {
 
   /** Returns whether an expression gives the same as an old one, for all rows that passed that. */
   static boolean covers(Expr fresh, Expr old) {
-    if (fresh.equals(old)) {
-      return true;
-    }
-    if (isCaught(fresh) && covers(withoutGuards(fresh.children().getFirst()), withoutGuards(old))) {
-      return true;
-    }
-    if (isGuarded(fresh)) {
-      return (!isGuarded(old) || guardsOf(fresh).containsAll(guardsOf(old)))
-          && covers(
-              ((Expr.Case) fresh).otherwise(),
-              isGuarded(old) ? ((Expr.Case) old).otherwise() : old);
-    }
-    return fresh.mapChildren(_ -> ExprTrees.TRUE).equals(old.mapChildren(_ -> ExprTrees.TRUE))
-        && cover(fresh.children(), old.children());
+    return covers(fresh, old, true);
   }
 
   static boolean cover(List<Expr> fresh, List<Expr> old) {
+    return cover(fresh, old, true);
+  }
+
+  /** Where the old expression may have caught an error, no NULL may take that error's place. */
+  private static boolean covers(Expr fresh, Expr old, boolean oldErrorsFail) {
+    if (fresh.equals(old)) {
+      return true;
+    }
+    if (isGuarded(old)) {
+      return (isCaught(fresh) || (isGuarded(fresh) && guardsOf(fresh).containsAll(guardsOf(old))))
+          && covers(fresh.children().getLast(), old.children().getLast(), false);
+    }
+    if ((isCaught(fresh) || isGuarded(fresh)) && !isCaught(old)) {
+      return oldErrorsFail && covers(fresh.children().getLast(), old, true);
+    }
+    boolean catches =
+        isCaught(old) || (old instanceof Expr.Call call && call.function().equals(Functions.ERROR_OF));
+    return fresh.mapChildren(_ -> ExprTrees.TRUE).equals(old.mapChildren(_ -> ExprTrees.TRUE))
+        && cover(fresh.children(), old.children(), oldErrorsFail && !catches);
+  }
+
+  private static boolean cover(List<Expr> fresh, List<Expr> old, boolean oldErrorsFail) {
     return fresh.size() == old.size()
-        && IntStream.range(0, fresh.size()).allMatch(i -> covers(fresh.get(i), old.get(i)));
+        && IntStream.range(0, fresh.size())
+            .allMatch(i -> covers(fresh.get(i), old.get(i), oldErrorsFail));
   }
 
   private static List<Expr> guardsOf(Expr guarded) {

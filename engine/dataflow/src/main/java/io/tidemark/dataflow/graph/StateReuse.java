@@ -10,6 +10,7 @@ import io.tidemark.plan.KeptState;
 import io.tidemark.plan.KeptState.Proviso;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Rels;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewError;
@@ -18,6 +19,7 @@ import io.tidemark.types.SqlException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -160,8 +162,15 @@ public final class StateReuse {
     Disarming disarming = new Disarming(view.reads(), this::retracts);
     Relation.View best = view;
     long leastReplays = Long.MAX_VALUE;
-    for (PlanFitter.Fit fit :
-        PlanFitter.fits(view.plan(), old.plan(), storedPlans(), disarming, cautious)) {
+    Set<PlanFitter.Fit> fits =
+        new LinkedHashSet<>(
+            PlanFitter.fits(view.plan(), old.plan(), storedPlans(), disarming, cautious));
+    if (skips && old.layoutVersion() > 0) {
+      fits.addAll(
+          PlanFitter.fits(
+              addingUpFirst(view.plan()), addingUpFirst(old.plan()), List.of(), disarming, cautious));
+    }
+    for (PlanFitter.Fit fit : fits) {
       for (int layout :
           IntStream.of(view.layoutVersion(), old.layoutVersion()).distinct().toArray()) {
         Relation.View candidate = view.inheriting(fit.plan(), layout, null);
@@ -180,6 +189,19 @@ public final class StateReuse {
       }
     }
     return best;
+  }
+
+  /**
+   * Spells out where the old version adds up before a join, since a view that skips would not do so
+   * by itself.
+   */
+  private Rel addingUpFirst(Rel rel) {
+    UniqueKeys unique = new UniqueKeys(id -> graphs.scan(id).traits().uniqueKey());
+    Rel top =
+        rel instanceof Rel.Aggregate aggregate
+            ? EagerAggregation.apply(aggregate, unique, old.defersErrors()).orElse(rel)
+            : rel;
+    return Rels.withInputs(top, top.inputs().stream().map(this::addingUpFirst).toList());
   }
 
   /** Returns how many of a version's edges have to read a source again. */
