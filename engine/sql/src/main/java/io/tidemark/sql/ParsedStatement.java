@@ -2,13 +2,18 @@ package io.tidemark.sql;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.sql.bind.BoundStatement;
+import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.bind.statement.StatementBinder;
+import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
+import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.StatementContext;
 import io.tidemark.sql.syntax.ScriptParser;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.text.Zone;
 import java.util.List;
+import java.util.Optional;
 
 /** One statement with valid syntax. It is immutable, and may be bound often and on any thread. */
 public final class ParsedStatement {
@@ -37,6 +42,22 @@ public final class ParsedStatement {
   /** Returns whether it is CREATE, ALTER, DROP or the like, which is bound to a catalog. */
   public boolean isDefinition() {
     return tree.definition() != null;
+  }
+
+  /** Returns the name of the view, if it is CREATE OR REPLACE. */
+  public Optional<String> replacedName() {
+    try {
+      return switch (tree.definition()) {
+        case CreateViewContext view when view.replace != null ->
+            Optional.of(Names.relation(view.qualifiedName()));
+        case CreatePlainViewContext view when view.replace != null ->
+            Optional.of(Names.relation(view.qualifiedName()));
+        case null, default -> Optional.empty();
+      };
+    } catch (SqlException _) {
+      // Binding will say what is wrong with the name.
+      return Optional.empty();
+    }
   }
 
   /** Binds the statement in the time zone UTC. */

@@ -1,6 +1,7 @@
 package io.tidemark.gateway.planning;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
 import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.sql.bind.BoundStatement;
@@ -9,6 +10,7 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.text.Zone;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -58,6 +60,15 @@ public final class Template {
             ? lastPlan.resultNow().query()
             : null;
     return query != null && query.scansMuch();
+  }
+
+  /** Returns the time zone of the view that the statement replaces, if it does. */
+  public Optional<Zone> zoneOfReplaced(Catalog catalog) {
+    return parsed
+        .replacedName()
+        .flatMap(catalog::find)
+        .filter(Relation.Derived.class::isInstance)
+        .map(view -> Zone.named(((Relation.Derived) view).definition().timeZone()));
   }
 
   /** A plan has its session's time zone written into it, so each zone gets its own. */

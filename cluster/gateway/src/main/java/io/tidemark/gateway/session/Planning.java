@@ -6,6 +6,7 @@ import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.planning.Template;
+import io.tidemark.plan.Catalog;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -219,7 +220,13 @@ public final class Planning implements AutoCloseable {
       return null;
     }
     PendingDdl ddl = session.transaction().ddl();
-    return template.planFor(ddl == null ? snapshot().catalog() : ddl.catalog(), zone());
+    Catalog catalog = ddl == null ? snapshot().catalog() : ddl.catalog();
+    // Where a script is run from must not move a view's rows to other days.
+    return template.planFor(
+        catalog,
+        session.variables().current().isZoneChosen()
+            ? zone()
+            : template.zoneOfReplaced(catalog).orElse(zone()));
   }
 
   /** A large scan waits for others before it takes its epoch, which costs every worker to keep. */

@@ -7,7 +7,7 @@ import java.util.OptionalLong;
 
 /** The values of all variables. Immutable, so that a transaction rolls back by keeping the old. */
 public final class Settings {
-  public static final Settings DEFAULTS = new Settings(new EnumMap<>(Setting.class));
+  public static final Settings DEFAULTS = new Settings(new EnumMap<>(Setting.class), false);
 
   private final EnumMap<Setting, String> changed;
   private final OptionalLong readEpoch;
@@ -15,9 +15,11 @@ public final class Settings {
   private final Duration statementTimeout;
   private final Duration idleInTransactionTimeout;
   private final Zone zone;
+  private final boolean zoneIsChosen;
 
-  private Settings(EnumMap<Setting, String> changed) {
+  private Settings(EnumMap<Setting, String> changed, boolean zoneIsChosen) {
     this.changed = changed;
+    this.zoneIsChosen = zoneIsChosen;
     String epoch = get(Setting.READ_EPOCH);
     readEpoch = epoch.isEmpty() ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(epoch));
     maxStaleness = Setting.duration(get(Setting.MAX_STALENESS));
@@ -38,7 +40,16 @@ public final class Settings {
     }
     EnumMap<Setting, String> next = new EnumMap<>(changed);
     next.put(setting, accepted);
-    return new Settings(next);
+    return new Settings(next, zoneIsChosen);
+  }
+
+  Settings withZoneChosen(boolean chosen) {
+    return new Settings(changed, chosen);
+  }
+
+  /** Returns whether a statement has set the zone. A driver sends its machine's at the login. */
+  boolean isZoneChosen() {
+    return zoneIsChosen;
   }
 
   public Zone zone() {

@@ -34,6 +34,10 @@ public final class Variables {
     if (!local && setting != Setting.TRANSACTION_READ_ONLY) {
       afterCommit = forNextTransaction(afterCommit.with(setting, next));
     }
+    if (setting == Setting.TIME_ZONE) {
+      current = current.withZoneChosen(value != null);
+      afterCommit = local ? afterCommit : afterCommit.withZoneChosen(value != null);
+    }
   }
 
   public void resetAll() {

@@ -83,7 +83,8 @@ final class Leniency {
       return oldErrorsFail && covers(fresh.children().getLast(), old, true);
     }
     boolean catches =
-        isCaught(old) || (old instanceof Expr.Call call && call.function().equals(Functions.ERROR_OF));
+        isCaught(old)
+            || (old instanceof Expr.Call call && call.function().equals(Functions.ERROR_OF));
     return fresh.mapChildren(_ -> ExprTrees.TRUE).equals(old.mapChildren(_ -> ExprTrees.TRUE))
         && cover(fresh.children(), old.children(), oldErrorsFail && !catches);
   }

@@ -168,7 +168,11 @@ public final class StateReuse {
     if (skips && old.layoutVersion() > 0) {
       fits.addAll(
           PlanFitter.fits(
-              addingUpFirst(view.plan()), addingUpFirst(old.plan()), List.of(), disarming, cautious));
+              addingUpFirst(view.plan()),
+              addingUpFirst(old.plan()),
+              List.of(),
+              disarming,
+              cautious));
     }
     for (PlanFitter.Fit fit : fits) {
       for (int layout :
