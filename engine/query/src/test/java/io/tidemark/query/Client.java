@@ -1,5 +1,7 @@
 package io.tidemark.query;
 
+import java.util.function.LongConsumer;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -35,6 +37,7 @@ public final class Client {
   List<ViewError> errors = List.of();
   QueryMemory memory = QueryMemory.OF_PROCESS;
   List<SqlType> declaredTypes = List.of();
+  LongConsumer writeMemory = _ -> {};
 
   public Client(Database database) {
     this.database = database;
@@ -118,7 +121,7 @@ public final class Client {
             database.catalog(),
             context(bound, access),
             access::defer,
-            _ -> {},
+            writeMemory,
             upload));
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.query;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 import static io.tidemark.query.Client.failureOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -147,6 +149,21 @@ class StagedWritesTest {
     }
     commit(client.request("TRUNCATE pages"));
     assertThat(client.query("SELECT count(*) FROM pages")).containsExactly("0");
+  }
+
+  @Test
+  void aLongUpdateMakesLongRowsNoFasterThanTheShardTakesThem() {
+    database.create("CREATE TABLE pages (id int PRIMARY KEY, body text)");
+    commit(client.request("INSERT INTO pages SELECT generate_series(1, 1000)"));
+    uploads.add(
+        new Upload(request ->
+            CompletableFuture.supplyAsync(() -> send(request).toBytes(), client.access::defer)));
+    AtomicLong mostBytes = new AtomicLong();
+    client.writeMemory = bytes -> mostBytes.accumulateAndGet(bytes, Math::max);
+    byte[] update = client.scan(uploads.getLast(), "UPDATE pages SET body = repeat('x', 50000 + id)");
+    assertThat(mostBytes).hasValueLessThan(25 << 20);
+    assertThat(commit(update).number()).isEqualTo(1000);
+    commit(client.request("TRUNCATE pages"));
   }
 
   @Test

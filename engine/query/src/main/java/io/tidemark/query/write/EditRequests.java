@@ -69,14 +69,12 @@ public final class EditRequests {
         });
   }
 
-  private void add(Batch rows) {
-    edit.apply(rows, found, this::sendAheadIfLarge);
-  }
-
-  private void sendAheadIfLarge() {
+  private int add(Batch rows, int first) {
+    int reached = edit.applySome(rows, first, found);
     if (upload.isPossible() && (upload.isEmpty() ? found.exceeds(2) : found.exceeds(1))) {
       sendAhead();
     }
+    return reached;
   }
 
   private CompletableFuture<byte[]> finish() {

@@ -215,9 +215,12 @@ public final class PendingWrites implements Transaction {
     return run.drain(
             query,
             context,
-            rows -> {
-              table.insert(rows);
-              count.addAndGet(rows.size());
+            (rows, first) -> {
+              // Rows may share a long value, and take far more once they are encoded.
+              int end = RowLog.endOfPart(rows, first);
+              table.insert(RowLog.slice(target.types(), rows, first, end));
+              count.addAndGet(end - first);
+              return end;
             },
             upload::room)
         .thenApply(_ -> count.get());

@@ -1,5 +1,7 @@
 package io.tidemark.query.write;
 
+import java.util.function.BooleanSupplier;
+
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
@@ -115,13 +117,16 @@ final class RowEdit {
    * @throws MeteredReader.TooLong if its time is up
    */
   void apply(Batch rows, TableChange change) {
-    apply(rows, change, () -> {});
+    var _ = edit(rows, 0, change, () -> true);
+    handOver(change);
   }
 
-  /** Does the same, and says whenever the change has grown, so that a part can be taken away. */
-  void apply(Batch rows, TableChange change, Runnable grown) {
-    edit(rows, change, grown);
-    handOver(change, grown);
+  /** Does the same from one row on, until the change has grown. Returns the first row left. */
+  int applySome(Batch rows, int first, TableChange change) {
+    long before = change.changedRows();
+    int reached = edit(rows, first, change, () -> change.changedRows() == before);
+    handOver(change);
+    return reached;
   }
 
   /**
@@ -144,16 +149,16 @@ final class RowEdit {
       int to = Math.min(seen.size(), from + Constraints.FETCHED_ROWS);
       Batch current = constraints.currentVersions(copy(seen, from, to, before), shard);
       if (constraints.areEqual(before.batch(), current)) {
-        gather(current, newRow == null ? null : copy(planned, from, to, after), change, () -> {});
+        gather(current, newRow == null ? null : copy(planned, from, to, after), change);
       } else {
-        edit(current, change, () -> {});
+        var _ = edit(current, 0, change, () -> true);
       }
     }
-    handOver(change, () -> {});
+    handOver(change);
     return change;
   }
 
-  private void edit(Batch rows, TableChange change, Runnable grown) {
+  private int edit(Batch rows, int first, TableChange change, BooleanSupplier hasRoom) {
     Pace.Run some =
         (from, to) -> {
           Batch input = copy(rows, from, to, run);
@@ -163,16 +168,18 @@ final class RowEdit {
             matches.gather(input, test.rows(), count);
             Batch updated =
                 newRow == null ? null : new Batch(newRow.evaluate(matches.batch()), count);
-            gather(matches.batch(), updated, change, grown);
+            gather(matches.batch(), updated, change);
           }
         };
-    if (pace.run(0, rows.size(), () -> true, some) < rows.size()) {
+    int reached = pace.run(first, rows.size(), hasRoom, some);
+    if (reached < rows.size() && hasRoom.getAsBoolean()) {
       throw new MeteredReader.TooLong();
     }
+    return reached;
   }
 
   /** Takes some rows, and their new versions unless they are deleted. */
-  private void gather(Batch old, @Nullable Batch updated, TableChange change, Runnable grown) {
+  private void gather(Batch old, @Nullable Batch updated, TableChange change) {
     removed.addAll(old);
     long bytes = variableBytes(old);
     if (updated != null) {
@@ -186,17 +193,16 @@ final class RowEdit {
     }
     gatheredBytes += bytes;
     if (gatheredBytes > Upload.PIECE_BYTES || removed.size() >= RowSource.BATCH_ROWS) {
-      handOver(change, grown);
+      handOver(change);
     }
   }
 
-  private void handOver(TableChange change, Runnable grown) {
+  private void handOver(TableChange change) {
     change.removed().add(removed.batch());
     change.added().add(added.batch());
     removed.clear();
     added.clear();
     gatheredBytes = 0;
-    grown.run();
   }
 
   private boolean haveSameKeys(Batch some, Batch others) {

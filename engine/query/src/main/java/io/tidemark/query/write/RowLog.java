@@ -63,16 +63,19 @@ final class RowLog {
 
   /** Adds rows that have no weights. Long ones are encoded a few at a time. */
   void add(Batch rows) {
-    long bytes = 0;
-    int from = 0;
-    for (int row = 0; row < rows.size(); row++) {
-      bytes += variableBytes(rows, row);
-      if (bytes > Upload.PIECE_BYTES || row == rows.size() - 1) {
-        addEncoded(from == 0 && row == rows.size() - 1 ? rows : slice(rows, from, row + 1));
-        from = row + 1;
-        bytes = 0;
-      }
+    for (int from = 0, to; from < rows.size(); from = to) {
+      to = endOfPart(rows, from);
+      addEncoded(slice(types, rows, from, to));
     }
+  }
+
+  /** Returns up to which row to go, to get at least one and not much more than a piece's bytes. */
+  static int endOfPart(Batch rows, int from) {
+    int to = from;
+    for (long bytes = 0; to < rows.size() && bytes <= Upload.PIECE_BYTES; to++) {
+      bytes += variableBytes(rows, to);
+    }
+    return to;
   }
 
   /** Returns about how much a row's strings, arrays and documents take. */
@@ -84,7 +87,10 @@ final class RowLog {
     return bytes;
   }
 
-  private Batch slice(Batch rows, int from, int to) {
+  static Batch slice(List<SqlType> types, Batch rows, int from, int to) {
+    if (to - from == rows.size()) {
+      return rows;
+    }
     RowBuffer part = new RowBuffer(Shape.whole(types));
     part.addRange(rows, from, to);
     return part.batch();

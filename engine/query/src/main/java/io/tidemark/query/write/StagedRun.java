@@ -80,8 +80,8 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
             : RowCodec.of(table.types()).encodeBatch(rows);
     int maxBytes = Math.min(Upload.PIECE_BYTES, cost.bytesIn(STEP_ROOM_BYTES));
     if (encoded == null || (encoded.length > maxBytes && rows.size() > 1)) {
-      addSteps(table, slice(table, rows, 0, rows.size() / 2));
-      addSteps(table, slice(table, rows, rows.size() / 2, rows.size()));
+      addSteps(table, RowLog.slice(table.types(), rows, 0, rows.size() / 2));
+      addSteps(table, RowLog.slice(table.types(), rows, rows.size() / 2, rows.size()));
     } else if (rows.size() > 0) {
       byte[] step = new WireWriter().writeLong(table.id().value()).writeBytes(encoded).toBytes();
       area.put(write, Entry.STEP, write.steps++, step);
@@ -184,16 +184,5 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
     long[] weights = new long[rows.size()];
     Arrays.setAll(weights, row -> -rows.weight(row));
     return new Batch(rows.columns(), rows.size(), weights);
-  }
-
-  private static Batch slice(Relation.Table table, Batch rows, int from, int to) {
-    RowBuffer part = new RowBuffer(Shape.whole(table.types()));
-    part.gather(
-        new Batch(rows.columns(), rows.size()), IntStream.range(from, to).toArray(), to - from);
-    long[] weights = rows.weights();
-    return new Batch(
-        part.batch().columns(),
-        to - from,
-        weights == null ? null : Arrays.copyOfRange(weights, from, to));
   }
 }

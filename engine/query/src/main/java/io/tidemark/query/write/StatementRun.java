@@ -1,5 +1,7 @@
 package io.tidemark.query.write;
 
+import org.jspecify.annotations.Nullable;
+
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.Step;
@@ -24,6 +26,12 @@ final class StatementRun {
 
   private final Executor executor;
   private final CompletableFuture<?> result;
+
+  /** Takes a query's rows, as many at a time as it likes. */
+  interface Sink {
+    /** Takes at least one row, and returns the first that it has left. */
+    int take(Batch rows, int first);
+  }
 
   private StatementRun(Executor executor, CompletableFuture<?> result) {
     this.executor = executor;
@@ -50,50 +58,81 @@ final class StatementRun {
 
   /** Gives all of a query's rows to the sink. */
   CompletableFuture<?> drain(PreparedQuery query, QueryContext context, Consumer<Batch> sink) {
-    return drain(query, context, sink, () -> AT_ONCE);
+    return drain(
+        query,
+        context,
+        (rows, _) -> {
+          sink.accept(rows);
+          return rows.size();
+        },
+        () -> AT_ONCE);
   }
 
   /** Gives the rows to a sink that says when it has room for more. */
   CompletableFuture<?> drain(
       PreparedQuery query,
-      QueryContext context,
-      Consumer<Batch> sink,
-      Supplier<CompletableFuture<?>> room) {
+      QueryContext context, Sink sink, Supplier<CompletableFuture<?>> room) {
     Cursor cursor = query.open(context);
     CompletableFuture<Step> drained = new CompletableFuture<>();
-    pump(cursor, sink, room, drained);
+    new Pump(cursor, sink, room, drained).run();
     return drained.whenComplete((_, _) -> cursor.close());
   }
 
-  private void pump(
-      Cursor cursor,
-      Consumer<Batch> sink,
-      Supplier<CompletableFuture<?>> room,
-      CompletableFuture<Step> drained) {
-    Step step;
-    try {
-      do {
-        if (result.isDone()) {
-          throw new SqlException(SqlState.QUERY_CANCELED, "the statement was cancelled");
-        }
-        CompletableFuture<?> ready = room.get();
-        if (ready.isCompletedExceptionally()) {
-          drained.completeExceptionally(ready.exceptionNow());
-          return;
-        }
-        step = ready.state() == Future.State.SUCCESS ? cursor.next() : new Step.Wait(ready);
-        if (step instanceof Step.Rows(Batch rows)) {
-          sink.accept(rows);
-        }
-      } while (step instanceof Step.Rows);
-    } catch (RuntimeException | StackOverflowError e) {
-      drained.completeExceptionally(e);
-      return;
+  /** Moves one query's rows to its sink. */
+  private final class Pump {
+    private final Cursor cursor;
+    private final Sink sink;
+    private final Supplier<CompletableFuture<?>> room;
+    private final CompletableFuture<Step> drained;
+
+    /** The rows that the sink has taken only a part of. */
+    private Step.@Nullable Rows current;
+
+    private int taken;
+
+    Pump(
+        Cursor cursor,
+        Sink sink,
+        Supplier<CompletableFuture<?>> room,
+        CompletableFuture<Step> drained) {
+      this.cursor = cursor;
+      this.sink = sink;
+      this.room = room;
+      this.drained = drained;
     }
-    if (step instanceof Step.Wait(CompletableFuture<?> ready)) {
-      ready.whenCompleteAsync((_, _) -> pump(cursor, sink, room, drained), executor);
-    } else {
-      drained.complete(step);
+
+    void run() {
+      Step step;
+      try {
+        do {
+          if (result.isDone()) {
+            throw new SqlException(SqlState.QUERY_CANCELED, "the statement was cancelled");
+          }
+          CompletableFuture<?> ready = room.get();
+          if (ready.isCompletedExceptionally()) {
+            drained.completeExceptionally(ready.exceptionNow());
+            return;
+          }
+          step = ready.state() == Future.State.SUCCESS ? advance() : new Step.Wait(ready);
+        } while (step instanceof Step.Rows);
+      } catch (RuntimeException | StackOverflowError e) {
+        drained.completeExceptionally(e);
+        return;
+      }
+      if (step instanceof Step.Wait(CompletableFuture<?> ready)) {
+        ready.whenCompleteAsync((_, _) -> run(), executor);
+      } else {
+        drained.complete(step);
+      }
+    }
+
+    private Step advance() {
+      Step step = current == null ? cursor.next() : current;
+      if (step instanceof Step.Rows rows) {
+        taken = sink.take(rows.batch(), current == null ? 0 : taken);
+        current = taken < rows.batch().size() ? rows : null;
+      }
+      return step;
     }
   }
 }
