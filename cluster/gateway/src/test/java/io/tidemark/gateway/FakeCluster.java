@@ -59,6 +59,7 @@ final class FakeCluster implements Cluster {
   final List<CompletableFuture<Void>> offsetWaits = new CopyOnWriteArrayList<>();
   final List<CompletableFuture<byte[]>> reads = new CopyOnWriteArrayList<>();
   private final Map<Long, Snapshot> pins = new ConcurrentHashMap<>();
+  final List<CompletableFuture<?>> withdrawals = new CopyOnWriteArrayList<>();
   final List<CompletableFuture<?>> cancels = new CopyOnWriteArrayList<>();
   volatile Catalog catalog = new Catalog(1, 1002, List.of(NUMBERS, NOTES));
   volatile @Nullable Catalog catalogAtNextConfirmation;
@@ -148,7 +149,8 @@ final class FakeCluster implements Cluster {
   }
 
   @Override
-  public CompletableFuture<byte[]> write(byte[] request) {
+  public CompletableFuture<byte[]> write(byte[] request, CompletableFuture<?> cancel) {
+    withdrawals.add(cancel);
     writes.add(request);
     return changeOutcome.thenApply(
         _ -> Requests.create().write(request, catalog, shard(), epoch.get() + 1, (_, _) -> {}));

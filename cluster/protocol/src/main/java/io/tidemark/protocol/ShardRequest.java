@@ -26,11 +26,14 @@ public sealed interface ShardRequest {
    * A transaction's writes, for the leader of the shard that holds users' tables.
    *
    * @param build has the transaction's DDL, if there is any
+   * @param deadlineMicros it does not run in an epoch with a later timestamp, so that one that was
+   *     held up on its way cannot overwrite what its client has written since
    */
-  record Write(RequestId id, byte[] request, @Nullable RelationId build) implements ShardRequest {
+  record Write(RequestId id, byte[] request, @Nullable RelationId build, long deadlineMicros)
+      implements ShardRequest {
     /** Asks for the outcome of a write that was sent before, and makes it fail if it has none. */
     public static Write withdrawal(RequestId id) {
-      return new Write(id, new byte[0], null);
+      return new Write(id, new byte[0], null, Long.MAX_VALUE);
     }
 
     public boolean isWithdrawal() {

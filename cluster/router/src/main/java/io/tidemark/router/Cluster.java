@@ -100,8 +100,15 @@ public interface Cluster {
   /**
    * Runs a request through {@code ShardRequests.write} exactly once, and completes with its result
    * once its epoch is committed and later queries see it.
+   *
+   * @param cancel complete it to withdraw the request. The result still tells what became of it.
    */
-  CompletableFuture<byte[]> write(byte[] request);
+  CompletableFuture<byte[]> write(byte[] request, CompletableFuture<?> cancel);
+
+  /** Runs a request that nobody withdraws. */
+  default CompletableFuture<byte[]> write(byte[] request) {
+    return write(request, new CompletableFuture<>());
+  }
 
   /**
    * Changes which nodes the cluster uses, and completes with true once that has been carried out.

@@ -13,6 +13,7 @@ import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardResponse;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToGateway;
+import io.tidemark.router.Cluster.Confirmation;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
@@ -200,8 +201,8 @@ public final class ClusterClient implements Cluster {
   }
 
   @Override
-  public CompletableFuture<byte[]> write(byte[] request) {
-    return writes.write(request, null);
+  public CompletableFuture<byte[]> write(byte[] request, CompletableFuture<?> cancel) {
+    return writes.write(request, null, cancel);
   }
 
   @Override

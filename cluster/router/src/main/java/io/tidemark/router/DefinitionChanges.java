@@ -81,7 +81,7 @@ final class DefinitionChanges {
           Build build = buildOf(ddl, cluster.newest()).orElseThrow(GIVEN_UP::toException);
           return request
               .apply(requireNonNull(build.transaction()).ids())
-              .thenCompose(bytes -> writes.write(bytes, build.id()));
+              .thenCompose(bytes -> writes.write(bytes, build.id(), cancel));
         })
         .exceptionallyCompose(failure -> {
           abandon.complete(true);
@@ -91,7 +91,11 @@ final class DefinitionChanges {
                       || stateOf(failure) == SqlState.STATEMENT_COMPLETION_UNKNOWN
                   ? CompletableFuture.completedFuture(null)
                   : visibility.await(snapshot -> buildOf(ddl, snapshot).isEmpty(), GIVEN_UP);
-          return gone.handle((_, _) -> failure).thenCompose(CompletableFuture::failedFuture);
+          Throwable reported =
+              cancel.isDone() && stateOf(failure) == SqlState.CANNOT_CONNECT_NOW
+                  ? Outcomes.CANCELLED.toException()
+                  : failure;
+          return gone.handle((_, _) -> reported).thenCompose(CompletableFuture::failedFuture);
         })
         .thenCompose(_ -> awaitStarts(ddl));
   }

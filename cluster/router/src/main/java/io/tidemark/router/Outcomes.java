@@ -12,6 +12,8 @@ final class Outcomes {
       new Outcome.Failed(
           SqlState.STATEMENT_COMPLETION_UNKNOWN,
           "the cluster did not confirm the statement in time; it may or may not take effect");
+  static final Outcome.Failed CANCELLED =
+      new Outcome.Failed(SqlState.QUERY_CANCELED, "the statement was cancelled and had no effect");
   static final Outcome.Failed NO_LEADER =
       new Outcome.Failed(SqlState.CANNOT_CONNECT_NOW, "no leading coordinator answers");
 

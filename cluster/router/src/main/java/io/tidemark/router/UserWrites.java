@@ -50,7 +50,8 @@ final class UserWrites {
     requester = new Requester(platform, Duration.ofSeconds(1));
   }
 
-  CompletableFuture<byte[]> write(byte[] request, @Nullable RelationId build) {
+  CompletableFuture<byte[]> write(
+      byte[] request, @Nullable RelationId build, CompletableFuture<?> cancel) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     if (writeBytesInFlight.getAndAdd(request.length) > MAX_WRITE_BYTES_IN_FLIGHT) {
       result.completeExceptionally(
@@ -64,8 +65,9 @@ final class UserWrites {
               .whenCompleteAsync(
                   (_, failure) -> {
                     if (failure == null) {
-                      new WriteCall(loop, platform.clock(), this::submit, result)
-                          .start(request, build);
+                      new WriteCall(
+                              loop, platform.clock(), this::submit, request, build, cancel, result)
+                          .offer();
                     } else {
                       result.completeExceptionally(failure);
                     }
@@ -104,11 +106,10 @@ final class UserWrites {
     requester.tick();
   }
 
-  private CompletableFuture<byte[]> submit(byte[] request, @Nullable RelationId build) {
+  private CompletableFuture<byte[]> submit(WriteSender.Offer offer) {
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     onUse.run();
-    requester.submit(
-        new WriteSender(platform.network(), feed, request, build), Outcomes.UNKNOWN, answer);
+    requester.submit(new WriteSender(platform.network(), feed, offer), Outcomes.UNKNOWN, answer);
     return answer;
   }
 }

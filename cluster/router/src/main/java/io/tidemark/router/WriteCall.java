@@ -12,57 +12,102 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sees one write through to its result. It offers the write again if the shard could not begin it,
- * and asks after one that takes several epochs. It belongs to the client's loop.
+ * unless it has been cancelled, and asks after one that takes several epochs. It belongs to the
+ * client's loop.
  */
 final class WriteCall {
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
 
+  /** It doubles whenever a write comes late, as it does while commits are slow. */
+  private static final Duration FIRST_VALIDITY = Duration.ofSeconds(2);
+
+  /** The manual tells clients to wait this out after 40003. */
+  private static final Duration LONGEST_VALIDITY = Duration.ofSeconds(16);
+
   /** Has the shard answer a request exactly once. */
   interface Shard {
-    CompletableFuture<byte[]> submit(byte[] request, @Nullable RelationId build);
+    CompletableFuture<byte[]> submit(WriteSender.Offer offer);
   }
 
   private final Loop loop;
   private final Clock clock;
   private final Shard shard;
   private final CompletableFuture<byte[]> result;
+  private final byte[] request;
+  private final @Nullable RelationId build;
+  private final CompletableFuture<?> cancel;
+  private Duration validity = FIRST_VALIDITY;
   private long waitingSinceNanos;
 
-  WriteCall(Loop loop, Clock clock, Shard shard, CompletableFuture<byte[]> result) {
+  WriteCall(
+      Loop loop,
+      Clock clock,
+      Shard shard,
+      byte[] request,
+      @Nullable RelationId build,
+      CompletableFuture<?> cancel,
+      CompletableFuture<byte[]> result) {
     this.loop = loop;
     this.clock = clock;
     this.shard = shard;
+    this.request = request;
+    this.build = build;
+    this.cancel = cancel;
     this.result = result;
     waitingSinceNanos = clock.nanos();
   }
 
-  void start(byte[] request, @Nullable RelationId build) {
+  void offer() {
+    if (cancel.isDone()) {
+      result.completeExceptionally(Outcomes.CANCELLED.toException());
+    } else {
+      submit(new WriteSender.Offer(request, build, validity, cancel));
+    }
+  }
+
+  /** A write that has begun goes on, so the question after it is never late or withdrawn. */
+  private void inquire(WriteResult running) {
+    submit(new WriteSender.Offer(running.inquiry(), null, null, new CompletableFuture<>()));
+  }
+
+  private void submit(WriteSender.Offer offer) {
     var _ =
         shard
-            .submit(request, build)
+            .submit(offer)
             .whenComplete((answer, failure) -> {
-              if (failure != null) {
-                result.completeExceptionally(failure);
+              if (failure == null) {
+                receive(answer);
+              } else if (failure instanceof SqlException error
+                  && error.state() == SqlState.QUERY_CANCELED
+                  && !cancel.isDone()) {
+                result.completeExceptionally(
+                    new SqlException(
+                        SqlState.CANNOT_CONNECT_NOW,
+                        "the node that was applying this large write has failed; the write had no effect"));
               } else {
-                receive(answer, request, build);
+                result.completeExceptionally(failure);
               }
             });
   }
 
-  private void receive(byte[] answer, byte[] request, @Nullable RelationId build) {
+  private void receive(byte[] answer) {
     WriteResult reached = WriteResult.of(answer);
     switch (reached.kind()) {
       case DONE, NEEDS_SCAN -> result.complete(answer);
-      case RUNNING -> loop.schedule(PAUSE, () -> start(reached.inquiry(), null));
+      case RUNNING -> loop.schedule(PAUSE, () -> inquire(reached));
       case LOCKED -> {
         // Every large write ends, so this waits as it would for a lock in PostgreSQL.
         waitingSinceNanos = clock.nanos();
-        loop.schedule(PAUSE, () -> start(request, build));
+        loop.schedule(PAUSE, this::offer);
       }
-      case BUSY -> {
-        if (clock.nanos() - waitingSinceNanos < PATIENCE_NANOS) {
-          loop.schedule(PAUSE, () -> start(request, build));
+      case BUSY, LATE -> {
+        if (reached.kind() == WriteResult.Kind.LATE && !validity.equals(LONGEST_VALIDITY)) {
+          validity = validity.multipliedBy(2);
+          waitingSinceNanos = clock.nanos();
+          offer();
+        } else if (clock.nanos() - waitingSinceNanos < PATIENCE_NANOS) {
+          loop.schedule(PAUSE, this::offer);
         } else {
           result.completeExceptionally(
               new SqlException(

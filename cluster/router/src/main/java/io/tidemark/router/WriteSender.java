@@ -1,5 +1,7 @@
 package io.tidemark.router;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.RequestId;
@@ -8,37 +10,57 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one write to the leader of users' tables, each time that it is due. If a node fails while
- * it has a large write, the write may be the cause, so the next leader is only asked for its
- * outcome.
+ * Sends one write to the leader of users' tables, each time that it is due. Once it is withdrawn,
+ * the leader is only asked for its outcome. That is so after a cancel, and if a node fails while it
+ * has a large write, since the write may be the cause.
  */
 final class WriteSender implements Consumer<RequestId> {
   private static final int LARGE_BYTES = 1 << 20;
 
   private final Network network;
   private final EpochFeed feed;
-  private final byte[] request;
-  private final @Nullable RelationId build;
+  private final Offer offer;
   private @Nullable NodeId receiver;
   private long generation;
   private boolean withdrawn;
 
-  WriteSender(Network network, EpochFeed feed, byte[] request, @Nullable RelationId build) {
-    this.build = build;
+  /**
+   * One try at having a request run.
+   *
+   * @param validity for how long after the newest committed epoch it may begin, or null for ever
+   * @param cancel completes once it should no longer begin
+   */
+  record Offer(
+      byte[] request,
+      @Nullable RelationId build,
+      @Nullable Duration validity,
+      CompletableFuture<?> cancel) {}
+
+  WriteSender(Network network, EpochFeed feed, Offer offer) {
     this.network = network;
     this.feed = feed;
-    this.request = request;
+    this.offer = offer;
   }
 
   @Override
   public void accept(RequestId id) {
     Placement placement = feed.placement();
+    // This comes before the look at the cancel, so no deadline is set after a client has given up.
+    long deadlineMicros =
+        offer.validity == null
+            ? Long.MAX_VALUE
+            : requireNonNull(feed.newest()).timeMicros()
+                + TimeUnit.MICROSECONDS.convert(offer.validity);
+    withdrawn |= offer.cancel.isDone();
     withdrawn |=
-        request.length > LARGE_BYTES
+        offer.request.length > LARGE_BYTES
             && receiver != null
             && placement.generation() != generation
             && !placement.memberNodes().contains(receiver);
@@ -47,6 +69,8 @@ final class WriteSender implements Consumer<RequestId> {
     network.send(
         receiver,
         Channel.REQUEST,
-        withdrawn ? ShardRequest.Write.withdrawal(id) : new ShardRequest.Write(id, request, build));
+        withdrawn
+            ? ShardRequest.Write.withdrawal(id)
+            : new ShardRequest.Write(id, offer.request, offer.build, deadlineMicros));
   }
 }

@@ -9,6 +9,7 @@ public record WriteResult(Kind kind, long number) {
   public static final WriteResult NEEDS_SCAN = new WriteResult(Kind.NEEDS_SCAN, 0);
   public static final WriteResult BUSY = new WriteResult(Kind.BUSY, 0);
   public static final WriteResult LOCKED = new WriteResult(Kind.LOCKED, 0);
+  public static final WriteResult LATE = new WriteResult(Kind.LATE, 0);
 
   /** Receipts store the order of these. */
   public enum Kind {
@@ -21,7 +22,9 @@ public record WriteResult(Kind kind, long number) {
     /** A large write is changing one of its tables. It has not run, and may be sent again. */
     LOCKED,
     /** It goes on in later epochs, as the staged write with this number. */
-    RUNNING
+    RUNNING,
+    /** It came after its deadline. It has not run, and may be sent again. */
+    LATE
   }
 
   public static WriteResult done(long number) {

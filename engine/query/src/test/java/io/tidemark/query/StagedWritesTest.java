@@ -1,7 +1,5 @@
 package io.tidemark.query;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 import static io.tidemark.query.Client.failureOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -160,7 +159,8 @@ class StagedWritesTest {
             CompletableFuture.supplyAsync(() -> send(request).toBytes(), client.access::defer)));
     AtomicLong mostBytes = new AtomicLong();
     client.writeMemory = bytes -> mostBytes.accumulateAndGet(bytes, Math::max);
-    byte[] update = client.scan(uploads.getLast(), "UPDATE pages SET body = repeat('x', 50000 + id)");
+    byte[] update =
+        client.scan(uploads.getLast(), "UPDATE pages SET body = repeat('x', 50000 + id)");
     assertThat(mostBytes).hasValueLessThan(25 << 20);
     assertThat(commit(update).number()).isEqualTo(1000);
     commit(client.request("TRUNCATE pages"));

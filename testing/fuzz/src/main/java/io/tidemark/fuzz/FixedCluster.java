@@ -143,7 +143,7 @@ final class FixedCluster implements Cluster, Snapshot {
   }
 
   @Override
-  public CompletableFuture<byte[]> write(byte[] request) {
+  public CompletableFuture<byte[]> write(byte[] request, CompletableFuture<?> cancel) {
     return CompletableFuture.supplyAsync(
         () -> Requests.create().write(request, catalog, new HeapShard(), 1, (_, _) -> {}),
         Runnable::run);

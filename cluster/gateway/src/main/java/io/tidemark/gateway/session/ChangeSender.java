@@ -13,6 +13,7 @@ public final class ChangeSender {
   private final Services services;
   private @Nullable CompletableFuture<?> latest;
   private @Nullable CompletableFuture<Boolean> cancel;
+  private boolean hasWrites;
   private boolean partlyCommitted;
 
   ChangeSender(Services services) {
@@ -24,8 +25,9 @@ public final class ChangeSender {
     return latest != null;
   }
 
-  /** Notes that the client gets the latest change's outcome. */
+  /** Notes that the client gets the latest change's outcome, or an error in its place. */
   public void settle() {
+    withdrawWrites();
     latest = null;
     cancel = null;
   }
@@ -43,11 +45,18 @@ public final class ChangeSender {
   }
 
   /**
-   * Asks the cluster to stop the DDL that is on its way, whose outcome then tells whether it did.
-   * Returns false if there is none, or if that was asked before.
+   * Asks the cluster to stop the change that is on its way, whose outcome then tells whether it
+   * did. Returns false if there is none, or if that was asked before.
    */
   public boolean askToCancel() {
     return cancel != null && cancel.complete(true);
+  }
+
+  /** Stops the writes that are on their way, since no client will learn what becomes of them. */
+  public void withdrawWrites() {
+    if (hasWrites && latest != null && !latest.isDone()) {
+      var _ = askToCancel();
+    }
   }
 
   /** Returns whether a query has made the DDL before it, in an implicit transaction, commit. */
@@ -60,24 +69,26 @@ public final class ChangeSender {
   }
 
   public CompletableFuture<byte[]> write(byte[] request) {
-    return track(services.cluster().write(request));
+    return track(services.cluster().write(request, start(true)));
   }
 
   public CompletableFuture<?> commit(Transaction writes) {
+    CompletableFuture<?> stop = start(true);
     return track(
         ClientFutures.NOW
             .thenComposeAsync(_ -> writes.prepare(), services.background())
             .thenApplyAsync(_ -> writes.request(), services.background())
-            .thenCompose(services.cluster()::write));
+            .thenCompose(request -> services.cluster().write(request, stop)));
   }
 
   /** Applies DDL that is a transaction of its own. */
   public CompletableFuture<?> apply(Statement.Ddl ddl) {
-    return track(startDdl().apply(ddl));
+    return track(new DdlCommit(services, start(false)).apply(ddl));
   }
 
   CompletableFuture<?> commit(PendingDdl ddl, @Nullable Transaction writes) {
-    return track(startDdl().commit(ddl, writes));
+    return track(
+        new DdlCommit(services, start(writes != null && !writes.isEmpty())).commit(ddl, writes));
   }
 
   /** Returns what the client must be told of an error, given what may have taken effect. */
@@ -97,10 +108,12 @@ public final class ChangeSender {
                 .formatted(error.getMessage(), error.state().code()));
   }
 
-  private DdlCommit startDdl() {
+  /** Returns what cancels a new change. */
+  private CompletableFuture<?> start(boolean withWrites) {
+    hasWrites = withWrites;
     CompletableFuture<Boolean> stop = new CompletableFuture<>();
     cancel = stop;
-    return new DdlCommit(services, stop);
+    return stop;
   }
 
   /** Notes any change that goes on even if its client gives up. */

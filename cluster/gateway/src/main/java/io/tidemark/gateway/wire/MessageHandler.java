@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class MessageHandler implements AutoCloseable {
   private static final int MESSAGES_PER_TURN = 256;
 
-  /** How long cancelled DDL waits to learn whether it took effect. */
+  /** How long a cancelled change waits to learn whether it took effect. */
   private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(5);
 
   private final Client client;
@@ -135,6 +135,7 @@ final class MessageHandler implements AutoCloseable {
   public void close() {
     abandonTask();
     extended.closePortals();
+    session.changes().withdrawWrites();
     session.close();
     GatewayMetrics.SESSIONS.dec();
   }

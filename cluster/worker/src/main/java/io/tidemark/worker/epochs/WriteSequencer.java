@@ -13,6 +13,7 @@ import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.ShardRequest.Write;
 import io.tidemark.protocol.ShardResponse;
 import io.tidemark.query.ShardRequests;
+import io.tidemark.query.WriteResult;
 import io.tidemark.query.WriteTarget;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
@@ -180,8 +181,10 @@ final class WriteSequencer {
     private Outcome execute(Write write, WriteTarget target, WriteRoom room) {
       if (write.isWithdrawal()) {
         return new Outcome.Failed(
-            SqlState.CANNOT_CONNECT_NOW,
-            "the node that was applying this large write has failed; the write had no effect");
+            SqlState.QUERY_CANCELED, "the statement was cancelled and had no effect");
+      }
+      if (target.timeMicros() > write.deadlineMicros()) {
+        return new Outcome.Done(WriteResult.LATE.toBytes());
       }
       RelationId build = write.build();
       if (build != null && target.catalog().buildOf(build).filter(Build::awaitsWrites).isEmpty()) {

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 class WriteSequencerTest implements ShardRequests {
   private static final NodeId GATEWAY = new NodeId("gateway");
   private static final RequestId ID = new RequestId(1, 1, 1);
-  private static final Write SALE = new Write(ID, new byte[] {1}, null);
+  private static final Write SALE = new Write(ID, new byte[] {1}, null, Long.MAX_VALUE);
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedNode worker = simulation.addNode(new NodeId("worker"), _ -> {});

@@ -1,7 +1,5 @@
 package io.tidemark.query.write;
 
-import java.util.function.BooleanSupplier;
-
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
@@ -23,6 +21,7 @@ import io.tidemark.types.InvariantViolation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -7,7 +7,6 @@ import io.tidemark.plan.Build;
 import io.tidemark.plan.Relation;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteTarget;
-import io.tidemark.query.operator.RowBuffer;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.query.wire.RequestKind;
@@ -24,7 +23,6 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.codec.RowCodec;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One epoch's part of applying a staged write, or of taking it back. */

@@ -1,7 +1,5 @@
 package io.tidemark.query.write;
 
-import org.jspecify.annotations.Nullable;
-
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.Step;
@@ -16,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The queries of one writing statement, which run one after another until it ends or is cancelled.
@@ -70,8 +69,7 @@ final class StatementRun {
 
   /** Gives the rows to a sink that says when it has room for more. */
   CompletableFuture<?> drain(
-      PreparedQuery query,
-      QueryContext context, Sink sink, Supplier<CompletableFuture<?>> room) {
+      PreparedQuery query, QueryContext context, Sink sink, Supplier<CompletableFuture<?>> room) {
     Cursor cursor = query.open(context);
     CompletableFuture<Step> drained = new CompletableFuture<>();
     new Pump(cursor, sink, room, drained).run();

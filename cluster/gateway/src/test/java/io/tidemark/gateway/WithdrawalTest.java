@@ -1,0 +1,50 @@
+package io.tidemark.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A write that is on its way when its client gives up. */
+class WithdrawalTest extends GatewayFixture {
+  private static final String INSERT = "INSERT INTO notes VALUES (1, 'a')";
+
+  private final CompletableFuture<Void> outcome = new CompletableFuture<>();
+
+  @ParameterizedTest
+  @ValueSource(strings = {INSERT, "BEGIN; " + INSERT + "; COMMIT"})
+  void aCancelWithdrawsItAndWaitsForItsOutcome(String sql) throws Exception {
+    send(sql);
+    client.cancel(client.cancelKey());
+    assertThat(cluster.withdrawals.getFirst()).isDone();
+    outcome.complete(null);
+    assertThat(client.untilReady()).noneMatch(line -> line.startsWith("ERROR"));
+  }
+
+  @Test
+  void itIsWithdrawnWhenItsClientLeaves() throws Exception {
+    send("BEGIN; " + INSERT + "; COMMIT");
+    client.close();
+    assertThat(cluster.withdrawals.getFirst()).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void onceCancelledItIsNotRunAgainAfterAConflict() throws Exception {
+    send(INSERT);
+    client.cancel(client.cancelKey());
+    outcome.completeExceptionally(new SqlException(SqlState.SERIALIZATION_FAILURE, "conflict"));
+    assertThat(client.untilReady()).containsExactly("ERROR 57014", "ready I");
+    assertThat(cluster.writes).hasSize(1);
+  }
+
+  private void send(String sql) throws Exception {
+    cluster.changeOutcome = outcome;
+    client.message('Q', sql).send();
+    until(() -> cluster.writes.size() == 1);
+  }
+}
