@@ -260,7 +260,8 @@ public final class Coordinator {
         waitingFor(),
         run.isPresent() ? run.getAsLong() : null,
         workers.up().size(),
-        isFormed() ? null : origins.own());
+        isFormed() ? null : origins.own(),
+        platform.clock().wallMillis());
   }
 
   private void receive(NodeId from, ToCoordinator message) {

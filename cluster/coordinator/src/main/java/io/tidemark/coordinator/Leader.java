@@ -84,6 +84,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final ClusterState state;
   private final WorkerHeartbeats workers;
   private final GatewayLeases gateways;
+  private final NodeRegistry register;
   private final MembershipManager membershipManager;
   private final PlacementManager placementManager;
   private final Broadcast broadcast;
@@ -128,6 +129,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     this.state = state;
     this.workers = workers;
     this.gateways = gateways;
+    this.register = register;
     membershipManager = new MembershipManager(platform, log, state, workers, register);
 
     origin.ifPresent(backup -> append(new CommitLogRecord.Restore(backup)));
@@ -294,6 +296,11 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     proposed = epoch.stamp();
     meter.observe();
     stalls.committed(driver().orElseThrow().overdueNanos(), timings());
+  }
+
+  @Override
+  public long agreedWallMillis() {
+    return register.agreedWallMillis();
   }
 
   @Override

@@ -46,6 +46,6 @@ final class ViewFailures {
     return Optional.of(
         relation instanceof Relation.Source
             ? new CommitLogRecord.StopSource(relation.id(), report.reason())
-            : new CommitLogRecord.SuspendView(relation.id(), report.reason()));
+            : new CommitLogRecord.SuspendView(relation.id(), report.reason(), report.operator()));
   }
 }

@@ -79,7 +79,8 @@ public sealed interface ToCoordinator {
   }
 
   /** Says, until the next generation begins, that a view or upsert source has ended this one. */
-  record ViewFailed(long generation, RelationId view, String reason) implements ToCoordinator {}
+  record ViewFailed(long generation, RelationId view, String reason, int operator)
+      implements ToCoordinator {}
 
   /** What holds each byte on a worker, sent every few seconds. */
   record StorageStatus(List<Bytes> bytes) implements ToCoordinator {}
@@ -156,9 +157,14 @@ public sealed interface ToCoordinator {
    * @param waitingFor what keeps it from taking part, or an empty string
    * @param readyRun names its process, if that could take a seat among the next coordinators
    * @param origin the backup that it was started from, until the cluster has been formed
+   * @param wallMillis its time of day
    */
   record CoordinatorStatus(
-      String waitingFor, @Nullable Long readyRun, int workersUp, @Nullable RestorePoint origin)
+      String waitingFor,
+      @Nullable Long readyRun,
+      int workersUp,
+      @Nullable RestorePoint origin,
+      long wallMillis)
       implements ToCoordinator {}
 
   /** Asks a node that is no coordinator in this era to get ready for the next, and to report. */

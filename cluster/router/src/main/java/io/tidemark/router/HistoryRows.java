@@ -52,6 +52,8 @@ final class HistoryRows {
         rows.add(row(relation.name(), count, null, null));
       } else if (relation instanceof Relation.View view && !view.building() && !view.isIndex()) {
         boolean skips = SkippedRows.areKept(view);
+        // Release 0.1.0 did not count all such rows.
+        count = count == 0 && view.layoutVersion() == 0 ? null : count;
         rows.add(row(view.name(), null, skips ? null : count, skips ? count : null));
       }
     }

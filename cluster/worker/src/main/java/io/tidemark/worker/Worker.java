@@ -379,7 +379,9 @@ public final class Worker {
   private void abandonGeneration(long failed, RuntimeException cause) {
     LOG.error("The dataflow failed, so uncommitted epochs will roll back", cause);
     if (cause instanceof ViewFailure failure) {
-      reportUntilRecovery(new ToCoordinator.ViewFailed(failed, failure.view(), failure.reason()));
+      reportUntilRecovery(
+          new ToCoordinator.ViewFailed(
+              failed, failure.view(), failure.reason(), failure.operator()));
     }
     // The pause keeps a failure that recurs from filling the log.
     control.schedule(

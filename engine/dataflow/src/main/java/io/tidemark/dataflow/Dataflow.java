@@ -52,7 +52,7 @@ public interface Dataflow {
   @Nullable Busiest takeBusiest();
 
   /** A view, and how long it has been at work. */
-  record Busiest(RelationId view, long nanos) {}
+  record Busiest(ViewFailure.Culprit culprit, long nanos) {}
 
   /** Returns roughly how many bytes {@link #flush} would hand over. */
   long pendingBytes();

@@ -15,30 +15,44 @@ public final class ViewFailure extends RuntimeException {
   private static final int MAX_REASON_CHARS = 300;
 
   private final int view;
+  private final int operator;
 
-  private ViewFailure(RelationId view, Throwable cause) {
+  /**
+   * Who is to blame.
+   *
+   * @param operator its position in the view's graph, counted from 1, or 0 for all of the view
+   */
+  public record Culprit(RelationId view, int operator) {}
+
+  private ViewFailure(Culprit culprit, Throwable cause) {
     super(reasonFor(cause), cause);
-    this.view = SkippedRows.viewOf(view).orElse(view).value();
+    view = SkippedRows.viewOf(culprit.view).orElse(culprit.view).value();
+    operator = view == culprit.view.value() ? culprit.operator : 0;
   }
 
   /**
-   * Blames a view for what was thrown while it was at work. A view that it had passed rows on to
+   * Blames an operator for what was thrown while it was at work. One that it had passed rows on to
    * keeps the blame, and so does the disk.
    */
-  public static RuntimeException blaming(RelationId view, Throwable thrown) {
+  public static RuntimeException blaming(Culprit culprit, Throwable thrown) {
     return thrown instanceof ViewFailure || thrown instanceof StorageFailure
         ? (RuntimeException) thrown
-        : new ViewFailure(view, thrown);
+        : new ViewFailure(culprit, thrown);
   }
 
   /** Fails a view that has thrown nothing. */
-  public static ViewFailure because(RelationId view, String reason) {
-    return new ViewFailure(view, new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, reason));
+  public static ViewFailure because(Culprit culprit, String reason) {
+    return new ViewFailure(culprit, new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, reason));
   }
 
   /** Returns the view or upsert source that failed. */
   public RelationId view() {
     return new RelationId(view);
+  }
+
+  /** Returns the {@link Culprit#operator}. */
+  public int operator() {
+    return operator;
   }
 
   public String reason() {

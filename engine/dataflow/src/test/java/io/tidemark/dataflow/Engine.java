@@ -146,6 +146,12 @@ final class Engine {
     return adopt(new Catalog(catalog.version() + 1, catalog.nextId(), kept));
   }
 
+  /** Forgets all but what is stored. */
+  Engine restart() {
+    plan = null;
+    return adopt(catalog);
+  }
+
   Engine adopt(Catalog next) {
     catalog = next;
     plan =
@@ -417,6 +423,10 @@ final class Engine {
     if (relation instanceof Relation.View view) {
       view.reads().forEach(id -> failOnErrors(catalog.get(id)));
     }
+  }
+
+  HeapShard shard(int number) {
+    return shards.get(number);
   }
 
   int storedRows() {

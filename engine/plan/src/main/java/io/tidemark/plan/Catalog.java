@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param userRelations in order of creation, so each comes after those that it depends on
  * @param suspended the views that are no longer kept up to date, each with the reason
  * @param granted see {@link Grants}
+ * @param failedOperators for each suspended view that is not stopped as a whole, the positions of
+ *     the operators that have failed, counted from 1. Those that do not depend on them go on.
  */
 public record Catalog(
     long version,
@@ -34,12 +36,15 @@ public record Catalog(
     List<Build> builds,
     List<User> users,
     SortedMap<RelationId, String> suspended,
-    SortedMap<String, List<RelationId>> granted) {
+    SortedMap<String, List<RelationId>> granted,
+    SortedMap<RelationId, List<Integer>> failedOperators) {
   public static final int FIRST_USER_ID = 1000;
   public static final Catalog EMPTY = new Catalog(0, FIRST_USER_ID, List.of());
 
   public Catalog {
     userRelations = RelationList.of(userRelations);
+    failedOperators = new TreeMap<>(failedOperators);
+    failedOperators.keySet().retainAll(suspended.keySet());
   }
 
   /** Makes a catalog without builds or users. */
@@ -50,6 +55,7 @@ public record Catalog(
         userRelations,
         List.of(),
         List.of(),
+        Collections.emptySortedMap(),
         Collections.emptySortedMap(),
         Collections.emptySortedMap());
   }
@@ -156,7 +162,8 @@ public record Catalog(
             Stream.concat(builds.stream(), Stream.of(build)).toList(),
             users,
             suspended,
-            granted);
+            granted,
+            failedOperators);
     return relations.stream().anyMatch(Relation.View.class::isInstance)
         ? added
         : added.publishing(build);
@@ -175,12 +182,21 @@ public record Catalog(
         builds.stream().filter(other -> !other.equals(build)).toList(),
         users,
         suspendedExcept(build.replaces()),
-        grants().after(build.replaces(), successors(build)).byUser());
+        grants().after(build.replaces(), successors(build)).byUser(),
+        failedOperators);
   }
 
   /** Returns the catalog with other relations and builds, and another id for the next relation. */
   Catalog with(int otherNextId, List<Relation> relations, List<Build> otherBuilds) {
-    return new Catalog(version + 1, otherNextId, relations, otherBuilds, users, suspended, granted);
+    return new Catalog(
+        version + 1,
+        otherNextId,
+        relations,
+        otherBuilds,
+        users,
+        suspended,
+        granted,
+        failedOperators);
   }
 
   /** Returns the catalog with only the first so many of the users' relations. */
@@ -190,7 +206,8 @@ public record Catalog(
 
   /** Returns the same definitions under another version. */
   public Catalog asVersion(long other) {
-    return new Catalog(other, nextId, userRelations, builds, users, suspended, granted);
+    return new Catalog(
+        other, nextId, userRelations, builds, users, suspended, granted, failedOperators);
   }
 
   /** Returns the catalog without some relations, and without all that they are built with. */
@@ -203,7 +220,8 @@ public record Catalog(
         builds.stream().filter(build -> !gone.contains(build.id())).toList(),
         users,
         suspendedExcept(gone),
-        grants().after(gone, Map.of()).byUser());
+        grants().after(gone, Map.of()).byUser(),
+        failedOperators);
   }
 
   /** Returns some relations, and all that is added by the builds that add or replace them. */
@@ -226,18 +244,39 @@ public record Catalog(
         builds,
         users,
         suspended,
-        granted);
+        granted,
+        failedOperators);
   }
 
   /** Returns the catalog in which a view, and every view over it, is no longer kept up to date. */
   public Catalog suspending(RelationId view, String reason) {
+    return suspending(view, reason, 0);
+  }
+
+  /** Does the same for a failure of one operator, counted from 1, or with 0 of all. */
+  public Catalog suspending(RelationId view, String reason, int operator) {
     SortedMap<RelationId, String> all = new TreeMap<>(suspended);
+    SortedMap<RelationId, List<Integer>> failed = new TreeMap<>(failedOperators);
     String inherited =
         "it reads \"%s\", which is suspended: %s".formatted(get(view).name(), reason);
-    withDependents(view).stream()
-        .filter(Relation.View.class::isInstance)
-        .forEach(each -> all.putIfAbsent(each.id(), each.id().equals(view) ? reason : inherited));
-    return new Catalog(version + 1, nextId, userRelations, builds, users, all, granted);
+    for (Relation each : withDependents(view)) {
+      if (each instanceof Relation.View
+          && all.putIfAbsent(each.id(), each.id().equals(view) ? reason : inherited) == null) {
+        failed.put(each.id(), List.of());
+      }
+      if (operator == 0) {
+        failed.remove(each.id());
+      }
+    }
+    failed.computeIfPresent(
+        view,
+        (_, earlier) -> Stream.concat(earlier.stream(), Stream.of(operator)).distinct().toList());
+    return new Catalog(version + 1, nextId, userRelations, builds, users, all, granted, failed);
+  }
+
+  /** Returns false for a view that is suspended with all its operators. */
+  public boolean runsOperatorsOf(RelationId id) {
+    return !suspended.containsKey(id) || failedOperators.containsKey(id);
   }
 
   private SortedMap<RelationId, String> suspendedExcept(Collection<RelationId> gone) {
@@ -261,7 +300,14 @@ public record Catalog(
 
   Catalog withGrants(Grants grants) {
     return new Catalog(
-        version + 1, nextId, userRelations, builds, users, suspended, grants.byUser());
+        version + 1,
+        nextId,
+        userRelations,
+        builds,
+        users,
+        suspended,
+        grants.byUser(),
+        failedOperators);
   }
 
   public Optional<User> user(String name) {
@@ -278,7 +324,8 @@ public record Catalog(
         builds,
         Stream.concat(others, Stream.ofNullable(user)).toList(),
         suspended,
-        granted);
+        granted,
+        failedOperators);
   }
 
   private RelationList indexed() {

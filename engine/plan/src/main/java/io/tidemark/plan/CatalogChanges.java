@@ -138,7 +138,8 @@ public final class CatalogChanges {
   /** The state of a view that was suspended meanwhile is out of date. */
   private static Catalog withLiveState(Catalog catalog) {
     for (RelationId suspended : catalog.suspended().keySet()) {
-      if (catalog.views().anyMatch(view -> view.follows(suspended))) {
+      if (!catalog.runsOperatorsOf(suspended)
+          && catalog.views().anyMatch(view -> view.follows(suspended))) {
         throw changedMeanwhile(catalog.get(suspended));
       }
     }

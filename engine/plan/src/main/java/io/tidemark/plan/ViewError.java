@@ -31,6 +31,8 @@ public record ViewError(
   private static final String SUSPENDED = "is suspended: ";
   private static final String OVERLOAD = "its sources wait until a backlog has been worked off";
   private static final String LARGE_WRITE = "a large write is being applied";
+  private static final String CHANGED_MEANING =
+      "CREATE OR REPLACE is needed to compute its rows again, since ";
   private static final String LOST_RANKS =
       "CREATE OR REPLACE is needed, since release 0.1.0 did not keep all rows for dense_rank()";
   private static final String KEPT_REJECTIONS =
@@ -89,6 +91,12 @@ public record ViewError(
     return new ViewError(view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, KEPT_REJECTIONS, "", 1);
   }
 
+  /** Says that a view can no longer take its rows back as it got them. */
+  public static ViewError changedMeaning(RelationId view, String cause) {
+    return new ViewError(
+        view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, CHANGED_MEANING + cause, "", 1);
+  }
+
   /** Counts the writes that have changed some of a table's rows, and will change more. */
   public static ViewError largeWrites(RelationId table, long writes) {
     return new ViewError(table, SqlState.CANNOT_CONNECT_NOW, LARGE_WRITE, "", writes);
@@ -112,7 +120,8 @@ public record ViewError(
     return Stream.concat(
             catalog.suspended().entrySet().stream()
                 .map(view -> suspended(view.getKey(), view.getValue())),
-            errors.stream().filter(error -> !error.confined))
+            errors.stream()
+                .filter(error -> !error.confined && !catalog.suspended().containsKey(error.view)))
         .toList();
   }
 
@@ -144,6 +153,7 @@ public record ViewError(
   public boolean lastsForGood() {
     return message.equals(LOST_RANKS)
         || message.equals(KEPT_REJECTIONS)
+        || message.startsWith(CHANGED_MEANING)
         || message.startsWith(TOO_LARGE)
         || message.startsWith(SUSPENDED);
   }

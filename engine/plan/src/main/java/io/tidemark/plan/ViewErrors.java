@@ -30,7 +30,7 @@ public final class ViewErrors {
       byCause.merge(cause, error, ViewError::plus);
     }
     return bounded(byCause.values()).stream()
-        .filter(error -> !catalog.suspended().containsKey(error.view()))
+        .filter(error -> catalog.runsOperatorsOf(error.view()))
         // Release 0.1.0 did not count the confined rows that may now be retracted.
         .filter(error -> error.confined() ? error.rows() > 0 : error.rows() != 0)
         .filter(error -> catalog.find(error.view()).isPresent())

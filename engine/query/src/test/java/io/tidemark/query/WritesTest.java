@@ -323,7 +323,8 @@ class WritesTest {
             List.of(new Build(List.of(build), List.of(), false, null)),
             before.users(),
             before.suspended(),
-            before.granted()));
+            before.granted(),
+            before.failedOperators()));
     byte[] late = client.request("INSERT INTO notes VALUES ('a')");
 
     assertThat(send(transaction.request(), build)).isEqualTo(WriteResult.done(1));

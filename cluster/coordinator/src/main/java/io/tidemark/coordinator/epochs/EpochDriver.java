@@ -87,6 +87,9 @@ public final class EpochDriver {
     void commit(Stamp predecessor, CommittedEpoch epoch, List<RelationId> written);
 
     void append(CommitLogRecord record);
+
+    /** Returns the time of day, as far as a majority of the coordinators has come. */
+    long agreedWallMillis();
   }
 
   private static final class Epoch {
@@ -356,7 +359,7 @@ public final class EpochDriver {
   }
 
   private void sendBarrier() {
-    timeMicros = Math.max(timeMicros + 1, clock.wallMillis() * 1000);
+    timeMicros = Math.max(timeMicros + 1, commits.agreedWallMillis() * 1000);
     Epoch closing = epochs.peekLast();
     if (closing != null) {
       closing.closedNanos = clock.nanos();

@@ -13,6 +13,7 @@ import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,9 @@ public final class NodeRegistry {
 
   /** Coordinators, and nodes that are stopping, call several times a second. */
   private static final long RECENT_NANOS = Duration.ofMillis(600).toNanos();
+
+  /** Covers the time that a heartbeat takes, and clocks that differ a little. */
+  private static final long TOLERATED_SKEW_MILLIS = 1000;
 
   private final Clock clock;
   private final Network network;
@@ -75,6 +80,26 @@ public final class NodeRegistry {
 
   public void accept(NodeId coordinator, CoordinatorStatus status) {
     coordinators.put(coordinator, new Heard<>(status, clock.nanos()));
+  }
+
+  /**
+   * Returns the time of day, unless that is well ahead of what a majority of the coordinators has
+   * reached. An epoch's time never falls, so one clock that jumps would otherwise hold it for good.
+   */
+  public long agreedWallMillis() {
+    List<NodeId> voters = voters();
+    return voters.stream()
+        .flatMap(node ->
+            node.equals(network.self())
+                ? Stream.of(clock.wallMillis())
+                : Stream.ofNullable(coordinators.get(node))
+                    .map(last ->
+                        last.message.wallMillis() + (clock.nanos() - last.atNanos) / 1_000_000))
+        .sorted(Comparator.reverseOrder())
+        .skip(voters.size() / 2)
+        .findFirst()
+        .map(reached -> Math.min(clock.wallMillis(), reached + TOLERATED_SKEW_MILLIS))
+        .orElseGet(clock::wallMillis);
   }
 
   /** Tells all nodes if the coordinators have changed, since their queries wait for that. */

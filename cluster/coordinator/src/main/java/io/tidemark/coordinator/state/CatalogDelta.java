@@ -42,7 +42,14 @@ record CatalogDelta(
         .removeIf(each -> each.getValue().equals(earlier.granted().get(each.getKey())));
     return new CatalogDelta(
         new Catalog(
-            later.version(), later.nextId(), relations, builds, users, later.suspended(), granted),
+            later.version(),
+            later.nextId(),
+            relations,
+            builds,
+            users,
+            later.suspended(),
+            granted,
+            later.failedOperators()),
         relationRuns,
         buildRuns,
         userRuns,
@@ -65,7 +72,8 @@ record CatalogDelta(
         join(earlier.builds(), own.builds(), builds),
         join(earlier.users(), own.users(), users),
         own.suspended(),
-        granted);
+        granted,
+        own.failedOperators());
   }
 
   /** Returns where the items of a later list come from, and adds those that are new to a list. */

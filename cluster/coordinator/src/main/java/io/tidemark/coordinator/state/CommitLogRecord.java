@@ -88,8 +88,12 @@ public sealed interface CommitLogRecord {
   /** Stops a source that cannot go on without skipping or repeating events. */
   record StopSource(RelationId source, String reason) implements CommitLogRecord {}
 
-  /** Stops keeping a view up to date, and those over it, and fails the builds that they are in. */
-  record SuspendView(RelationId view, String reason) implements CommitLogRecord {}
+  /**
+   * Stops keeping a view up to date, and those over it, and fails the builds that they are in.
+   *
+   * @param operator the one that has failed, counted from 1, or 0 to stop them all
+   */
+  record SuspendView(RelationId view, String reason, int operator) implements CommitLogRecord {}
 
   /** How release 0.2.0 logged a request to resume a source, with the events that it must skip. */
   record SkipGaps(Submitted request, RelationId source, SourceGaps gaps)

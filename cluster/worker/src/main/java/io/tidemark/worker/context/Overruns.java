@@ -52,12 +52,13 @@ public final class Overruns {
       if (busiest != null && busiest.nanos() > OVERRUN_NANOS) {
         double cpuShare =
             (double) (clock.threadCpuNanos() - startCpuNanos) / (clock.nanos() - startNanos);
-        judge(busiest.view(), startNanos, (long) (cpuShare * busiest.nanos()));
+        judge(busiest.culprit(), startNanos, (long) (cpuShare * busiest.nanos()));
       }
     };
   }
 
-  private synchronized void judge(RelationId view, long startNanos, long cpuNanos) {
+  private synchronized void judge(ViewFailure.Culprit culprit, long startNanos, long cpuNanos) {
+    RelationId view = culprit.view();
     if (cpuNanos <= OVERRUN_NANOS) {
       return;
     }
@@ -72,7 +73,7 @@ public final class Overruns {
     }
     if (ends.size() > TOLERATED) {
       throw ViewFailure.because(
-          view,
+          culprit,
           "it keeps holding up all other views, last for %d ms of one CPU in one epoch"
               .formatted(cpuNanos / 1_000_000));
     }

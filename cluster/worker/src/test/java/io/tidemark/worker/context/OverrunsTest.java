@@ -54,7 +54,7 @@ class OverrunsTest implements Clock {
     nanos += LONG;
     cpuNanos += cpuUsed;
     for (int lane = 0; lane < lanes; lane++) {
-      watch.end(new Dataflow.Busiest(VIEW, LONG));
+      watch.end(new Dataflow.Busiest(new ViewFailure.Culprit(VIEW, 1), LONG));
     }
   }
 

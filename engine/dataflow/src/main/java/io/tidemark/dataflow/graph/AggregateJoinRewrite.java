@@ -63,7 +63,7 @@ final class AggregateJoinRewrite {
   /** A side's place in the merged aggregate. */
   private record Merged(int tag, Expr isPresent, List<Expr> outputs) {
     Stream<Expr> outputsIfPresent() {
-      return outputs.stream().map(output -> DeferredErrors.when(isPresent, output));
+      return outputs.stream().map(output -> ExprTrees.when(isPresent, output));
     }
 
     boolean canFail() {
@@ -71,7 +71,7 @@ final class AggregateJoinRewrite {
     }
 
     Expr error() {
-      return DeferredErrors.when(isPresent, DeferredErrors.errorOf(outputs));
+      return ExprTrees.when(isPresent, DeferredErrors.errorOf(outputs));
     }
 
     /** Returns the side as one that is missing where it fails. */

@@ -117,11 +117,6 @@ final class DeferredErrors {
     return ExprTrees.predicate(Functions.RAISE, error);
   }
 
-  /** Returns a value, or NULL unless a condition holds. */
-  static Expr when(Expr condition, Expr value) {
-    return choose(condition, value, ExprTrees.nullOf(value.type()));
-  }
-
   static Expr choose(Expr condition, Expr value, Expr otherwise) {
     return new Expr.Case(List.of(condition), List.of(value), otherwise, value.type());
   }
@@ -136,7 +131,7 @@ final class DeferredErrors {
     Rel twice = new Rel.Join(Rel.JoinKind.INNER, rows, flags, List.of(), List.of(), false, null);
     List<Expr> columns = new ArrayList<>(ExprTrees.columnsOf(twice.types()));
     Expr isCopy = columns.removeLast();
-    columns.add(when(isCopy, error));
+    columns.add(ExprTrees.when(isCopy, error));
     return new Rel.Project(
         new Rel.Filter(
             twice, choose(isCopy, ExprTrees.predicate("is not null", error), ExprTrees.TRUE)),

@@ -198,7 +198,7 @@ final class EagerAggregation {
   /** Makes a value after the join fail if what it was computed from has. */
   private Expr raising(Expr ofFacts, Expr value) {
     return defers(ofFacts)
-        ? DeferredErrors.when(
+        ? ExprTrees.when(
             DeferredErrors.raise(new Expr.ColumnRef(keys.indexOf(errorOf(ofFacts)), SqlType.TEXT)),
             value)
         : value;

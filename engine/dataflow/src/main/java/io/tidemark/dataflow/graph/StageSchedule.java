@@ -2,6 +2,7 @@ package io.tidemark.dataflow.graph;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Placeholders;
 import io.tidemark.plan.Relation;
@@ -44,6 +45,10 @@ public final class StageSchedule {
       return graph.relation().id();
     }
 
+    public ViewFailure.Culprit culprit() {
+      return new ViewFailure.Culprit(view(), index + 1);
+    }
+
     /** Returns the channel in which an aggregate gets rows that were not combined. */
     public int blockChannel() {
       return firstChannel + 1;
@@ -64,6 +69,7 @@ public final class StageSchedule {
   private final ViewGraphs graphs;
   private final Map<Integer, List<Task>> followers = new HashMap<>();
   private final BitSet following = new BitSet();
+  private final BitSet stopped = new BitSet();
   private final Map<Edge.Origin, PathPushdown> pushdowns = new HashMap<>();
   private int channelCount;
 
@@ -79,17 +85,21 @@ public final class StageSchedule {
     }
     catalog
         .relations()
-        .filter(relation -> !catalog.suspended().containsKey(relation.id()))
+        .filter(relation -> catalog.runsOperatorsOf(relation.id()))
         .flatMap(graphs::maintaining)
-        .forEach(graph -> add(graph, firstStage(graph, catalog)));
+        .forEach(graph ->
+            add(
+                graph,
+                firstStage(graph, catalog),
+                StoppedOperators.of(catalog, graph.relation().id(), graph.nodes(), List.of())));
     pushDownPaths();
-    tasks.stream().filter(task -> !follows(task)).forEach(this::addRoutes);
+    tasks.stream().filter(task -> !follows(task) && !isStopped(task)).forEach(this::addRoutes);
     tasksByStage =
         tasks.stream()
             .collect(Collectors.groupingBy(Task::stage, TreeMap::new, Collectors.toList()));
   }
 
-  private void add(ViewGraph graph, int firstStage) {
+  private void add(ViewGraph graph, int firstStage, BitSet stoppedNodes) {
     Relation view = graph.relation();
     List<Task> own = new ArrayList<>();
     tasksByView.put(view.id(), own);
@@ -102,6 +112,9 @@ public final class StageSchedule {
         }
       }
       own.add(new Task(tasks.size() + own.size(), graph, own.size(), stage, channelCount));
+      stopped.set(
+          own.getLast().number(),
+          owner == null ? stoppedNodes.get(own.size() - 1) : isStopped(owner));
       if (owner != null) {
         followers.computeIfAbsent(owner.number(), _ -> new ArrayList<>()).add(own.getLast());
         following.set(own.getLast().number());
@@ -138,6 +151,11 @@ public final class StageSchedule {
   /** Returns whether a task gets no rows and never runs, but passes on the changes of another. */
   public boolean follows(Task task) {
     return following.get(task.number());
+  }
+
+  /** Returns whether a task of a suspended view, or one that follows it, gets no rows any more. */
+  public boolean isStopped(Task task) {
+    return stopped.get(task.number());
   }
 
   /** Returns the tasks that share a task's state while their views are being built. */

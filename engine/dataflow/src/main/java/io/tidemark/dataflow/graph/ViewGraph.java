@@ -40,6 +40,11 @@ public record ViewGraph(
     return new TableId(own.relation(), own.part() + 3 * PARTS, false);
   }
 
+  /** Returns the table that says by which rules of time zones a node with this table has worked. */
+  public static TableId zoneTable(TableId own) {
+    return new TableId(own.relation(), own.part() + 4 * PARTS, false);
+  }
+
   /** Returns the table that sums up the long lists of a top-N with this table. */
   public static TableId segmentTable(TableId own) {
     return new TableId(own.relation(), own.part() + 2 * PARTS, true);

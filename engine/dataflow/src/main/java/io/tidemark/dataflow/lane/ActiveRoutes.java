@@ -82,16 +82,21 @@ final class ActiveRoutes {
   void publish(Batch rows) {
     if (rows.size() > 0) {
       for (Route route : listening) {
-        RelationId outer = wiring.meter.charge(route.view());
-        try {
-          wiring.sender(route, rows.size()).accept(rows);
-        } catch (RuntimeException | StackOverflowError e) {
-          throw ViewFailure.blaming(route.view(), e);
-        } finally {
-          wiring.meter.charge(outer);
-        }
+        workFor(route.task(), () -> wiring.send(route, rows));
         wiring.settle();
       }
+    }
+  }
+
+  /** Has another task answer for the time, the memory and any failure of some work. */
+  private void workFor(StageSchedule.Task task, Runnable work) {
+    StageSchedule.Task outer = wiring.meter.charge(task);
+    try {
+      work.run();
+    } catch (RuntimeException | StackOverflowError e) {
+      throw ViewFailure.blaming(task.culprit(), e);
+    } finally {
+      wiring.meter.charge(outer);
     }
   }
 
@@ -122,7 +127,9 @@ final class ActiveRoutes {
 
   private void send(RowReader reader, BytesVector keys, BytesVector values, int sign) {
     for (Follower follower : followers) {
-      follower.activeRoutes.send(follower.rows.reader(), keys, values, sign);
+      workFor(
+          follower.task,
+          () -> follower.activeRoutes.send(follower.rows.reader(), keys, values, sign));
     }
     if (listening.isEmpty() && partial.isEmpty()) {
       return;

@@ -40,6 +40,7 @@ public final class LocalDataflow implements Dataflow {
   private final int shardCount;
   private final TaskIndex index;
   private final BitSet due = new BitSet();
+  private final BitSet zonesChecked = new BitSet();
   private final Wiring wiring;
   private final ActiveRoutes activeRoutes;
   private final Map<Integer, ActiveRoutes.Follower> followers = new HashMap<>();
@@ -128,11 +129,11 @@ public final class LocalDataflow implements Dataflow {
     for (int number = due.nextSetBit(0); number >= 0; number = due.nextSetBit(number + 1)) {
       StageSchedule.Task task = schedule.tasks().get(number);
       running = task;
-      wiring.meter.charge(task.view());
+      wiring.meter.charge(task);
       try {
         unfinished.set(number, visit(task, shard, state, epoch));
       } catch (RuntimeException | StackOverflowError e) {
-        throw ViewFailure.blaming(task.view(), e);
+        throw ViewFailure.blaming(task.culprit(), e);
       } finally {
         wiring.meter.charge(null);
       }
@@ -147,7 +148,7 @@ public final class LocalDataflow implements Dataflow {
       wiring.inbox.open(parcels);
     } catch (HeapGuard.Exhausted e) {
       int task = index.taskOf(wiring.inbox.fullestChannel(parcels));
-      throw ViewFailure.blaming(schedule.tasks().get(task).view(), e);
+      throw ViewFailure.blaming(schedule.tasks().get(task).culprit(), e);
     }
   }
 
@@ -156,12 +157,23 @@ public final class LocalDataflow implements Dataflow {
    * whether it has work left.
    */
   private boolean visit(StageSchedule.Task task, int shard, ShardWriter state, EpochContext epoch) {
+    if (schedule.isStopped(task)) {
+      if (schedule.follows(task)) {
+        throw ViewFailure.because(
+            task.culprit(), "the state that it was to keep has been suspended");
+      }
+      return false;
+    }
     if (schedule.follows(task)) {
       if (!schedule.routesFrom(task).isEmpty()) {
         loaderOf(task, shard, state, epoch).advance(() -> followerOf(task).rows());
         wakeReadersOf(task);
       }
       return false;
+    }
+    if (shard == SINGLETON_SHARD && !zonesChecked.get(task.number())) {
+      zonesChecked.set(task.number());
+      ZoneRuleNotes.check(task, schedule, state, wiring.errors.at(task));
     }
     wiring.drainDirectCombiner(task);
     boolean sweeping =

@@ -1,23 +1,26 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.ViewFailure;
+import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Charges one lane's time and memory to the view that is at work. */
+/** Charges one lane's time and memory to the task that is at work. */
 final class ViewMeter {
   /** A view whose every step is shorter holds up no epoch that is sized by time. */
   private static final long NOTICED_NANOS = 200_000;
 
   private final LongSupplier clockNanos;
   private final Function<RelationId, HeapGuard.Account> accounts;
-  private final Map<RelationId, Long> nanosByView = new HashMap<>();
-  private @Nullable RelationId current;
+  private final Map<ViewFailure.Culprit, Long> nanosByOperator = new HashMap<>();
+  private StageSchedule.@Nullable Task current;
   private long sinceNanos;
 
   ViewMeter(LongSupplier clockNanos, Function<RelationId, HeapGuard.Account> accounts) {
@@ -25,33 +28,33 @@ final class ViewMeter {
     this.accounts = accounts;
   }
 
-  /** Charges a view, or with null none, from now on. Returns the one that was charged. */
-  @Nullable RelationId charge(@Nullable RelationId view) {
-    RelationId before = current;
-    if (view != null && view.equals(before)) {
-      return before;
-    }
+  /** Charges a task, or with null none, from now on. Returns the one that was charged. */
+  StageSchedule.@Nullable Task charge(StageSchedule.@Nullable Task task) {
+    StageSchedule.Task before = current;
     long now = clockNanos.getAsLong();
     if (before != null && now - sinceNanos > NOTICED_NANOS) {
-      nanosByView.merge(before, now - sinceNanos, Long::sum);
+      nanosByOperator.merge(before.culprit(), now - sinceNanos, Long::sum);
     }
-    current = view;
+    current = task;
     sinceNanos = now;
-    HeapGuard.chargeTo(view == null ? null : accounts.apply(view));
+    HeapGuard.chargeTo(task == null ? null : accounts.apply(task.view()));
     return before;
   }
 
   /** Works as {@link Dataflow#takeBusiest} does. */
   Dataflow.@Nullable Busiest takeBusiest() {
-    if (nanosByView.isEmpty()) {
+    if (nanosByOperator.isEmpty()) {
       return null;
     }
-    Dataflow.Busiest busiest =
-        nanosByView.entrySet().stream()
-            .max(Map.Entry.comparingByValue())
-            .map(most -> new Dataflow.Busiest(most.getKey(), most.getValue()))
-            .orElseThrow();
-    nanosByView.clear();
-    return busiest;
+    Map<RelationId, Long> nanosByView = new HashMap<>();
+    nanosByOperator.forEach(
+        (operator, nanos) -> nanosByView.merge(operator.view(), nanos, Long::sum));
+    Map.Entry<RelationId, Long> most =
+        Collections.max(nanosByView.entrySet(), Map.Entry.comparingByValue());
+    nanosByOperator.keySet().removeIf(operator -> !operator.view().equals(most.getKey()));
+    ViewFailure.Culprit culprit =
+        Collections.max(nanosByOperator.entrySet(), Map.Entry.comparingByValue()).getKey();
+    nanosByOperator.clear();
+    return new Dataflow.Busiest(culprit, most.getValue());
   }
 }

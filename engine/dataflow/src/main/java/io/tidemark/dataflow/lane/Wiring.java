@@ -3,6 +3,7 @@ package io.tidemark.dataflow.lane;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.exchange.BlockDecoder;
 import io.tidemark.dataflow.exchange.Destination;
 import io.tidemark.dataflow.exchange.Distribution;
@@ -49,6 +50,7 @@ final class Wiring {
   private final SortedMap<Integer, Outbox> outboxesByStage = new TreeMap<>();
   private final ScratchPool<NodeRunner> runners;
   private final ScratchPool<Sender> senders;
+  private final ScratchPool<DoubtfulRetractions> doubts;
 
   /** By task: the combiners whose groups go into parcels, and those whose groups stay. */
   private final ScratchPool<Combiner> sendingCombiners;
@@ -76,10 +78,17 @@ final class Wiring {
     this.shardCount = shardCount;
     inbox = new Inbox(schedule.channelCount());
     List<StageSchedule.Task> tasks = schedule.tasks();
-    List<RelationId> ofTasks = tasks.stream().map(StageSchedule.Task::view).toList();
-    List<RelationId> ofRoutes = schedule.routes().stream().map(Route::view).toList();
+    List<ViewFailure.Culprit> ofTasks = tasks.stream().map(StageSchedule.Task::culprit).toList();
+    List<ViewFailure.Culprit> ofRoutes =
+        schedule.routes().stream().map(route -> route.task().culprit()).toList();
     runners = new ScratchPool<>(budget, ofTasks, task -> newRunner(tasks.get(task)), _ -> {});
     senders = new ScratchPool<>(budget, ofRoutes, this::newSender, _ -> {});
+    doubts =
+        new ScratchPool<>(
+            budget,
+            ofRoutes,
+            route -> new DoubtfulRetractions(schedule.routes().get(route), errors),
+            _ -> {});
     sendingCombiners =
         new ScratchPool<>(budget, ofTasks, task -> newCombiner(task, false), Combiner::drain);
     directCombiners =
@@ -91,7 +100,14 @@ final class Wiring {
     blockReceivers =
         new ScratchPool<>(budget, ofRoutes, route -> newBlockReceiver(routes.get(route)), _ -> {});
     pools =
-        List.of(runners, senders, sendingCombiners, directCombiners, blockSenders, blockReceivers);
+        List.of(
+            runners,
+            senders,
+            doubts,
+            sendingCombiners,
+            directCombiners,
+            blockSenders,
+            blockReceivers);
   }
 
   /** Notes that the lane works on a shard, and on a stage until its next flush. */
@@ -110,6 +126,15 @@ final class Wiring {
 
   NodeRunner runner(StageSchedule.Task task, int rows) {
     return runners.take(task.number(), rows);
+  }
+
+  /** Sends rows along a route. */
+  void send(Route route, Batch rows) {
+    Batch sure =
+        DoubtfulRetractions.occurOn(route)
+            ? doubts.take(route.number(), rows.size()).without(rows)
+            : rows;
+    sender(route, sure.size()).accept(sure);
   }
 
   Sender sender(Route route, int rows) {

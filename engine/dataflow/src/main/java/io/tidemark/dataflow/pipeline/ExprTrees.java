@@ -46,13 +46,18 @@ public final class ExprTrees {
     return new Expr.Call(function, List.of(arguments), SqlType.BOOLEAN);
   }
 
+  /** Returns a value, or NULL unless a condition holds. */
+  public static Expr when(Expr condition, Expr value) {
+    return new Expr.Case(List.of(condition), List.of(value), nullOf(value.type()), value.type());
+  }
+
   /** Replaces each column with the expression at its index. */
   public static List<Expr> substitute(List<Expr> exprs, List<Expr> columns) {
     return Expr.map(exprs, expr -> expr.substitute(columns));
   }
 
   /** Returns every node of the trees, as often as it occurs. */
-  static List<Expr> nodes(List<Expr> exprs) {
+  public static List<Expr> nodes(List<Expr> exprs) {
     List<Expr> found = new ArrayList<>(exprs);
     for (int next = 0; next < found.size(); next++) {
       found.addAll(found.get(next).children());

@@ -1,7 +1,6 @@
 package io.tidemark.dataflow.scratch;
 
 import io.tidemark.dataflow.ViewFailure;
-import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,7 +21,7 @@ public final class ScratchPool<T> {
   private static final int ROW_BYTES = 160;
 
   private final ScratchBudget budget;
-  private final List<RelationId> owners;
+  private final List<ViewFailure.Culprit> owners;
   private final IntFunction<T> maker;
   private final Consumer<T> beforeDropping;
   private final List<@Nullable Slot<T>> slots;
@@ -41,10 +40,12 @@ public final class ScratchPool<T> {
     }
   }
 
-  /** Makes a pool with a place for each entry of {@code owners}, the view whose tool goes there. */
+  /**
+   * Makes a pool with a place for each entry of {@code owners}, the operator whose tool goes there.
+   */
   public ScratchPool(
       ScratchBudget budget,
-      List<RelationId> owners,
+      List<ViewFailure.Culprit> owners,
       IntFunction<T> maker,
       Consumer<T> beforeDropping) {
     this.owners = owners;

@@ -8,6 +8,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.time.zone.ZoneRulesProvider;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,24 @@ public final class Zone {
   /** Returns what {@link #ofArgument} reads back. */
   public String asArgument() {
     return ZoneNames.asArgument(name);
+  }
+
+  /** Returns the release of the rules of all zones. */
+  public static String rulesVersion() {
+    return ZoneRulesProvider.getVersions("UTC").lastKey();
+  }
+
+  /** Returns a text that differs if the zone's offset does at any time. */
+  public String rulesChecksum() {
+    Instant end = Instant.parse("2200-01-01T00:00:00Z");
+    long checksum = rules.getOffset(Instant.MIN).getTotalSeconds();
+    for (ZoneOffsetTransition change = rules.nextTransition(Instant.MIN);
+        change != null && change.getInstant().isBefore(end);
+        change = rules.nextTransition(change.getInstant())) {
+      checksum =
+          31 * (31 * checksum + change.toEpochSecond()) + change.getOffsetAfter().getTotalSeconds();
+    }
+    return Long.toHexString(checksum);
   }
 
   /** Tells whether local time is always UTC, whatever the name. */

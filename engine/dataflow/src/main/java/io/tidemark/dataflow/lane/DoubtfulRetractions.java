@@ -1,0 +1,113 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.dataflow.graph.Route;
+import io.tidemark.dataflow.pipeline.ExprTrees;
+import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.dataflow.pipeline.PipelineRunner;
+import io.tidemark.dataflow.pipeline.RowFailure;
+import io.tidemark.dataflow.pipeline.RowPicker;
+import io.tidemark.expression.function.Functions;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.ViewError;
+import io.tidemark.types.Batch;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.SqlType.Kind;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds the retractions that a view of release 0.1.0 cannot be sure to match. That release failed
+ * to convert to an infinity or NaN, and had no limits on a row's cost, and nothing says under which
+ * release a row came. The view then refuses reads, since its state might be wrong.
+ */
+final class DoubtfulRetractions {
+  private static final Set<Kind> ONCE_FINITE =
+      Set.of(Kind.NUMERIC, Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
+  private static final Set<Kind> NEVER_FINITE =
+      Set.of(Kind.TEXT, Kind.VARCHAR, Kind.REAL, Kind.DOUBLE);
+
+  private final Route route;
+  private final ErrorLog errors;
+  private final RowPicker picker;
+
+  /** The route's own, except that it fails as for a limit wherever the releases differ. */
+  private final PipelineRunner probe;
+
+  DoubtfulRetractions(Route route, ErrorLog errors) {
+    this.route = route;
+    this.errors = errors.at(route.task());
+    Pipeline pipeline = route.edge().pipeline();
+    picker = new RowPicker(pipeline.inputTypes(), pipeline.columnsRead());
+    probe =
+        new PipelineRunner(
+            new Pipeline(
+                pipeline.inputTypes(),
+                pipeline.steps().stream()
+                    .map(step ->
+                        new Pipeline.Step(
+                            Expr.map(step.conditions(), DoubtfulRetractions::finite),
+                            Expr.map(step.outputs(), DoubtfulRetractions::finite)))
+                    .toList()));
+  }
+
+  static boolean occurOn(Route route) {
+    return route.task().graph().relation() instanceof Relation.View view
+        && view.layoutVersion() == 0
+        && view.id().value() >= Catalog.FIRST_USER_ID
+        && route.edge().atOrigin().retractable()
+        && !route.edge().pipeline().onlyCopies();
+  }
+
+  /** Returns the other changes, valid until the next call. */
+  Batch without(Batch changes) {
+    if (IntStream.range(0, changes.size()).noneMatch(row -> changes.weight(row) < 0)) {
+      return changes;
+    }
+    var _ = probe.run(changes);
+    BitSet sure = ExprTrees.allColumns(changes.size());
+    for (RowFailure failure : probe.failures()) {
+      if (changes.weight(failure.row()) < 0
+          && failure.error().state() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
+        sure.clear(failure.row());
+      }
+    }
+    if (sure.cardinality() == changes.size()) {
+      return changes;
+    }
+    errors.addCondition(
+        ViewError.changedMeaning(
+            route.view(), "a row has gone that release 0.1.0 computed in another way"));
+    return picker.pick(changes, sure.stream().toArray(), sure.cardinality());
+  }
+
+  private static Expr finite(Expr expr) {
+    Expr value = expr.mapChildren(DoubtfulRetractions::finite);
+    if (!ONCE_FINITE.contains(expr.type().kind())
+        || expr instanceof Expr.Case
+        || expr.children().stream()
+            .noneMatch(part ->
+                NEVER_FINITE.contains(part.type().kind()) && !(part instanceof Expr.Literal))) {
+      return value;
+    }
+    Expr text = new Expr.Cast(value, SqlType.TEXT);
+    Expr isSpecial =
+        new Expr.Call(
+            "or",
+            Stream.of("NaN", "Infinity", "-Infinity", "infinity", "-infinity")
+                .map(special ->
+                    ExprTrees.predicate("=", text, new Expr.Literal(special, SqlType.TEXT)))
+                .toList(),
+            SqlType.BOOLEAN);
+    Expr error =
+        new Expr.Literal(
+            new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "not finite").toText(), SqlType.TEXT);
+    return ExprTrees.when(
+        ExprTrees.predicate(Functions.RAISE, ExprTrees.when(isSpecial, error)), expr);
+  }
+}

@@ -1,0 +1,74 @@
+package io.tidemark.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.dataflow.graph.ViewGraph;
+import io.tidemark.plan.Relation;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.text.Zone;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A view that may no longer take a row back as it got it says so, until it is replaced. */
+class ChangedMeaningTest {
+  private final Engine engine =
+      new Engine(2, 1).create("CREATE TABLE t (id int PRIMARY KEY, x float8, s text, n int)");
+
+  private void assertNeedsReplacing(String query, String... rows) {
+    assertThatThrownBy(() -> engine.commit().read("v"))
+        .hasMessageStartingWith("CREATE OR REPLACE is needed");
+    engine.replace("CREATE OR REPLACE MATERIALIZED VIEW v AS " + query).publish();
+    assertThat(engine.commit().read("v")).containsExactly(rows);
+  }
+
+  private void createInFirstLayout(String query) {
+    engine.create("CREATE MATERIALIZED VIEW v AS " + query);
+    Relation.View view = (Relation.View) engine.relation("v");
+    engine.adopt(engine.catalog().updating(view.inheriting(view.plan(), 0, null)));
+    engine.insert("t", "1,1,2030-01-01,1", "2,NaN,infinity,100000", "3,1,2030-01-01,1").commit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(x::numeric) FROM t",
+        "SELECT count(*) FROM t WHERE s::date > '2020-01-01'",
+        "SELECT length(repeat('*', n)) FROM t"
+      })
+  void aViewOfTheFirstReleaseLosesARowThatItMayHaveComputedOtherwise(String query) {
+    createInFirstLayout(query);
+    engine.delete("t", "3,1,2030-01-01,1").commit();
+    engine.delete("t", "2,NaN,infinity,100000");
+    assertNeedsReplacing(query, "1");
+  }
+
+  @Test
+  void aRowThatAConditionKeptFromSuchAFunctionIsInNoDoubt() {
+    createInFirstLayout("SELECT sum(x::numeric) FROM t WHERE x <> 'NaN'");
+    assertThat(engine.delete("t", "2,NaN,infinity,100000").commit().read("v")).containsExactly("2");
+  }
+
+  @Test
+  void theRulesOfAZoneChange() {
+    String query =
+        "SELECT (to_timestamp(x) AT TIME ZONE 'America/Vancouver')::date d, count(*) FROM t GROUP BY 1";
+    engine.create("CREATE MATERIALIZED VIEW v AS " + query).insert("t", "1,0,a,1").commit();
+    assertThat(engine.restart().commit().read("v")).containsExactly("1969-12-31,1");
+
+    // As if the view had been built when Vancouver had the rules of Whitehorse.
+    BytesVector zone = new BytesVector();
+    BytesVector rules = new BytesVector();
+    zone.add("America/Vancouver");
+    rules.add(Zone.named("America/Whitehorse").rulesChecksum());
+    TableId own = new TableId(engine.relation("v").id(), ViewGraph.STORED_PART, false);
+    BytesVector noted = new BytesVector();
+    engine.shard(0).get(ViewGraph.zoneTable(own), zone, noted);
+    assertThat(noted.text(0)).isEqualTo(Zone.named("America/Vancouver").rulesChecksum());
+    engine.shard(0).put(ViewGraph.zoneTable(own), zone, rules);
+    engine.restart();
+    assertNeedsReplacing(query, "1969-12-31,1");
+  }
+}

@@ -1,0 +1,15 @@
+# V11: one clock that jumped held now() ahead for good
+
+**Found by** the review of 14958fd2.
+
+**How it showed.** The leading coordinator's clock was an hour ahead for 3 s. `now()` stayed there, and a view of the last minute
+counted no new events.
+
+**Cause.** An epoch's time came from the leader's clock alone, and never falls.
+
+**Fix.** Coordinators' heartbeats carry their time of day, and an epoch's time is at most 1 s ahead of what a majority of them has
+reached. A cluster with one coordinator has no such guard, and nor has one whose majority jumps.
+
+**Test.** `ClockTest`.
+
+**Cost.** One more field in a heartbeat. `now()` follows the majority if that is behind.

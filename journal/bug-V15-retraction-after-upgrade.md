@@ -1,0 +1,18 @@
+# V15: a view of 0.1.0 took back rows that it had never got
+
+**Found by** the review of 14958fd2.
+
+**How it showed.** A row with `NaN` or `infinity` had failed a cast in 0.1.0. Deleting it after the upgrade left NaN, a phantom
+group or a lasting error.
+
+**Cause.** The retraction is computed with today's functions, and nothing records under which release a row came. So the old
+meaning cannot be reproduced.
+
+**Fix.** In a view of layout 0, `DoubtfulRetractions` finds the retractions that reach a conversion to a value that is not finite,
+or a limit on a row's cost. It holds them back, and the view fails with `55000` until it is replaced. Its state is kept, and the
+replacement builds only that operator and those above it again. A join's own condition is not checked, and nor is damage from a
+deletion under 0.2.0.
+
+**Test.** `ChangedMeaningTest`.
+
+**Cost.** Those views compute a batch with retractions twice. They also fail for such a row that came after the upgrade.

@@ -1,0 +1,39 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.fakes.Simulation;
+import io.tidemark.router.Snapshot;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The time of epochs never falls, so no single clock may carry it off. */
+class ClockTest {
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, new Bank().logs);
+
+  @Test
+  void oneClockThatIsAheadForAWhileLeavesTheTimeRight() {
+    simulation.runFor(Duration.ofSeconds(3));
+    Duration before = aheadOfSimulation();
+    for (SimulatedNode node : simulation.nodes()) {
+      node.jumpWallClock(Duration.ofHours(1));
+      simulation.runFor(Duration.ofSeconds(12));
+      node.jumpWallClock(Duration.ofHours(-1));
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(aheadOfSimulation()).isCloseTo(before, Duration.ofSeconds(10));
+
+    simulation.nodes().forEach(node -> node.jumpWallClock(Duration.ofHours(1)));
+    simulation.runFor(Duration.ofSeconds(12));
+    assertThat(aheadOfSimulation()).isCloseTo(before.plusHours(1), Duration.ofSeconds(10));
+  }
+
+  private Duration aheadOfSimulation() {
+    CompletableFuture<Snapshot> latest = cluster.sessionOn(simulation.nodes().getFirst()).latest();
+    simulation.await("an epoch", Duration.ofSeconds(30), latest::isDone);
+    return Duration.ofMillis(latest.join().timeMicros() / 1000).minus(simulation.now());
+  }
+}
