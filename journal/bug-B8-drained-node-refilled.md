@@ -10,4 +10,5 @@
 
 **Test.** `MachinesTest.aDrainedWorkerGetsReplicasAgainOnlyIfCommitsNeedIt`.
 
-**What is left.** The other half of this row, a `RESUME` that succeeds for a source which stops again at once, is not touched here.
+**What is left.** Nothing. The row's other half was a `RESUME` that succeeded for a source which stopped again at once, because its trial read one
+event in all. It now reads the next record of each partition, which was checked with the reproduction.

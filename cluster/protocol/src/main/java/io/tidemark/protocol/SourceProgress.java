@@ -7,8 +7,11 @@ package io.tidemark.protocol;
  * @param origins where each partition began when it was first seen
  * @param offsets each partition's next offset
  * @param marks for each offset, as {@code SourceReader.mark} defines it
- * @param completeMillis the tables hold all events that the source held at this wall time
+ * @param completeMillis the tables hold all events that could be read at this wall time
+ * @param currentMillis the same with the events that waited behind open transactions
  * @param beganMillis the wall time before which nothing was read, or 0 if that is not known
+ * @param deletesGoneMillis compaction has been free to remove the deletes from before this wall
+ *     time
  */
 public record SourceProgress(
     String identity,
@@ -16,4 +19,6 @@ public record SourceProgress(
     long[] offsets,
     int[] marks,
     long completeMillis,
-    long beganMillis) {}
+    long currentMillis,
+    long beganMillis,
+    long deletesGoneMillis) {}

@@ -101,7 +101,7 @@ final class EpochSnapshot implements Snapshot {
                 client.clock().wallMillis(),
                 heard.epoch().wallMillis() + (client.clock().nanos() - heardNanos) / 1_000_000);
         yield Duration.ofMillis(
-            nowMillis - (progress == null ? 0 : Math.max(0, progress.completeMillis())));
+            nowMillis - (progress == null ? 0 : Math.max(0, progress.currentMillis())));
       }
       default -> Duration.ZERO;
     };

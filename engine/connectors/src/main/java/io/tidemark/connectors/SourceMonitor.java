@@ -30,6 +30,8 @@ public interface SourceMonitor extends AutoCloseable {
    * @param identity differs if the log is recreated under the same name
    * @param starts each partition's earliest offset
    * @param ends the offset after each partition's last committed event
+   * @param writtenEnds the offset after its last record, which is later while a transaction is open
+   * @param mayShrink whether a fault can take records from the log's end
    * @param askedMillis the wall time before the ends were asked for
    * @param chosen where the source's options have it begin, or null for the starts
    */
@@ -37,30 +39,39 @@ public interface SourceMonitor extends AutoCloseable {
       String identity,
       long[] starts,
       long[] ends,
+      long[] writtenEnds,
+      boolean mayShrink,
       long askedMillis,
       Cleanup cleanup,
-      long @Nullable [] chosen)
+      @Nullable Places chosen)
       implements Finding {
-    /** Describes a log that is not compacted. */
+    /** Describes a log that is not compacted, and that only grows at its end. */
     public Found(String identity, long[] starts, long[] ends, long askedMillis) {
-      this(identity, starts, ends, askedMillis, Cleanup.DELETE, null);
+      this(identity, starts, ends, ends, false, askedMillis, Cleanup.DELETE, null);
     }
 
     public Found with(Cleanup known) {
-      return new Found(identity, starts, ends, askedMillis, known, chosen);
+      return new Found(identity, starts, ends, writtenEnds, mayShrink, askedMillis, known, chosen);
     }
 
-    public Found beginningAt(long[] offsets) {
-      return new Found(identity, starts, ends, askedMillis, cleanup, offsets);
+    public Found beginningAt(Places places) {
+      return new Found(
+          identity, starts, ends, writtenEnds, mayShrink, askedMillis, cleanup, places);
     }
 
-    /** Returns how many offsets lie between these and the ends. Those that are missing are 0. */
+    /**
+     * Returns how many offsets lie between these and the last records. Those that are missing are
+     * 0.
+     */
     public long eventsAfter(long[] offsets) {
       return IntStream.range(0, ends.length)
-          .mapToLong(p -> Math.max(0, ends[p] - (p < offsets.length ? offsets[p] : 0)))
+          .mapToLong(p -> Math.max(0, writtenEnds[p] - (p < offsets.length ? offsets[p] : 0)))
           .sum();
     }
   }
+
+  /** An offset in each partition, with its {@linkplain SourceReader#mark mark}. */
+  record Places(long[] offsets, int[] marks) {}
 
   /**
    * How a log gets rid of records.
@@ -68,9 +79,10 @@ public interface SourceMonitor extends AutoCloseable {
    * @param deletes whether it removes the oldest, whatever their keys
    * @param compacts whether it removes those whose key has a later one
    * @param known false if the log does not say, so that it must be taken to do both
+   * @param deleteRetentionMillis for how long compaction keeps a delete at least
    */
-  record Cleanup(boolean deletes, boolean compacts, boolean known) {
-    public static final Cleanup DELETE = new Cleanup(true, false, true);
-    public static final Cleanup UNKNOWN = new Cleanup(true, true, false);
+  record Cleanup(boolean deletes, boolean compacts, boolean known, long deleteRetentionMillis) {
+    public static final Cleanup DELETE = new Cleanup(true, false, true, 0);
+    public static final Cleanup UNKNOWN = new Cleanup(true, true, false, 0);
   }
 }

@@ -42,6 +42,12 @@ public interface SourceReader extends AutoCloseable {
   default void expect(int partition, int mark) {}
 
   /**
+   * Has reading fail if the log before these places is not the one that their marks were taken of.
+   * Only what is fetched afterwards is checked.
+   */
+  default void expectBefore(SourceMonitor.Places places) {}
+
+  /**
    * Has reading fail where the log may have forgotten one of these deletes. At first it needs none.
    */
   default void needs(NeededDeletes deletes) {}

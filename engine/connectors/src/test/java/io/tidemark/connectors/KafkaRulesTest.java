@@ -1,9 +1,12 @@
 package io.tidemark.connectors;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceMonitor.Unreachable;
 import io.tidemark.connectors.SourceReader.Backlog;
+import io.tidemark.plan.NeededDeletes;
 import io.tidemark.testkit.KafkaBroker;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -156,6 +159,8 @@ class KafkaRulesTest {
     topic.readTo(0, 1);
     assertThat(topic.reader.backlog().events()).isZero();
     assertThat(topic.awaitFound(found -> found.ends()[0] > 0).ends()).containsExactly(1);
+    assertThat(topic.awaitFound(found -> found.writtenEnds()[0] == 3).eventsAfter(new long[] {1}))
+        .isEqualTo(2);
 
     producer.commitTransaction();
     topic.readTo(0, 4);
@@ -176,7 +181,7 @@ class KafkaRulesTest {
 
     topics.add(new TestTopic(broker.address(), topic.name, " start_at=" + start));
     TestTopic later = topics.getLast();
-    assertThat(later.awaitFound(_ -> true).chosen()).containsExactly(offset);
+    assertThat(later.awaitFound(_ -> true).chosen().offsets()).containsExactly(offset);
 
     later.seek(0, offset);
     open.abortTransaction();
@@ -211,6 +216,37 @@ class KafkaRulesTest {
     topic.seek(0, 0);
     topic.readUntil(() -> topic.reader.failure().isPresent() || topic.reader.position(0) == 5);
     assertThat(topic.reader.failure().orElse("")).contains(SourceReader.COMPACTED);
+  }
+
+  @Test
+  void aGapStopsTheReaderIfDeletesWereEverKeptForTooShortATime() {
+    TestTopic topic =
+        create(
+            "raised",
+            1,
+            Map.of(
+                "cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    var producer = topic.producer(Map.of());
+    topic.write(producer, 0, 1, 11);
+    long now = System.currentTimeMillis();
+    var _ =
+        producer.send(new ProducerRecord<>(topic.name, 0, now + 1000, "last", TestTopic.event(3)));
+    producer.flush();
+    assertThat(topic.awaitFound(_ -> true).cleanup().deleteRetentionMillis())
+        .isEqualTo(Duration.ofDays(1).toMillis());
+
+    topic.reader.needs(new NeededDeletes(now, now - 1, new long[0], List.of()));
+    TestTopic.await(() -> {
+      topic.received.rows.clear();
+      topic.seek(0, 0);
+      topic.readTo(0, 3);
+      return topic.numbers().equals(List.of(11, 3));
+    });
+
+    topic.reader.needs(new NeededDeletes(now, now + 1, new long[0], List.of()));
+    topic.seek(0, 0);
+    topic.readUntil(() -> topic.reader.failure().isPresent() || topic.reader.position(0) == 3);
+    assertThat(topic.reader.failure().orElse("")).contains(NeededDeletes.MAY_BE_GONE, "raised");
   }
 
   @Test
@@ -363,6 +399,10 @@ class KafkaRulesTest {
       topic.readTo(0, 2);
     }
 
+    topics.add(new TestTopic(broker.address(), regrown.name, " start_at=latest"));
+    TestTopic unread = topics.getLast();
+    Places latest = requireNonNull(unread.awaitFound(_ -> true).chosen());
+
     // It has fetched all that it may hold, so it asks for nothing when the broker is back.
     TestTopic full = create("full", 1, Map.of());
     var producer = full.producer(Map.of());
@@ -401,6 +441,15 @@ class KafkaRulesTest {
     reopened.reader.expect(0, regrown.reader.mark(0));
     assertThat(reopened.readUntilFailure()).contains("truncated");
     assertThat(reopened.numbers()).isEmpty();
+
+    unread.seek(0, latest.offsets()[0]);
+    unread.reader.expect(0, latest.marks()[0]);
+    assertThat(unread.readUntilFailure()).contains("truncated");
+
+    TestTopic replay = open(broker.address(), regrown.name);
+    replay.reader.expectBefore(new Places(new long[] {2}, new int[] {regrown.reader.mark(0)}));
+    replay.seek(0, 0);
+    assertThat(replay.readUntilFailure()).contains("truncated to offset 1");
   }
 
   private TestTopic create(String name, int partitions, Map<String, String> settings) {

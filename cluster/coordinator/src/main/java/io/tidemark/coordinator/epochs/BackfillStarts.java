@@ -67,7 +67,7 @@ final class BackfillStarts {
    */
   static long[] originsOf(Relation source, Found log) {
     if (log.chosen() != null) {
-      return log.chosen();
+      return log.chosen().offsets();
     }
     return Upserts.feed(source) && log.cleanup().deletes()
         ? new long[log.starts().length]

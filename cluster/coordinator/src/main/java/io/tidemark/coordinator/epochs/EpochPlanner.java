@@ -31,6 +31,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides what each epoch of one generation reads. */
 final class EpochPlanner {
@@ -163,7 +164,7 @@ final class EpochPlanner {
       // Nothing depends on the events before the earliest view's start, which may be gone.
       starts = Offsets.later(starts, builders.stream().reduce(Offsets::earlier).orElseThrow());
     }
-    int[] marks = Arrays.equals(starts, progress.offsets()) ? progress.marks() : new int[0];
+    int[] marks = marksAt(progress, starts);
     boolean reading =
         !builds.holds(source, stamp.epoch())
             && isReadable(catalog, source)
@@ -180,7 +181,17 @@ final class EpochPlanner {
         replays);
   }
 
-  /** A delete matters only if the tables have its key, so none does from before the first read. */
+  /** Returns the marks of those partitions that go on from where they are. */
+  static int[] marksAt(SourceProgress progress, long[] starts) {
+    int[] marks = progress.marks().clone();
+    Arrays.setAll(marks, p -> starts[p] == progress.offsets()[p] ? marks[p] : SourceReader.NO_MARK);
+    return marks;
+  }
+
+  /**
+   * A delete matters only if the tables have its key, so none does from before the first read.
+   * After that read a key may come from any partition, also one that has had no record so far.
+   */
   static NeededDeletes neededDeletes(
       Relation.Source source, SourceProgress progress, long[] starts) {
     if (!Upserts.feed(source)) {
@@ -188,9 +199,15 @@ final class EpochPlanner {
     }
     long[] firstOffsets = new long[starts.length];
     Arrays.setAll(
-        firstOffsets, p -> progress.offsets()[p] == progress.origins()[p] ? starts[p] : -1);
+        firstOffsets,
+        p ->
+            progress.completeMillis() <= progress.beganMillis()
+                    && progress.offsets()[p] == progress.origins()[p]
+                ? starts[p]
+                : -1);
     return new NeededDeletes(
         Math.max(progress.completeMillis(), progress.beganMillis()),
+        progress.deletesGoneMillis(),
         firstOffsets,
         source.gaps().compacted());
   }
@@ -215,9 +232,11 @@ final class EpochPlanner {
                 found.identity(),
                 origins,
                 origins,
-                new int[0],
+                found.chosen() == null ? new int[0] : found.chosen().marks(),
                 Backlog.UNKNOWN,
-                clock.wallMillis()));
+                Backlog.UNKNOWN,
+                clock.wallMillis(),
+                0));
       }
       return;
     }
@@ -237,9 +256,18 @@ final class EpochPlanner {
             Offsets.extend(latest.offsets(), origins),
             latest.marks(),
             latest.completeMillis(),
+            latest.currentMillis(),
             isUnread(source, latest)
                 ? clock.wallMillis()
-                : Math.max(known.beganMillis(), relation.gaps().acceptedMillis())));
+                : Math.max(known.beganMillis(), relation.gaps().acceptedMillis()),
+            Math.max(known.deletesGoneMillis(), deletesGoneMillis(found))));
+  }
+
+  /** It is noted all the time, since a setting that is raised again brings no delete back. */
+  private static long deletesGoneMillis(SourceMonitor.@Nullable Found found) {
+    return found != null && found.cleanup().known() && found.cleanup().compacts()
+        ? found.askedMillis() - found.cleanup().deleteRetentionMillis()
+        : 0;
   }
 
   private boolean isUnread(RelationId source, SourceProgress progress) {

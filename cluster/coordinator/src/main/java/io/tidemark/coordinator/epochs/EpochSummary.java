@@ -53,6 +53,7 @@ final class EpochSummary {
       long[] earlier = before == null ? new long[0] : before.offsets();
       long[] offsets = offsets(feed, null, Offsets.later(feed.starts(), earlier));
       SourceProgress known = requireNonNull(planned.sources().get(feed.source()));
+      LogEnds.Reached reached = reached(feed, offsets, watch, wallMillis);
       sources.put(
           feed.source(),
           new SourceProgress(
@@ -60,8 +61,10 @@ final class EpochSummary {
               known.origins(),
               offsets,
               marks(feed, offsets),
-              completeMillis(feed, offsets, watch),
-              known.beganMillis()));
+              reached.completeMillis(),
+              reached.currentMillis(),
+              known.beganMillis(),
+              known.deletesGoneMillis()));
       for (EpochPlan.Replay replay : feed.replays()) {
         requireNonNull(builds.get(replay.view()))
             .offsets()
@@ -162,10 +165,18 @@ final class EpochSummary {
     return marks;
   }
 
-  private long completeMillis(EpochPlan.Feed feed, long[] offsets, SourceWatch watch) {
+  /** A stopped source's offsets may be those of events that the log no longer has. */
+  private LogEnds.Reached reached(
+      EpochPlan.Feed feed, long[] offsets, SourceWatch watch, long wallMillis) {
     SourceProgress before = previous.sources().get(feed.source());
-    long earlier = before == null ? SourceReader.Backlog.UNKNOWN : before.completeMillis();
-    return watch.reach(feed.source(), feed.identity(), offsets).orElse(earlier);
+    LogEnds.Reached earlier =
+        before == null
+            ? LogEnds.Reached.NEVER
+            : new LogEnds.Reached(before.completeMillis(), before.currentMillis());
+    LogEnds ends = watch.ends(feed.source());
+    return ends == null || previous.stoppedSources().containsKey(feed.source())
+        ? earlier
+        : ends.reach(feed.identity(), offsets, wallMillis, earlier);
   }
 
   private List<ViewError> errors() {

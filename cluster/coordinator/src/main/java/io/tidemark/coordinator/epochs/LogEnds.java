@@ -1,11 +1,14 @@
 package io.tidemark.coordinator.epochs;
 
 import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceReader.Backlog;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a source's log ended at recent moments. Only this proves how fresh the tables are: a reader
@@ -13,34 +16,85 @@ import java.util.stream.IntStream;
  */
 final class LogEnds {
   private static final int MOST_SAMPLES = 512;
+  private static final int LEAST_SAMPLES = 8;
+  private static final int MOST_OFFSETS = 16_384;
 
-  private final Deque<SourceMonitor.Found> samples = new ArrayDeque<>();
+  private final Deque<Sample> readable = new ArrayDeque<>();
+  private final Deque<Sample> written = new ArrayDeque<>();
+  private long askedMillis;
 
-  void add(SourceMonitor.Found found) {
-    if (samples.size() >= MOST_SAMPLES) {
-      // A long backlog is remembered ever more coarsely, which only overstates staleness.
-      List<SourceMonitor.Found> all = List.copyOf(samples);
-      samples.clear();
-      IntStream.range(0, all.size() / 2).forEach(i -> samples.add(all.get(2 * i)));
-    }
-    if (samples.isEmpty() || samples.getLast().askedMillis() != found.askedMillis()) {
-      samples.add(found);
-    }
+  /** Offsets that were committed before the latest sample was asked for. */
+  private @Nullable Sample read;
+
+  /** Those that will take their place once a sample is later. */
+  private @Nullable Sample readSince;
+
+  /** The two moments, as {@link io.tidemark.protocol.SourceProgress} defines them. */
+  record Reached(long completeMillis, long currentMillis) {
+    static final Reached NEVER = new Reached(Backlog.UNKNOWN, Backlog.UNKNOWN);
   }
 
   /**
-   * Returns the latest moment at which the log held nothing past the offsets, and forgets up to it.
+   * Offsets of a log at a moment.
+   *
+   * @param intact whether the log then reached as far as had been read of it. One that has lost its
+   *     tail takes new events below the offsets, so that passing its end proves nothing.
    */
-  OptionalLong reach(String identity, long[] offsets) {
+  private record Sample(String identity, long[] offsets, long millis, boolean intact) {}
+
+  void add(SourceMonitor.Found found) {
+    if (found.askedMillis() == askedMillis) {
+      return;
+    }
+    askedMillis = found.askedMillis();
+    if (readSince != null && readSince.millis < askedMillis) {
+      read = readSince;
+      readSince = null;
+    }
+    boolean intact =
+        !found.mayShrink() || (read != null && covers(found.writtenEnds(), read.offsets));
+    add(readable, new Sample(found.identity(), found.ends(), askedMillis, intact));
+    add(written, new Sample(found.identity(), found.writtenEnds(), askedMillis, intact));
+  }
+
+  /**
+   * Returns the latest moments at which the log held nothing past the offsets, and forgets up to
+   * them.
+   */
+  Reached reach(String identity, long[] offsets, long nowMillis, Reached earlier) {
+    if (readSince == null || readSince.millis > nowMillis) {
+      readSince = new Sample(identity, offsets, nowMillis, true);
+    }
+    return new Reached(
+        reach(readable, identity, offsets).orElse(earlier.completeMillis),
+        reach(written, identity, offsets).orElse(earlier.currentMillis));
+  }
+
+  private static void add(Deque<Sample> samples, Sample sample) {
+    if (samples.size()
+        >= Math.clamp(
+            MOST_OFFSETS / Math.max(1, sample.offsets.length), LEAST_SAMPLES, MOST_SAMPLES)) {
+      // A long backlog is remembered ever more coarsely, which only overstates staleness.
+      List<Sample> all = List.copyOf(samples);
+      samples.clear();
+      IntStream.range(0, all.size() / 2).forEach(i -> samples.add(all.get(2 * i)));
+    }
+    samples.add(sample);
+  }
+
+  private static OptionalLong reach(Deque<Sample> samples, String identity, long[] offsets) {
     OptionalLong reached = OptionalLong.empty();
-    samples.removeIf(sample -> !sample.identity().equals(identity));
-    while (!samples.isEmpty() && covers(offsets, samples.getFirst().ends())) {
-      reached = OptionalLong.of(samples.removeFirst().askedMillis());
+    samples.removeIf(sample -> !sample.identity.equals(identity));
+    while (!samples.isEmpty() && covers(offsets, samples.getFirst().offsets)) {
+      Sample sample = samples.removeFirst();
+      if (sample.intact || Arrays.equals(sample.offsets, offsets)) {
+        reached = OptionalLong.of(sample.millis);
+      }
     }
     return reached;
   }
 
-  private static boolean covers(long[] offsets, long[] ends) {
-    return offsets.length >= ends.length && Offsets.behind(offsets, ends).isEmpty();
+  private static boolean covers(long[] these, long[] those) {
+    return these.length >= those.length && Offsets.behind(these, those).isEmpty();
   }
 }

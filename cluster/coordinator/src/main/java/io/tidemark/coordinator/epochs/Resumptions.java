@@ -170,7 +170,7 @@ public final class Resumptions {
           "unread events of source %s are gone from partitions %s; RESUME WITH (history = 'available') goes on without them"
               .formatted(source.name(), gone));
     }
-    return state.whyStopped(source.id()) == null ? GO_ON : tryReading(source, progress);
+    return state.whyStopped(source.id()) == null ? GO_ON : tryReading(source, progress, found);
   }
 
   /**
@@ -181,7 +181,7 @@ public final class Resumptions {
     boolean compacted = missesDeletes(state.whyStopped(source.id()));
     if (!compacted && Upserts.feed(source) && found.cleanup().compacts()) {
       TrialRead trial = watch.trial(source, progress);
-      if (!trial.isOver()) {
+      if (!trial.isOver(found.ends())) {
         return new Wait();
       }
       compacted = missesDeletes(trial.failure().orElse(null));
@@ -190,7 +190,8 @@ public final class Resumptions {
     SourceGaps gaps =
         new SourceGaps(
             Offsets.gaps(offsets, found.starts()),
-            clock.wallMillis(),
+            // A loss that the trial has not reached is not accepted, so the source stops there.
+            compacted ? clock.wallMillis() : source.gaps().acceptedMillis(),
             compacted
                 ? Offsets.gaps(Offsets.later(offsets, found.starts()), found.ends())
                 : List.of());
@@ -201,9 +202,10 @@ public final class Resumptions {
     return failure != null && failure.contains(NeededDeletes.MAY_BE_GONE);
   }
 
-  private Verdict tryReading(Relation.Source source, SourceProgress progress) {
+  private Verdict tryReading(
+      Relation.Source source, SourceProgress progress, SourceMonitor.Found found) {
     TrialRead trial = watch.trial(source, progress);
-    if (!trial.isOver()) {
+    if (!trial.isOver(found.ends())) {
       return new Wait();
     }
     return trial

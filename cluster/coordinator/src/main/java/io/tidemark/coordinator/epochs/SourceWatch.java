@@ -14,7 +14,6 @@ import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -98,10 +97,9 @@ public final class SourceWatch implements AutoCloseable {
     return finding(source) instanceof SourceMonitor.Found found ? found : null;
   }
 
-  /** Returns a new moment, if there is one, at which the source held nothing past the offsets. */
-  OptionalLong reach(RelationId source, String identity, long[] offsets) {
+  @Nullable LogEnds ends(RelationId source) {
     Watched entry = watched.get(source);
-    return entry == null ? OptionalLong.empty() : entry.ends.reach(identity, offsets);
+    return entry == null ? null : entry.ends;
   }
 
   /** Returns the source's trial, and begins one if none is under way. */

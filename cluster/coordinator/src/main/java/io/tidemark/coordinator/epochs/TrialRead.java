@@ -5,30 +5,39 @@ import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.Batch;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Finds out whether a stopped source could go on, by opening a reader as a worker would. */
 final class TrialRead implements SourceReader.Sink, AutoCloseable {
   private final SourceReader reader;
+  private final long[] starts;
 
   TrialRead(Connectors connectors, Relation.Source source, SourceProgress progress) {
     reader = connectors.reader(source, new BitSet());
-    long[] starts = source.gaps().past(progress.offsets());
+    starts = source.gaps().past(progress.offsets());
     reader.needs(EpochPlanner.neededDeletes(source, progress, starts));
-    int[] marks = Arrays.equals(starts, progress.offsets()) ? progress.marks() : new int[0];
+    int[] marks = EpochPlanner.marksAt(progress, starts);
     for (int partition = 0; partition < starts.length; partition++) {
       reader.seek(progress.identity(), partition, starts[partition]);
       reader.expect(partition, partition < marks.length ? marks[partition] : SourceReader.NO_MARK);
+      reader.limit(partition, starts[partition] + 1);
     }
   }
 
-  /** Reads a little more, and returns whether it has failed or every partition has answered. */
-  boolean isOver() {
+  /**
+   * Reads a little more, and returns whether it has failed or waits, or has passed the next record
+   * of each partition that has one before these ends.
+   */
+  boolean isOver(long[] ends) {
     boolean answered = reader.backlog().oldestMillis() != SourceReader.Backlog.UNKNOWN;
-    var _ = reader.poll(1, SourceReader.UNLIMITED, this);
-    return answered || failure().isPresent();
+    var _ = reader.poll(starts.length, SourceReader.UNLIMITED, this);
+    return failure().isPresent()
+        || reader.obstacle().isPresent()
+        || (answered
+            && IntStream.range(0, Math.min(starts.length, ends.length))
+                .allMatch(p -> reader.position(p) >= Math.min(ends[p], starts[p] + 1)));
   }
 
   Optional<String> failure() {

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class BackfillStartsTest {
   private static final List<Column> COLUMNS = List.of(new Column("n", SqlType.BIGINT));
   private static final RelationId NEW = new RelationId(0);
-  private static final Cleanup COMPACT = new Cleanup(false, true, true);
+  private static final Cleanup COMPACT = new Cleanup(false, true, true, 0);
 
   private final Map<RelationId, SourceProgress> progress = new HashMap<>();
   private Catalog catalog = Catalog.EMPTY;
@@ -115,7 +115,8 @@ class BackfillStartsTest {
     RelationId id = next();
     catalog = catalog.adding(new Relation.Source(NEW, name, COLUMNS, key, options, false));
     long[] origins = {origin};
-    progress.put(id, new SourceProgress(log.identity(), origins, log.ends(), new int[0], 0, 0));
+    progress.put(
+        id, new SourceProgress(log.identity(), origins, log.ends(), new int[0], 0, 0, 0, 0));
     return id;
   }
 

@@ -126,7 +126,10 @@ final class ClusterCommand {
                 where.dir + " holds a cluster; --create and --restore need a new folder");
           }
           cluster = updated(folder.description());
-          folder.describe(cluster);
+          // Nodes can start on a full disk, where this file could not be written.
+          if (!cluster.equals(folder.description())) {
+            folder.describe(cluster);
+          }
         } else if (hosts.areGiven() && !hosts.create) {
           if (restore != null) {
             throw new CommandFailure("--restore needs --create");

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Resizes or restarts a folder's nodes while their cluster goes on serving. */
@@ -43,14 +44,28 @@ public final class RollingChanges {
    * recorded last, so a command that was interrupted goes on when it is run again. The first node
    * then finds in its options that an old copy of its disk does not know all of the cluster.
    */
-  private void finishGrowth(ClusterDescription cluster) throws IOException {
+  private void finishGrowth(ClusterDescription cluster) throws IOException, InterruptedException {
     ClusterLayout grown = cluster.layout().grownTo(cluster.nodes(), cluster.basePort());
     if (!grown.equals(cluster.layout())) {
       if (grown.coordinators().size() > 1 && coordinatorCount() == 1) {
+        // An interrupted command may have left them starting.
+        await("the new nodes have not joined", () -> unheard(cluster.layout()));
         call(NodeVerb.SET_COORDINATORS, 0, ClusterLayout.COORDINATORS);
       }
       folder.describe(cluster.withLayout(grown));
     }
+  }
+
+  private String unheard(ClusterLayout layout) {
+    return IntStream.range(0, ClusterLayout.COORDINATORS)
+        .mapToObj(layout::name)
+        .map(node ->
+            obstacle(
+                "SELECT '%s does not run' WHERE NOT EXISTS (SELECT 1 FROM tidemark.nodes WHERE name = '%<s' AND state <> 'down')"
+                    .formatted(node)))
+        .filter(obstacle -> !obstacle.isEmpty())
+        .findFirst()
+        .orElse("");
   }
 
   private int coordinatorCount() {
@@ -90,23 +105,30 @@ public final class RollingChanges {
   }
 
   private void awaitAllUp() throws InterruptedException {
+    await(
+        "the restart has stopped, since not all nodes are up",
+        () ->
+            obstacle(
+                "SELECT name || ' is ' || state FROM tidemark.nodes WHERE state NOT IN ('up', 'drained')"));
+  }
+
+  private void await(String failure, Supplier<String> check) throws InterruptedException {
     long start = System.nanoTime();
-    for (String obstacle = obstacle(); !obstacle.isEmpty(); obstacle = obstacle()) {
+    for (String obstacle = check.get(); !obstacle.isEmpty(); obstacle = check.get()) {
       if (System.nanoTime() - start > timeout.toNanos()) {
         throw new CommandFailure(
-            "the restart has stopped, since not all nodes are up after %d s: %s"
-                .formatted(timeout.toSeconds(), obstacle));
+            "%s after %d s: %s".formatted(failure, timeout.toSeconds(), obstacle));
       }
       Thread.sleep(200);
     }
   }
 
-  private String obstacle() {
+  /** Returns a query's first value, or an empty string if it has no row. */
+  private String obstacle(String query) {
     try (Connection connection = connect(timeout);
         Statement statement = connection.createStatement();
-        ResultSet rows =
-            statement.executeQuery(
-                "SELECT name || ' is ' || state FROM tidemark.nodes WHERE state NOT IN ('up', 'drained')")) {
+        ResultSet rows = statement.executeQuery(query)) {
+
       return rows.next() ? rows.getString(1) : "";
     } catch (SQLException e) {
       return LocalSql.obstacle(e);

@@ -3,6 +3,7 @@ package io.tidemark.worker.sources;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.NeededDeletes;
 import io.tidemark.plan.Relation;
@@ -29,6 +30,7 @@ final class SourcePosition implements AutoCloseable {
   private WantedColumns columns = new WantedColumns(new BitSet());
   private NeededDeletes deletes = NeededDeletes.NONE;
   private long[] wholeBefore = {};
+  private Places expected = new Places(new long[0], new int[0]);
   private @Nullable SourceReader reader;
   private boolean announces;
 
@@ -118,6 +120,14 @@ final class SourcePosition implements AutoCloseable {
     }
   }
 
+  /** See {@link SourceReader#expectBefore}. */
+  synchronized void expectBefore(Places places) {
+    expected = places;
+    if (reader != null) {
+      reader.expectBefore(places);
+    }
+  }
+
   /** Returns whether it has failed for want of the events that it was told to need. */
   synchronized boolean lacksEvents() {
     String failure = failure();
@@ -189,6 +199,7 @@ final class SourcePosition implements AutoCloseable {
     if (reader == null) {
       SourceReader opened = connectors.reader(source, columns);
       opened.needsAllBefore(wholeBefore);
+      opened.expectBefore(expected);
       positions.forEach((partition, position) -> seek(opened, partition, position));
       announces = opened.onArrival(onArrival);
       reader = opened;

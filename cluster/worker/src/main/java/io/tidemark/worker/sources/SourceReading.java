@@ -3,6 +3,7 @@ package io.tidemark.worker.sources;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.Catalog;
@@ -132,6 +133,7 @@ final class SourceReading implements AutoCloseable {
           replays.computeIfAbsent(
               replay.view(), _ -> new SourcePosition(connectors, source, onArrival));
       cursor.needsAllBefore(replay.wholeBefore());
+      cursor.expectBefore(new Places(feed.starts(), feed.marks()));
       cursor.assign(feed.identity(), columns, partitions, starts, new int[0], false);
     }
     Set<RelationId> views = new HashSet<>();

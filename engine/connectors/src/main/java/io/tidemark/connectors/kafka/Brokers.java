@@ -2,7 +2,9 @@ package io.tidemark.connectors.kafka;
 
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
@@ -39,6 +41,8 @@ final class Brokers implements AutoCloseable {
   /** A broker that has been silent for this long is in trouble. */
   private static final int SILENCE_MILLIS = 1000;
 
+  private static final int DOUBT_MILLIS = 2000;
+
   private static final long MEMORY_PAUSE_NANOS = 1_000_000;
 
   /** What is awaited from one broker, and when its last byte came or was due. */
@@ -56,6 +60,11 @@ final class Brokers implements AutoCloseable {
   private final NetworkClient client;
   private final ReceiveBuffers buffers = FetchBudget.OF_PROCESS.receiveBuffers;
   private final Map<Node, Awaited> awaited = new HashMap<>();
+
+  /** Since when each broker has been refusing requests. */
+  private final Map<Node, Long> doubtedMillis = new HashMap<>();
+
+  private final Set<Node> distrusted = new HashSet<>();
   private boolean lacksMemory;
   private int oversizedBytes;
 
@@ -175,6 +184,8 @@ final class Brokers implements AutoCloseable {
    * handlers of responses. Those may not keep a response's bytes.
    */
   void poll(long nanos) {
+    distrusted.forEach(this::hangUp);
+    distrusted.clear();
     if (lacksMemory) {
       // A connection that waits for memory stays readable, so the selector would not sleep.
       LockSupport.parkNanos(MEMORY_PAUSE_NANOS);
@@ -192,6 +203,17 @@ final class Brokers implements AutoCloseable {
   /** Ends the current or the next wait in {@link #poll}. Safe from any thread. */
   void wakeUp() {
     selector.wakeup();
+  }
+
+  /**
+   * Notes that a broker has refused to serve what it is said to lead. If that goes on it is
+   * connected to anew, since another broker may have been given the address that its name had.
+   */
+  void doubt(Node broker) {
+    if (nowMillis() - doubtedMillis.computeIfAbsent(broker, _ -> nowMillis()) > DOUBT_MILLIS) {
+      doubtedMillis.remove(broker);
+      distrusted.add(broker);
+    }
   }
 
   /** Gives up the request that the broker has, and its connection. */

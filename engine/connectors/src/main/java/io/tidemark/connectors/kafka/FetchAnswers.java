@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 
 /** Checks what a fetch brought for each partition, and adds it to that partition's buffer. */
@@ -37,6 +39,7 @@ final class FetchAnswers {
   private final Map<Integer, Integer> damagedFetches = new HashMap<>();
   private final Map<Integer, Integer> outdatedFetches = new HashMap<>();
   private volatile long[] wholeBefore = {};
+  private volatile Places expected = new Places(new long[0], new int[0]);
   private long served;
 
   FetchAnswers(TopicLink link, Partitions partitions, FetchBudget budget, Tombstones tombstones) {
@@ -48,6 +51,10 @@ final class FetchAnswers {
 
   void needsAllBefore(long[] offsets) {
     wholeBefore = offsets;
+  }
+
+  void expectBefore(Places places) {
+    expected = places;
   }
 
   Next take(Layout layout, Node leader, long askedMillis, Asked asked, PartitionData data)
@@ -71,7 +78,7 @@ final class FetchAnswers {
       return diverged(asked, data.divergingEpoch().endOffset());
     }
     try {
-      return append(leader, askedMillis, asked, data);
+      return append(askedMillis, asked, data);
     } catch (KafkaException e) {
       if (damagedFetches.merge(partition.index, 1, Integer::sum) >= MAX_DAMAGED_FETCHES) {
         throw new UnreadableLog("a batch from offset " + asked.offset() + " on is damaged", e);
@@ -98,9 +105,7 @@ final class FetchAnswers {
    */
   private Next diverged(Asked asked, long endOffset) throws UnreadableLog {
     if (endOffset < asked.offset()) {
-      throw new UnreadableLog(
-          "the log was truncated to offset %d after it had been read up to %d"
-              .formatted(endOffset, asked.offset()));
+      throw UnreadableLog.truncated(endOffset, asked.offset());
     }
     synchronized (partitions) {
       asked.partition().hideLastEpoch();
@@ -108,8 +113,7 @@ final class FetchAnswers {
     return Next.GO_ON;
   }
 
-  private Next append(Node leader, long askedMillis, Asked asked, PartitionData data)
-      throws UnreadableLog {
+  private Next append(long askedMillis, Asked asked, PartitionData data) throws UnreadableLog {
     PartitionBuffer partition = asked.partition();
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
     Integer batchBytes = records.firstBatchSize();
@@ -120,8 +124,9 @@ final class FetchAnswers {
     try {
       FetchedBatches fetched = FetchedBatches.of(data, granted);
       requireWhole(asked, fetched);
+      requireSameLog(partition.index, fetched);
       boolean first = tombstones.isFirst(asked);
-      if (!tombstones.allow(leader, asked, fetched)) {
+      if (!tombstones.allow(asked, fetched)) {
         return Next.GO_ON;
       }
       synchronized (partitions) {
@@ -140,6 +145,20 @@ final class FetchAnswers {
     } finally {
       if (granted > 0) {
         budget.fetched.giveBack(granted);
+      }
+    }
+  }
+
+  /** Records that have taken the place of lost ones were written under a later leader. */
+  private void requireSameLog(int index, FetchedBatches fetched) throws UnreadableLog {
+    Places places = expected;
+    if (index >= places.marks().length || places.marks()[index] == SourceReader.NO_MARK) {
+      return;
+    }
+    for (RecordBatch batch : fetched.all()) {
+      if (batch.baseOffset() < places.offsets()[index]
+          && batch.partitionLeaderEpoch() > places.marks()[index]) {
+        throw UnreadableLog.truncated(batch.baseOffset(), places.offsets()[index]);
       }
     }
   }

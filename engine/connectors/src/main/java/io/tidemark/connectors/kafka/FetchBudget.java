@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ final class FetchBudget {
   private final SequencedSet<OpenBatch> resting = new LinkedHashSet<>();
 
   private int readers;
+  private final AtomicLong refusals = new AtomicLong();
 
   FetchBudget(long bytes) {
     this.bytes = bytes;
@@ -76,6 +78,15 @@ final class FetchBudget {
     synchronized void giveBack(long count) {
       taken -= count;
     }
+  }
+
+  /** Tells all readers that one of them has found no room for what it fetched. */
+  void noteRefusal() {
+    refusals.incrementAndGet();
+  }
+
+  long refusals() {
+    return refusals.get();
   }
 
   synchronized void countReaders(int change) {

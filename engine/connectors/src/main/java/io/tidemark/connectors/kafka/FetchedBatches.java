@@ -24,10 +24,14 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
  *
  * @param committed the batches that hold events, without markers and aborted transactions
  * @param all the whole batches of any kind
+ * @param aborted the transactions that the broker has listed for them
  * @param heapBytes the memory that the committed batches keep
  */
 record FetchedBatches(
-    List<DefaultRecordBatch> committed, List<DefaultRecordBatch> all, long heapBytes) {
+    List<DefaultRecordBatch> committed,
+    List<DefaultRecordBatch> all,
+    List<AbortedTransaction> aborted,
+    long heapBytes) {
   /** The objects that stand for a batch, which may be larger than its bytes. */
   private static final int BYTES_PER_BATCH = 128;
 
@@ -50,7 +54,9 @@ record FetchedBatches(
 
     Queue<AbortedTransaction> upcoming =
         new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
-    upcoming.addAll(Objects.requireNonNullElse(data.abortedTransactions(), List.of()));
+    List<AbortedTransaction> aborted =
+        Objects.requireNonNullElse(data.abortedTransactions(), List.of());
+    upcoming.addAll(aborted);
     Set<Long> abortingProducers = new HashSet<>();
     List<DefaultRecordBatch> committed = new ArrayList<>();
     List<DefaultRecordBatch> all = new ArrayList<>();
@@ -72,7 +78,7 @@ record FetchedBatches(
       }
       all.add(batch);
     }
-    return new FetchedBatches(committed, all, committed.isEmpty() ? 0 : heapBytes);
+    return new FetchedBatches(committed, all, aborted, committed.isEmpty() ? 0 : heapBytes);
   }
 
   /** Returns whether compaction has removed a record at or after the offset. */

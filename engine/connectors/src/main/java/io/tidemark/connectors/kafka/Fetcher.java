@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.FetchAnswers.Asked;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
@@ -107,6 +108,7 @@ final class Fetcher {
   private final long startedNanos;
   private long secondOpinionNanos;
   private long retryNanos;
+  private long seenRefusals;
   private volatile long aimNanos;
 
   /** When the next step is due, unless something happens before. */
@@ -116,6 +118,9 @@ final class Fetcher {
   private boolean arrived;
 
   private OptionalLong otherIdSinceNanos = OptionalLong.empty();
+
+  /** How many brokers in a row have been asked since the topic has had another id. */
+  private int otherIdAnswers;
 
   Fetcher(TopicLink link, Partitions partitions, FetchBudget budget, Clock clock) {
     this.link = link;
@@ -139,6 +144,11 @@ final class Fetcher {
     answers.needsAllBefore(offsets);
   }
 
+  /** See {@link SourceReader#expectBefore}. Safe from any thread. */
+  void expectBefore(Places places) {
+    answers.expectBefore(places);
+  }
+
   /** Has a fetch go out at this instant, whatever the pace. Safe from any thread. */
   void aimAt(long nanos) {
     aimNanos = nanos;
@@ -148,6 +158,10 @@ final class Fetcher {
   void step() {
     long nowNanos = clock.nanos();
     wakeNanos = nowNanos + LONGEST_SLEEP_NANOS;
+    if (budget.refusals() != seenRefusals) {
+      seenRefusals = budget.refusals();
+      parkHeldBack();
+    }
     Layout layout = link.layout();
     if (layout == null) {
       noteTrouble(nowNanos - startedNanos > FIRST_CONTACT_NANOS ? link.problem() : null);
@@ -200,13 +214,17 @@ final class Fetcher {
     }
     if (otherIdSinceNanos.isEmpty()) {
       otherIdSinceNanos = OptionalLong.of(clock.nanos());
-    } else if (!link.refreshing()
-        && clock.nanos() - otherIdSinceNanos.getAsLong() > RECREATION_DOUBT_NANOS) {
-      partitions.fail(new UnreadableLog("it was deleted and created again"));
+      otherIdAnswers = 0;
     }
+    // One broker that is cut off may still tell of the topic's predecessor, so all must agree.
     if (!link.refreshing()) {
-      link.refresh();
+      if (++otherIdAnswers > link.contacts()
+          && clock.nanos() - otherIdSinceNanos.getAsLong() > RECREATION_DOUBT_NANOS) {
+        partitions.fail(new UnreadableLog("it was deleted and created again"));
+      }
+      link.refreshElsewhere();
     }
+
     return false;
   }
 
@@ -228,6 +246,8 @@ final class Fetcher {
         wakeAt(line.pausedUntilNanos);
       } else if (clock.nanos() - pacedNanos(line) < 0 && areCaughtUp(led)) {
         wakeAt(pacedNanos(line));
+      } else if (tombstones.wantsSetting() && link.brokers().ready(leader)) {
+        tombstones.ask(leader);
       } else if (link.brokers().ready(leader)) {
         send(layout, leader, line, led, byLeader.size());
       } else {
@@ -260,7 +280,7 @@ final class Fetcher {
         Node leader = layout.leaders().get(partition.index);
         if (leader == null) {
           partitions.trouble(partition, "partition " + partition.index + " has no leader");
-          link.refresh();
+          link.refreshElsewhere();
         } else {
           byLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(partition);
         }
@@ -364,6 +384,19 @@ final class Fetcher {
     return held <= room;
   }
 
+  /** What is held back may be waiting for the very reader that has just found no room. */
+  private void parkHeldBack() {
+    synchronized (partitions) {
+      for (PartitionBuffer partition : partitions.all()) {
+        if (!partition.busy
+            && partition.heldBytes() > 0
+            && partition.isHeldBack(partitions.horizonMillis())) {
+          partition.park();
+        }
+      }
+    }
+  }
+
   private void onAnswer(Line line, Fetch fetch, ClientResponse response) {
     line.inFlight = false;
     if (response.versionMismatch() != null) {
@@ -401,8 +434,12 @@ final class Fetcher {
     try {
       switch (answers.take(fetch.layout(), fetch.leader(), fetch.wallMillis(), asked, data)) {
         case GO_ON -> {}
-        case RETRY -> retryLater(line);
+        case RETRY -> {
+          link.brokers().doubt(fetch.leader());
+          retryLater(line);
+        }
         case MAKE_ROOM -> {
+          budget.noteRefusal();
           synchronized (partitions) {
             var _ = makeRoom(0);
           }
@@ -424,7 +461,7 @@ final class Fetcher {
   }
 
   private void retryLater(Line line) {
-    link.refresh();
+    link.refreshElsewhere();
     line.pausedUntilNanos = clock.nanos() + ERROR_PAUSE_NANOS;
   }
 }

@@ -6,8 +6,10 @@ import io.tidemark.connectors.kafka.TopicLink.Layout;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.IsolationLevel;
@@ -140,13 +142,22 @@ final class KafkaMonitor implements SourceMonitor {
           clock.nanos(),
           new Unreachable("a partition of topic \"" + link.topic() + "\" has no leader"));
     }
-    long[] starts = new long[layout.partitions()];
-    long[] ends = new long[layout.partitions()];
+    Places starts = places(layout);
+    Places ends = places(layout);
+    Places written = places(layout);
     Round started =
         new Round(
             layout,
             clock.nanos(),
-            new Found(layout.identity(), starts, ends, clock.wallMillis()).with(Cleanup.UNKNOWN));
+            new Found(
+                layout.identity(),
+                starts.offsets(),
+                ends.offsets(),
+                written.offsets(),
+                /* mayShrink= */ true,
+                clock.wallMillis(),
+                Cleanup.UNKNOWN,
+                null));
     for (Node broker : layout.replicas()) {
       started.unsent.add(new Question(broker, link.question(), answer -> confirm(broker, answer)));
       if (layout.leaders().containsValue(broker)) {
@@ -164,12 +175,23 @@ final class KafkaMonitor implements SourceMonitor {
                 ListOffsetsRequest.LATEST_TIMESTAMP,
                 ends,
                 IsolationLevel.READ_COMMITTED));
+        started.unsent.add(
+            offsets(
+                layout,
+                broker,
+                ListOffsetsRequest.LATEST_TIMESTAMP,
+                written,
+                IsolationLevel.READ_UNCOMMITTED));
       }
     }
     started.unsent.add(cleanup(started));
     askWhereToBegin(started);
     started.unsent.forEach(question -> started.awaited.add(question.broker()));
     return started;
+  }
+
+  private static Places places(Layout layout) {
+    return new Places(new long[layout.partitions()], new int[layout.partitions()]);
   }
 
   /** A broker that lags behind the others knows of no later leader, which is all that is asked. */
@@ -190,7 +212,7 @@ final class KafkaMonitor implements SourceMonitor {
       asking.finding = found.beginningAt(before.chosen());
       return;
     }
-    long[] chosen = new long[found.ends().length];
+    Places chosen = places(asking.layout);
     asking.finding = found.beginningAt(chosen);
     // What is committed ends at the first open transaction, however much has been written since.
     IsolationLevel all = IsolationLevel.READ_UNCOMMITTED;
@@ -208,20 +230,25 @@ final class KafkaMonitor implements SourceMonitor {
     Node broker = asking.layout.leaders().values().iterator().next();
     return new Question(
         broker,
-        link.settingQuestion(TopicConfig.CLEANUP_POLICY_CONFIG),
+        link.settingQuestion(
+            TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.DELETE_RETENTION_MS_CONFIG),
         response -> {
           if (!(response.responseBody() instanceof DescribeConfigsResponse answer)) {
             return link.brokers().trouble(broker);
           }
           for (var topic : answer.data().results()) {
-            if (!topic.configs().isEmpty() && asking.finding instanceof Found found) {
-              String policy = topic.configs().getFirst().value();
+            Map<String, String> settings = new HashMap<>();
+            topic.configs().forEach(setting -> settings.put(setting.name(), setting.value()));
+            String policy = settings.get(TopicConfig.CLEANUP_POLICY_CONFIG);
+            if (policy != null && asking.finding instanceof Found found) {
               asking.finding =
                   found.with(
                       new Cleanup(
                           policy.contains(TopicConfig.CLEANUP_POLICY_DELETE),
                           policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT),
-                          true));
+                          true,
+                          Long.parseLong(
+                              settings.getOrDefault(TopicConfig.DELETE_RETENTION_MS_CONFIG, "0"))));
             }
           }
           return null;
@@ -229,7 +256,7 @@ final class KafkaMonitor implements SourceMonitor {
   }
 
   private Question offsets(
-      Layout layout, Node leader, long which, long[] answers, IsolationLevel seen) {
+      Layout layout, Node leader, long which, Places answers, IsolationLevel seen) {
     ListOffsetsTopic topic = new ListOffsetsTopic().setName(link.topic());
     layout
         .leaders()
@@ -250,7 +277,7 @@ final class KafkaMonitor implements SourceMonitor {
         response -> readOffsets(leader, response, answers));
   }
 
-  private @Nullable String readOffsets(Node leader, ClientResponse response, long[] answers) {
+  private @Nullable String readOffsets(Node leader, ClientResponse response, Places answers) {
     if (!(response.responseBody() instanceof ListOffsetsResponse offsets)) {
       return link.brokers().trouble(leader);
     }
@@ -258,10 +285,12 @@ final class KafkaMonitor implements SourceMonitor {
       for (var partition : topic.partitions()) {
         Errors error = Errors.forCode(partition.errorCode());
         if (error != Errors.NONE) {
+          link.brokers().doubt(leader);
           return "partition " + partition.partitionIndex() + ": " + error.message();
         }
         if (partition.offset() != ListOffsetsResponse.UNKNOWN_OFFSET) {
-          answers[partition.partitionIndex()] = partition.offset();
+          answers.offsets()[partition.partitionIndex()] = partition.offset();
+          answers.marks()[partition.partitionIndex()] = partition.leaderEpoch();
         }
       }
     }

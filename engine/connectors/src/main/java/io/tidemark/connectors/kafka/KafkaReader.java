@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.plan.NeededDeletes;
@@ -69,6 +70,11 @@ final class KafkaReader implements SourceReader {
   @Override
   public void needsAllBefore(long[] offsets) {
     fetcher.needsAllBefore(offsets);
+  }
+
+  @Override
+  public void expectBefore(Places places) {
+    fetcher.expectBefore(places);
   }
 
   @Override

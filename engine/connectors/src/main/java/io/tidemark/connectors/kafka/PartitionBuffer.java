@@ -58,6 +58,7 @@ final class PartitionBuffer {
   private final Object lock;
   private final FetchBudget budget;
   private final Deque<Held> batches = new ArrayDeque<>();
+  private final TakenTransactions transactions = new TakenTransactions();
   private long heldBytes;
   private @Nullable OpenBatch resting;
 
@@ -160,6 +161,7 @@ final class PartitionBuffer {
   /** Takes batches whose bytes the budget has granted, and which may be the first ever read. */
   void append(FetchedBatches fetched, long lastStableOffset, long askedMillis, boolean first)
       throws UnreadableLog {
+    transactions.follow(fetched);
     if (!fetched.all().isEmpty()) {
       if (fetched.all().getFirst().partitionLeaderEpoch() < leastNextEpoch) {
         throw new UnreadableLog(
@@ -178,7 +180,9 @@ final class PartitionBuffer {
       batches.add(new Held(batch, --left == 0 ? fetched.heapBytes() : 0));
     }
     heldBytes += fetched.heapBytes();
-    stableEnd = Math.max(stableEnd, lastStableOffset);
+    // It falls if an unread tail is lost. Kept higher, it would stand for a backlog that never
+    // ends.
+    stableEnd = lastStableOffset < 0 ? stableEnd : lastStableOffset;
     deletesKnownMillis = first || isCaughtUp() ? askedMillis : deletesKnownMillis;
   }
 
@@ -224,6 +228,7 @@ final class PartitionBuffer {
     free(heldBytes);
     batches.clear();
     deletesKnownMillis = fetchOffset == position ? deletesKnownMillis : 0;
+    transactions.rewind(position);
     fetchOffset = position;
     fetchedEpoch = deliveredEpoch;
     undecided = false;

@@ -19,13 +19,15 @@ import org.apache.kafka.common.requests.DescribeConfigsResponse;
 final class Tombstones {
   private static final long SETTING_LASTS_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** Assumed if the login may not describe the topic's settings. */
-  private static final long HIDDEN_RETENTION_MILLIS = 60_000;
-
   private final TopicLink link;
   private final Clock clock;
   private volatile NeededDeletes needed = NeededDeletes.NONE;
+
+  /** It is taken to be 0 if the login may not see it. */
   private long retentionMillis;
+
+  private boolean known;
+  private boolean wanted;
   private boolean hidden;
   private long outdatedNanos;
   private boolean asking;
@@ -46,41 +48,48 @@ final class Tombstones {
     return needed.beginsAt(asked.partition().index, asked.offset());
   }
 
+  /** Returns whether the topic's setting is to be asked for before the next fetch. */
+  boolean wantsSetting() {
+    return wanted && !asking;
+  }
+
   /**
-   * Returns whether the batches may be read. If not, the topic's setting is being asked for, and
-   * they have to be fetched again.
+   * Returns whether the batches may be read. If not, the topic's setting is not known yet, and they
+   * have to be fetched again.
    */
-  boolean allow(Node leader, FetchAnswers.Asked asked, FetchedBatches fetched)
-      throws UnreadableLog {
+  boolean allow(FetchAnswers.Asked asked, FetchedBatches fetched) throws UnreadableLog {
     NeededDeletes deletes = needed;
-    long trailingMillis =
-        clock.wallMillis() - Math.max(deletes.sinceMillis(), asked.deletesKnownMillis());
+    long sinceMillis = Math.max(deletes.sinceMillis(), asked.deletesKnownMillis());
+
     if (deletes.sinceMillis() == NeededDeletes.NONE.sinceMillis()
         || isFirst(asked)
         || !fetched.hasGapFrom(deletes.firstNeeded(asked.partition().index, asked.offset()))) {
       return true;
     }
-    if (clock.nanos() - outdatedNanos >= 0) {
-      ask(leader);
+    wanted = clock.nanos() - outdatedNanos >= 0;
+    if (!known) {
       return false;
     }
-    if (trailingMillis < retentionMillis) {
+    boolean trails = clock.wallMillis() - sinceMillis >= retentionMillis;
+    if (!trails && sinceMillis > deletes.goneBeforeMillis()) {
       return true;
     }
+
     throw new UnreadableLog(
-        "compaction has removed records after offset %d, and %s: reading trails by more than %s"
+        "compaction has removed records after offset %d, and %s: %s"
             .formatted(
                 asked.offset(),
                 NeededDeletes.MAY_BE_GONE,
                 hidden
-                    ? "a minute, and the login lacks the right DESCRIBE_CONFIGS to see delete.retention.ms"
-                    : "the topic's delete.retention.ms of " + retentionMillis));
+                    ? "the login lacks the right DESCRIBE_CONFIGS to see delete.retention.ms"
+                    : trails
+                        ? "reading trails by more than the topic's delete.retention.ms of "
+                            + retentionMillis
+                        : "reading trailed by more than the topic's delete.retention.ms before that was raised"));
   }
 
-  private void ask(Node broker) {
-    if (asking || !link.brokers().ready(broker)) {
-      return;
-    }
+  /** Asks a broker that is ready. */
+  void ask(Node broker) {
     asking = true;
     link.brokers()
         .send(broker, link.settingQuestion(TopicConfig.DELETE_RETENTION_MS_CONFIG), this::onAnswer);
@@ -92,10 +101,9 @@ final class Tombstones {
       for (var result : answer.data().results()) {
         if (!(Errors.forCode(result.errorCode()).exception() instanceof RetriableException)) {
           hidden = result.configs().isEmpty();
-          retentionMillis =
-              hidden
-                  ? HIDDEN_RETENTION_MILLIS
-                  : Long.parseLong(result.configs().getFirst().value());
+          retentionMillis = hidden ? 0 : Long.parseLong(result.configs().getFirst().value());
+          known = true;
+          wanted = false;
           outdatedNanos = clock.nanos() + SETTING_LASTS_NANOS;
         }
       }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Connections to a topic's brokers, and the latest word on who leads its partitions. */
 final class TopicLink implements AutoCloseable {
-  static final String OUTDATED = "a broker names older leaders than before";
+  static final String OUTDATED = "a broker names older leaders, or fewer partitions, than before";
 
   /** How soon to look again at a connection that is not ready. */
   static final long RETRY_NANOS = Duration.ofMillis(20).toNanos();
@@ -51,9 +51,10 @@ final class TopicLink implements AutoCloseable {
 
     boolean isOlderThan(Layout other) {
       return id.equals(other.id)
-          && leaderEpochs.entrySet().stream()
-              .anyMatch(
-                  epoch -> epoch.getValue() < other.leaderEpochs.getOrDefault(epoch.getKey(), 0));
+          && (partitions < other.partitions
+              || leaderEpochs.entrySet().stream()
+                  .anyMatch(epoch ->
+                      epoch.getValue() < other.leaderEpochs.getOrDefault(epoch.getKey(), 0)));
     }
   }
 
@@ -82,13 +83,13 @@ final class TopicLink implements AutoCloseable {
     return source.topic();
   }
 
-  /** Returns the request for one of the topic's settings. */
-  DescribeConfigsRequest.Builder settingQuestion(String name) {
+  /** Returns the request for some of the topic's settings. */
+  DescribeConfigsRequest.Builder settingQuestion(String... names) {
     DescribeConfigsResource topic =
         new DescribeConfigsResource()
             .setResourceType(ConfigResource.Type.TOPIC.id())
             .setResourceName(topic())
-            .setConfigurationKeys(List.of(name));
+            .setConfigurationKeys(List.of(names));
     return new DescribeConfigsRequest.Builder(
         new DescribeConfigsRequestData().setResources(List.of(topic)));
   }
@@ -118,6 +119,11 @@ final class TopicLink implements AutoCloseable {
       contactIndex = (contactIndex + 1) % contacts.size();
       refresh();
     }
+  }
+
+  /** Returns how many addresses {@link #refreshElsewhere} goes round. */
+  int contacts() {
+    return contacts.size();
   }
 
   boolean refreshing() {

@@ -10,6 +10,12 @@ final class UnreadableLog extends Exception {
     super(reason, cause);
   }
 
+  static UnreadableLog truncated(long toOffset, long readOffset) {
+    return new UnreadableLog(
+        "the log was truncated to offset %d after it had been read up to %d"
+            .formatted(toOffset, readOffset));
+  }
+
   UnreadableLog inPartition(int partition) {
     return new UnreadableLog("in partition " + partition + ", " + getMessage(), this);
   }

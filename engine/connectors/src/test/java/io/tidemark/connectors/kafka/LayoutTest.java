@@ -19,6 +19,11 @@ class LayoutTest {
   }
 
   @Test
+  void soDoesAMissingPartition() {
+    assertThat(layout(TOPIC, Map.of(0, 3)).isOlderThan(KNOWN)).isTrue();
+  }
+
+  @Test
   void newPartitionsAndRecreatedTopicsCountTheirLeadersAnew() {
     assertThat(layout(TOPIC, Map.of(0, 3, 1, 5, 2, 0)).isOlderThan(KNOWN)).isFalse();
     assertThat(layout(new Uuid(2, 2), Map.of(0, 0, 1, 0)).isOlderThan(KNOWN)).isFalse();

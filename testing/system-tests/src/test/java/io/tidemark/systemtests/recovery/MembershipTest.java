@@ -7,6 +7,7 @@ import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -77,6 +78,10 @@ class MembershipTest {
       assertThat(
               query(cluster, 0, "SELECT name FROM tidemark.nodes WHERE roles LIKE 'coordinator%'"))
           .hasSize(3);
+      // From now on it writes nothing, and so works on a full disk.
+      FileTime written = Files.getLastModifiedTime(description);
+      cluster.resize(3);
+      assertThat(Files.getLastModifiedTime(description)).isEqualTo(written);
     }
   }
 

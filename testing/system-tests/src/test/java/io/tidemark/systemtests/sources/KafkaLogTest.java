@@ -21,6 +21,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -105,6 +106,47 @@ class KafkaLogTest {
     site.run("ALTER SOURCE paused RESUME WITH (history = 'available')");
     site.await("SELECT k FROM paused_rows", "a,b,filler");
     assertThat(gapsOf("paused")).isEqualTo("0|2|" + endOf("paused"));
+  }
+
+  @Test
+  void soDoesOneInAPartitionThatHadNoRecordBefore() throws Exception {
+    readTwoKeys("grown", 100);
+    site.run("SET max_staleness = '1s'");
+    site.await("SELECT k FROM grown_rows", "a,b");
+    site.run("RESET max_staleness");
+    site.run("ALTER SOURCE grown PAUSE");
+    site.admin
+        .createPartitions(Map.of("grown", NewPartitions.increaseTo(2, List.of(List.of(1)))))
+        .all()
+        .get();
+    TopicPartition added = new TopicPartition("grown", 1);
+    try (var producer = site.producer(Map.of())) {
+      producer.send(new ProducerRecord<>("grown", 1, "a", null)).get();
+      await(
+          () -> {
+            producer.send(new ProducerRecord<>("grown", 1, "filler", "{\"n\": 0}")).get();
+            return keys(added).contains("a");
+          },
+          false);
+    }
+
+    site.run("ALTER SOURCE grown RESUME");
+
+    await(() -> site.source("state", "grown"), "stopped");
+    assertThat(site.source("error", "grown")).contains("partition 1", "delete.retention.ms");
+  }
+
+  @Test
+  void soDoesOneWhoseTopicKeepsDeletesForLongerAgain() throws Exception {
+    readTwoKeys("raised", 100);
+    site.run("ALTER SOURCE raised PAUSE");
+    put("raised", "a", null);
+    compactUntilGone("raised", "a");
+    keepDeletes("raised");
+
+    site.run("ALTER SOURCE raised RESUME");
+
+    await(() -> site.source("state", "raised"), "stopped");
   }
 
   @Test
@@ -387,7 +429,10 @@ class KafkaLogTest {
   }
 
   private static List<String> keys(String topic) {
-    TopicPartition partition = new TopicPartition(topic, 0);
+    return keys(new TopicPartition(topic, 0));
+  }
+
+  private static List<String> keys(TopicPartition partition) {
     List<String> keys = new ArrayList<>();
     try (var consumer = consumer()) {
       consumer.assign(List.of(partition));

@@ -1,0 +1,104 @@
+package io.tidemark.connectors.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.connectors.RealSurroundings;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceOptions;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.Sources;
+import io.tidemark.connectors.TestTopic;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.WantedColumns;
+import io.tidemark.types.Batch;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
+import java.io.IOException;
+import java.util.List;
+import org.apache.kafka.common.Node;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Readers and their connections, on a stand-in for a broker that always has events. */
+class FetchingTest implements SourceReader.Sink {
+  private final RealSurroundings surroundings = new RealSurroundings();
+  private final LoopbackBroker broker;
+  private final Relation.Source relation;
+  private final KafkaSource source;
+
+  FetchingTest() throws IOException {
+    broker = new LoopbackBroker(surroundings.clock(), _ -> "{\"n\": 1}".getBytes(UTF_8));
+    broker.flow(6000);
+    relation =
+        Sources.source(
+            List.of(new Column("n", SqlType.INTEGER)),
+            "format=json topic=t brokers=" + broker.address());
+    source = KafkaSource.of(relation, new SourceOptions(relation.options()));
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    broker.close();
+    surroundings.close();
+  }
+
+  @Test
+  void aReaderThatIsHeldBackGivesItsMemoryToOneThatFindsNone() {
+    FetchBudget forOneBatch = new FetchBudget(2);
+    try (SourceReader held = reader(forOneBatch);
+        SourceReader due = reader(forOneBatch)) {
+      held.limit(0, 0);
+      TestTopic.await(
+          () -> held.poll(1, SourceReader.UNLIMITED, this) == 0 && held.backlog().events() > 0);
+
+      TestTopic.await(() -> due.poll(1, SourceReader.UNLIMITED, this) > 0);
+
+      assertThat(held.position(0)).isZero();
+    }
+  }
+
+  @Test
+  void aBrokerThatKeepsRefusingIsConnectedToAnew() {
+    try (TopicLink link = new TopicLink(source, surroundings)) {
+      Brokers brokers = link.brokers();
+      Node seed = source.seeds().getFirst();
+      TestTopic.await(() -> {
+        brokers.poll(0);
+        return brokers.ready(seed);
+      });
+      brokers.doubt(seed);
+      brokers.poll(0);
+      assertThat(brokers.failed(seed)).isFalse();
+
+      TestTopic.await(() -> {
+        brokers.doubt(seed);
+        brokers.poll(0);
+        return brokers.failed(seed);
+      });
+    }
+  }
+
+  private SourceReader reader(FetchBudget budget) {
+    WantedColumns wanted = new WantedColumns(Sources.allColumns(relation));
+    SourceReader reader =
+        new KafkaReader(
+            new TopicLink(source, surroundings),
+            () -> source.format().decoder(wanted, surroundings.clock()),
+            budget,
+            surroundings);
+    try (SourceMonitor monitor = source.monitor(surroundings)) {
+      TestTopic.await(() -> monitor.latest() instanceof SourceMonitor.Found);
+      reader.seek(((SourceMonitor.Found) monitor.latest()).identity(), 0, 0);
+    }
+    return reader;
+  }
+
+  @Override
+  public void events(Batch events) {}
+
+  @Override
+  public void rejected(int partition, long offset, String reason, byte[] payload) {
+    throw new AssertionError(reason);
+  }
+}

@@ -1,0 +1,71 @@
+package io.tidemark.connectors.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.connectors.SourceReader;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+/** Answers that only a broker in trouble gives. */
+class PartitionBufferTest {
+  private static final long PRODUCER = 7;
+
+  private final PartitionBuffer partition =
+      new PartitionBuffer(this, new FetchBudget(1 << 20), "log", 0, 0);
+
+  @Test
+  void anUnreadTailThatIsLostLeavesNoBacklog() throws UnreadableLog {
+    fetch(MemoryRecords.EMPTY, 100);
+    fetch(MemoryRecords.EMPTY, 0);
+
+    assertThat(partition.oldestMillis()).isEqualTo(SourceReader.UNLIMITED);
+  }
+
+  @Test
+  void aTransactionThatIsListedAsAbortedOnlyAfterItsEventsWereTakenStopsTheReader()
+      throws UnreadableLog {
+    fetch(event(0), 2);
+
+    assertThatThrownBy(() -> fetch(marker(1, ControlRecordType.ABORT), 2, abortedFrom(0)))
+        .hasMessageContaining("offset 0 as committed");
+  }
+
+  @Test
+  void aProducerMayAbortItsNextTransaction() throws UnreadableLog {
+    fetch(event(0), 4);
+    fetch(marker(1, ControlRecordType.COMMIT), 4, abortedFrom(2));
+    fetch(event(2), 4, abortedFrom(2));
+    fetch(marker(3, ControlRecordType.ABORT), 4, abortedFrom(2));
+
+    assertThat(partition.isCaughtUp()).isTrue();
+  }
+
+  private void fetch(MemoryRecords records, long stableEnd, AbortedTransaction... aborted)
+      throws UnreadableLog {
+    PartitionData data =
+        new PartitionData().setRecords(records).setAbortedTransactions(List.of(aborted));
+    partition.append(FetchedBatches.of(data, 0), stableEnd, 0, false);
+  }
+
+  private static MemoryRecords event(long offset) {
+    return MemoryRecords.withTransactionalRecords(
+        offset, Compression.NONE, PRODUCER, (short) 0, 0, 0, new SimpleRecord(new byte[1]));
+  }
+
+  private static MemoryRecords marker(long offset, ControlRecordType type) {
+    return MemoryRecords.withEndTransactionMarker(
+        offset, 0, 0, PRODUCER, (short) 0, new EndTransactionMarker(type, 0));
+  }
+
+  private static AbortedTransaction abortedFrom(long offset) {
+    return new AbortedTransaction().setProducerId(PRODUCER).setFirstOffset(offset);
+  }
+}

@@ -1,0 +1,14 @@
+# H2: sources stalled while they showed `running`
+
+**Found by.** The review of release 0.2.0, by a model that read the code and tried what it found.
+
+**How it showed.** Under a consumer quota a compacted topic was never read. With 48 sources in a backlog, none moved.
+
+**Cause.** A fetch with a gap was dropped until the topic's setting was known, and the throttled connection was never free to ask for it.
+Readers that waited for the horizon kept the memory that the earliest one needed.
+
+**Fix.** The setting is asked for in place of the next fetch, and stays usable while it is refreshed. A reader that finds no room makes all
+others give up what they hold back.
+
+**Test.** `FetchingTest.aReaderThatIsHeldBackGivesItsMemoryToOneThatFindsNone`. The quota was checked with its reproduction only.
+ The large Avro record of this row has its own page.

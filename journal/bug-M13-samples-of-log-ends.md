@@ -1,0 +1,11 @@
+# M13: unread sources filled the leader's heap
+
+**Found by.** A tester of the connectors.
+
+**How it showed.** 40,000 partitions in sources that were not being read killed the leader.
+
+**Cause.** It kept 512 samples of every partition's end.
+
+**Fix.** The samples of a source are bounded by their offsets, and hold nothing else.
+
+**Test.** `LogEndsTest.aSourceOfManyPartitionsThatIsNotReadKeepsFewSamples`.
