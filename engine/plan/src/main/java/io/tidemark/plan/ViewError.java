@@ -3,6 +3,7 @@ package io.tidemark.plan;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -114,14 +115,15 @@ public record ViewError(
 
   /**
    * Returns an epoch's errors that fail all reads, after one for each view that its catalog has
-   * suspended.
+   * suspended. Those that last for good come first, since the others may only follow from them.
    */
   public static List<ViewError> withSuspensions(List<ViewError> errors, Catalog catalog) {
     return Stream.concat(
             catalog.suspended().entrySet().stream()
                 .map(view -> suspended(view.getKey(), view.getValue())),
             errors.stream()
-                .filter(error -> !error.confined && !catalog.suspended().containsKey(error.view)))
+                .filter(error -> !error.confined && !catalog.suspended().containsKey(error.view))
+                .sorted(Comparator.comparing(error -> !error.lastsForGood())))
         .toList();
   }
 

@@ -17,6 +17,7 @@ import io.tidemark.plan.ViewError;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -44,6 +45,7 @@ public final class StateReuse {
   private final List<OperatorNode> oldNodes;
   private final List<ViewError> oldErrors;
   private final KeptFailures failures;
+  private final BitSet stopped;
 
   /** Whether to leave alone the nodes that are {@linkplain KeptFailures#isRisky risky}. */
   private final boolean cautious;
@@ -64,6 +66,7 @@ public final class StateReuse {
     oldCompiler = compile(old);
     oldNodes = oldCompiler.nodes();
     oldErrors = errors.stream().filter(error -> error.view().equals(old.id())).toList();
+    stopped = StoppedOperators.of(catalog, old.id(), oldNodes, oldErrors);
     failures = new KeptFailures(catalog, old, oldNodes, oldErrors);
   }
 
@@ -102,7 +105,7 @@ public final class StateReuse {
     for (Relation.View view :
         staged.views().filter(each -> build.adds().contains(each.id())).toList()) {
       RelationId oldId = build.predecessorOf(view.id()).orElse(null);
-      if (oldId != null && !catalog.suspended().containsKey(oldId)) {
+      if (oldId != null && catalog.runsOperatorsOf(oldId)) {
         Relation.View old = (Relation.View) catalog.get(oldId);
         StateReuse reuse = new StateReuse(catalog, shardCount, old, errors, cautious);
         Relation.View heir = reuse.heirOf(view);
@@ -153,9 +156,7 @@ public final class StateReuse {
   private Relation.View heirOf(Relation.View view) {
     boolean skips = SkippedRows.areKept(view);
     // Release 0.1.0 did not record where rows failed, and no version records what skipping hid.
-    if (oldErrors.stream()
-            .anyMatch(error ->
-                error.lastsForGood() || (error.operator() == 0 && !(skips && error.isOfRows())))
+    if (oldErrors.stream().anyMatch(error -> error.operator() == 0 && !(skips && error.isOfRows()))
         || (SkippedRows.areKept(old) && !skips)) {
       return view;
     }
@@ -257,6 +258,7 @@ public final class StateReuse {
       for (int i = kept.isEmpty() ? 0 : kept.lastKey() + 1; pair == null && i < nodes.size(); i++) {
         for (int j = 0; pair == null && j < oldNodes.size(); j++) {
           if (!kept.containsValue(j)
+              && !stopped.get(j)
               && !refused.contains(List.of(i, j))
               && !(onlyUnfailed && failures.hasFailed(j))
               && likeness.computeAlike(compiler.asWritten(i), oldCompiler.asWritten(j))
