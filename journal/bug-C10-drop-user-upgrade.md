@@ -12,6 +12,7 @@ raised it by 1.
 that no later change of `apply` repeats this, each leader first logs `Adopt` with the `Rules` that its records follow, and earlier
 records keep theirs. `Adopt` also repairs what had halted a cluster: it drops builds with a dangling id, and suspends a published
 view that scans a missing relation. A command that meets a bug in `apply` fails with `XX000`, and no longer stops the node.
+A folder's `identity` keeps its earlier format until the coordinator has applied `Adopt`.
 
 **Test.** `StoredLogsTest` opens clusters of both releases whose logs have no snapshot: one of 0.1.0 that 0.2.0 has failed to
 start, one of 0.2.0, and one that C1 has halted. `EarlierLogsTest` has the repairs.

@@ -50,6 +50,15 @@ public sealed interface Statement {
       };
     }
 
+    /** Returns the names of the users that it acts on. */
+    default List<String> userNames() {
+      return switch (this) {
+        case ChangeRights change -> change.grantees();
+        case ChangeUser change -> List.of(change.name());
+        default -> List.of();
+      };
+    }
+
     /** Returns the relations that it adds, unless it finds nothing to do. */
     default List<Relation> added() {
       return switch (this) {
@@ -72,21 +81,37 @@ public sealed interface Statement {
    * @param writes whether the transaction has writes too, whose success then decides it
    * @param author who must still have the right to it when it takes effect. Release 0.2.0 named
    *     nobody.
+   * @param users those that its statements found under the names of users, which must still be
+   *     theirs
    */
-  record Steps(long token, List<Step> steps, boolean writes, @Nullable Principal author)
+  record Steps(
+      long token,
+      List<Step> steps,
+      boolean writes,
+      @Nullable Principal author,
+      List<Principal> users)
       implements Ddl {
     public Steps(long token, List<Step> steps, boolean writes) {
-      this(token, steps, writes, null);
+      this(token, steps, writes, null, List.of());
     }
 
     public Steps with(List<Step> others) {
-      return new Steps(token, others, writes, author);
+      return new Steps(token, others, writes, author, users);
     }
 
-    /** Fails unless a catalog lets its author commit it. */
-    public void requireRights(Catalog catalog) {
+    public Steps by(Principal sender) {
+      return new Steps(token, steps, writes, sender, users);
+    }
+
+    /** Fails unless a catalog lets its author commit it, and has the users that it means. */
+    public void requireUsers(Catalog catalog) {
       if (author != null) {
         author.requireMayCommit(catalog, parts(), writes);
+      }
+      for (Principal meant : users) {
+        if (catalog.user(meant.name()).filter(user -> user.id() != meant.id()).isPresent()) {
+          throw Transactions.takenMeanwhile(meant.name());
+        }
       }
     }
 

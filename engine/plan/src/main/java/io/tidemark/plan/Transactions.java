@@ -61,7 +61,7 @@ public final class Transactions {
   /** Returns the catalog with the transaction's build, or with its result if it needs none. */
   static Catalog stage(
       Catalog catalog, Statement.Steps transaction, List<ViewError> errors, Rules rules) {
-    transaction.requireRights(catalog);
+    transaction.requireUsers(catalog);
     SortedMap<RelationId, RelationId> ids = new TreeMap<>();
     List<Statement.Step> effective = new ArrayList<>();
     Catalog after = catalog;
@@ -155,7 +155,7 @@ public final class Transactions {
     }
   }
 
-  private static SqlException takenMeanwhile(String name) {
+  static SqlException takenMeanwhile(String name) {
     return new SqlException(
         SqlState.SERIALIZATION_FAILURE,
         "another session has created, dropped, renamed or replaced \"%s\" meanwhile; try again"

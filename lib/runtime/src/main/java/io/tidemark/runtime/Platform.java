@@ -33,6 +33,12 @@ public interface Platform {
    */
   default void offerProbe(Loop loop, Supplier<String> obstacle) {}
 
+  /**
+   * Says that this release has opened the node's state, and begun to add to it. Until then the
+   * release that wrote the folder may have it back.
+   */
+  default void stateOpened() {}
+
   /** Stops the node at once, as in a crash, because its state can no longer be trusted. */
   void halt(Throwable cause);
 }

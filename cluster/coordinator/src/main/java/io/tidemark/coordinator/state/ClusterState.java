@@ -358,6 +358,10 @@ public final class ClusterState {
   private Outcome complete(Build build) {
     Catalog catalog = history.newestCatalog();
     try {
+      if (requireNonNull(builds.get(build.id())).command()
+          instanceof Command.Define(Statement.Steps transaction)) {
+        transaction.requireUsers(catalog);
+      }
       if (build.transaction() != null && build.transaction().writes()) {
         history.define(CatalogGuard.admitWrites(catalog, build, rules));
       } else {

@@ -9,11 +9,13 @@ import static io.tidemark.coordinator.state.LoggedDdl.table;
 import static io.tidemark.coordinator.state.LoggedDdl.view;
 import static io.tidemark.plan.Statement.ObjectKind.MATERIALIZED_VIEW;
 import static io.tidemark.plan.Statement.ObjectKind.TABLE;
+import static io.tidemark.types.SqlState.INSUFFICIENT_PRIVILEGE;
 import static io.tidemark.types.SqlState.INTERNAL_ERROR;
 import static io.tidemark.types.SqlState.OBJECT_IN_USE;
 import static io.tidemark.types.SqlState.SERIALIZATION_FAILURE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.Principal;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.Command;
@@ -171,6 +173,23 @@ class ConcurrentDdlTest {
 
     assertThat(log.state.whyStopped(a)).isNull();
     assertThat(log.state.whyStopped(b)).isNotNull();
+  }
+
+  @Test
+  void aTransactionFailsIfItsAuthorIsDemotedDuringItsBackfill() {
+    log.define(table("t"), ada(Statement.ChangeUser.Verb.CREATE, true));
+    Statement.Steps bound =
+        log.transaction(false, view("v", "t"), ada(Statement.ChangeUser.Verb.ALTER, true));
+    RequestId request = log.submit(bound.by(new Principal("ada", 7)));
+    log.define(ada(Statement.ChangeUser.Verb.ALTER, false));
+    log.finish(log.catalog().builds().getFirst());
+
+    assertThat(log.failureOf(request)).isEqualTo(INSUFFICIENT_PRIVILEGE);
+    assertThat(log.catalog().user("ada").orElseThrow().administrator()).isFalse();
+  }
+
+  private static LoggedDdl.Text ada(Statement.ChangeUser.Verb verb, boolean administrator) {
+    return _ -> new Statement.ChangeUser(verb, "ada", false, administrator, null, true, 7);
   }
 
   private static LoggedDdl.Text set(String option) {

@@ -1,22 +1,25 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.plan.Principal;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a session's writes and DDL to the cluster, and knows whether one is on its way. */
 public final class ChangeSender {
   private final Services services;
+  private final Principal user;
   private @Nullable CompletableFuture<?> latest;
   private @Nullable CompletableFuture<Boolean> cancel;
   private boolean hasWrites;
   private boolean partlyCommitted;
 
-  ChangeSender(Services services) {
+  ChangeSender(Services services, Principal user) {
+    this.user = user;
     this.services = services;
   }
 
@@ -75,7 +78,7 @@ public final class ChangeSender {
   public CompletableFuture<?> commit(Transaction writes) {
     CompletableFuture<?> stop = start(true);
     return track(
-        ClientFutures.NOW
+        DdlCommit.mayCommit(services, user, List.of(), true)
             .thenComposeAsync(_ -> writes.prepare(), services.background())
             .thenApplyAsync(_ -> writes.request(), services.background())
             .thenCompose(request -> services.cluster().write(request, stop)));
@@ -83,12 +86,13 @@ public final class ChangeSender {
 
   /** Applies DDL that is a transaction of its own. */
   public CompletableFuture<?> apply(Statement.Ddl ddl) {
-    return track(new DdlCommit(services, start(false)).apply(ddl));
+    return track(new DdlCommit(services, user, start(false)).apply(ddl));
   }
 
   CompletableFuture<?> commit(PendingDdl ddl, @Nullable Transaction writes) {
     return track(
-        new DdlCommit(services, start(writes != null && !writes.isEmpty())).commit(ddl, writes));
+        new DdlCommit(services, user, start(writes != null && !writes.isEmpty()))
+            .commit(ddl, writes));
   }
 
   /** Returns what the client must be told of an error, given what may have taken effect. */

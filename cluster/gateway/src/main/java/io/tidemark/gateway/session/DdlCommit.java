@@ -1,31 +1,71 @@
 package io.tidemark.gateway.session;
 
 import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Principal;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.Transactions;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.types.RelationId;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a transaction's DDL, and has the cluster commit it together with the writes. */
-record DdlCommit(Services services, CompletableFuture<?> cancel) {
+record DdlCommit(Services services, Principal author, CompletableFuture<?> cancel) {
   /** Applies a statement that is a transaction of its own. */
   CompletableFuture<?> apply(Statement.Ddl ddl) {
-    return validate(ddl).thenCompose(_ -> services.cluster().execute(ddl, cancel));
+    return validate(ddl).thenCompose(_ -> services.cluster().execute(signed(ddl), cancel));
   }
 
   CompletableFuture<?> commit(PendingDdl pending, @Nullable Transaction writes) {
     long token = ThreadLocalRandom.current().nextLong();
     if (writes == null || writes.isEmpty()) {
-      return apply(pending.withoutWrites(token));
+      Statement.Ddl ddl = pending.withoutWrites(token);
+      return mayCommit(services, author, ddl.parts(), false).thenCompose(_ -> apply(ddl));
     }
-    Statement.Steps steps = new Statement.Steps(token, pending.steps(), true);
+    Statement.Steps steps = signed(pending.asTransaction(token, true));
     return validate(steps)
         .thenComposeAsync(_ -> writes.prepare(), services.background())
         .thenCompose(_ -> services.cluster().commit(steps, ids -> request(writes, ids), cancel));
+  }
+
+  /** Fails unless a user still has the rights that a transaction's statements were checked for. */
+  static CompletableFuture<?> mayCommit(
+      Services services, Principal user, List<Statement.Ddl> statements, boolean writes) {
+    return user.isBuiltIn()
+        ? ClientFutures.NOW
+        : services
+            .cluster()
+            .confirmed(services.background())
+            .thenAccept(epoch -> user.requireMayCommit(epoch.catalog(), statements, writes));
+  }
+
+  /** Even a lone statement about a user needs an author, or it could undo that one's demotion. */
+  private Statement.Ddl signed(Statement.Ddl ddl) {
+    return switch (ddl) {
+      case Statement.Steps steps -> signed(steps);
+      case Statement.ChangeUser _ ->
+          signed(
+              new Statement.Steps(
+                  0, List.of(Transactions.step(Catalog.EMPTY, ddl, Catalog.EMPTY)), false));
+      default -> ddl;
+    };
+  }
+
+  /** Names the author for the coordinators to check, and gives each new user an id. */
+  private Statement.Steps signed(Statement.Steps transaction) {
+    List<Statement.Step> steps =
+        transaction.steps().stream()
+            .map(step ->
+                step.ddl() instanceof Statement.ChangeUser change
+                    ? step.with(change.withId(ThreadLocalRandom.current().nextLong()))
+                    : step)
+            .toList();
+    return transaction.with(steps).by(author);
   }
 
   private CompletableFuture<byte[]> request(Transaction writes, Map<RelationId, RelationId> ids) {

@@ -2,10 +2,12 @@ package io.tidemark.gateway.session;
 
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Principal;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
+import io.tidemark.plan.User;
 import io.tidemark.query.planning.RelationsRead;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -28,14 +30,14 @@ public final class PendingDdl {
   /** Coordinators work through the catalog for each, and commit no epoch meanwhile. */
   private static final int MAX_CHANGES_OF_RELATIONS = 2000;
 
-  private final int firstProvisionalId;
+  private final Catalog committed;
   private final List<Statement.Step> steps = new ArrayList<>();
   private Catalog catalog;
   private int changesOfRelations;
 
   PendingDdl(Catalog committed) {
     catalog = committed;
-    firstProvisionalId = committed.nextId();
+    this.committed = committed;
   }
 
   /** Adds a statement, or throws what the cluster would say to it at the transaction's epoch. */
@@ -52,15 +54,25 @@ public final class PendingDdl {
     catalog = after.asVersion(LAST_VERSION.decrementAndGet());
   }
 
-  List<Statement.Step> steps() {
-    return steps;
+  /** Returns the statements as the cluster takes them, tied to the relations and users meant. */
+  Statement.Steps asTransaction(long token, boolean writes) {
+    List<Principal> users =
+        steps.stream()
+            .flatMap(step -> step.ddl().userNames().stream())
+            .distinct()
+            .flatMap(name -> committed.user(name).stream())
+            .map(User::principal)
+            .toList();
+    return new Statement.Steps(token, steps, writes, null, users);
   }
 
-  /** Returns what to send if there are no writes. Only a step ties a name to its relation. */
+  /**
+   * Returns what to send if there are no writes. A lone new view keeps its name while it builds.
+   */
   Statement.Ddl withoutWrites(long token) {
-    return steps.size() == 1 && steps.getFirst().targets().isEmpty()
+    return steps.size() == 1 && !steps.getFirst().ddl().added().isEmpty()
         ? steps.getFirst().ddl()
-        : new Statement.Steps(token, steps, false);
+        : asTransaction(token, false);
   }
 
   /** Returns the catalog that later statements are bound against. */
@@ -156,6 +168,6 @@ public final class PendingDdl {
   }
 
   private boolean isProvisional(RelationId id) {
-    return id.value() >= firstProvisionalId;
+    return id.value() >= committed.nextId();
   }
 }

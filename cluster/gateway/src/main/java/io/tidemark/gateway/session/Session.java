@@ -57,7 +57,7 @@ public final class Session implements AutoCloseable {
     this.services = services;
     this.waiter = waiter;
     confirmations = new Confirmations(services.rounds(), waiter);
-    changes = new ChangeSender(services);
+    changes = new ChangeSender(services, principal);
     variables = new Variables(settings);
     statements = new PreparedStatements(services.capacity());
     transaction = new OpenTransaction(services);

@@ -21,7 +21,7 @@ final class DataFolder implements AutoCloseable {
   private final Disk disk;
   private final Path path;
   private final FileChannel lock;
-  private final Identity identity;
+  private volatile Identity identity;
 
   /** Marks a folder without an identity as this node's, and refuses one that has another. */
   DataFolder(Path folder, Identity owner) {
@@ -47,13 +47,20 @@ final class DataFolder implements AutoCloseable {
     return disk;
   }
 
-  /** Returns what the folder said of the cluster's creation when it was opened. */
+  /** Returns what the folder says of the cluster's creation. */
   Creation creation() {
     return identity.creation();
   }
 
+  boolean hasEarlierFormat() {
+    return identity.format() < Identity.FORMAT;
+  }
+
+  /** Writes the identity anew, in the present format. */
   void record(Creation creation) {
-    disk.replace(IDENTITY, identity.with(creation).toFile());
+    Identity next = identity.with(creation);
+    disk.replace(IDENTITY, next.toFile());
+    identity = next;
   }
 
   @Override
@@ -82,7 +89,7 @@ final class DataFolder implements AutoCloseable {
       if (!stored.with(owner.creation()).equals(owner)) {
         throw refusal("belongs to " + stored + ", not to " + owner);
       }
-      claimed = owner.with(stored.creation());
+      claimed = stored;
     }
     if (!Arrays.equals(found, claimed.toFile())) {
       disk.replace(IDENTITY, claimed.toFile());

@@ -139,6 +139,13 @@ public final class SystemPlatform implements Platform, AutoCloseable {
     guard.learn(change.apply(guard.creation()));
   }
 
+  @Override
+  public void stateOpened() {
+    if (folder.hasEarlierFormat()) {
+      recordCreation(UnaryOperator.identity());
+    }
+  }
+
   /** From now on, nodes with empty folders do not join the cluster through this one. */
   public void announceStop() {
     network.announceStop();

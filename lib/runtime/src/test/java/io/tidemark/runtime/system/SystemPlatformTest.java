@@ -80,6 +80,21 @@ class SystemPlatformTest {
   }
 
   @Test
+  void aFolderKeepsItsEarlierFormatUntilItsStateHasOpened() throws IOException {
+    Path file = folder.resolve("identity");
+    byte[] earlier = new Identity(1, "blue", "ann", Creation.UNRECORDED).toFile();
+    Files.write(file, earlier);
+
+    try (var platform = open("ann", "blue")) {
+      assertThat(file).hasBinaryContent(earlier);
+      platform.stateOpened();
+    }
+
+    assertThat(Identity.parse(Files.readAllBytes(file)))
+        .contains(new Identity(Identity.FORMAT, "blue", "ann", Creation.UNRECORDED));
+  }
+
+  @Test
   void anIdentitySurvivesDamageToAnyByte() {
     var identity = new Identity(2, "blue", "ann", Creation.restoredFrom(7));
     for (int position = 0; position < identity.toFile().length; position++) {

@@ -205,6 +205,50 @@ class GrantsTest {
   }
 
   @Test
+  void theGrantsThatStoodInForTheRoleEndWithIt() throws SQLException {
+    administer("GRANT pg_read_all_data TO seller", "REVOKE SELECT ON own FROM seller");
+    assertThat(run(seller, "TABLE shops")).hasSize(2);
+    administer("REVOKE pg_read_all_data FROM seller");
+    assertThat(stateOf(() -> run(seller, "TABLE shops"))).isEqualTo(DENIED);
+    assertThat(run(seller, "TABLE mine")).hasSize(1);
+  }
+
+  @Test
+  void aDroppedUsersSessionGetsNothingOfALaterUserOfThatName() throws SQLException {
+    run(seller, "BEGIN; ALTER USER seller PASSWORD 'taken over'");
+    try (Connection idle = connectSeller()) {
+      administer("DROP USER seller", "CREATE USER seller SUPERUSER");
+      assertThat(stateOf(() -> run(idle, "SELECT * FROM sales WHERE id = 2"))).isEqualTo("28000");
+      assertThat(stateOf(() -> run(idle, "CREATE USER intruder"))).isEqualTo("28000");
+      assertThat(stateOf(() -> run(seller, "COMMIT"))).isEqualTo("28000");
+    }
+  }
+
+  @Test
+  void aGrantInATransactionDoesNotGoToALaterUserOfThatName() throws SQLException {
+    try (Connection other = cluster.connect(0)) {
+      run(other, "BEGIN; GRANT pg_read_all_data TO seller");
+      administer("DROP USER seller", "CREATE USER seller");
+      assertThat(stateOf(() -> run(other, "COMMIT"))).isEqualTo("40001");
+    }
+  }
+
+  @Test
+  void aDemotedAdministratorCommitsNothing() throws SQLException {
+    for (String change :
+        List.of(
+            "ALTER USER seller SUPERUSER",
+            "CREATE TABLE late (n INT)",
+            "INSERT INTO shops VALUES (3, 'late')")) {
+      administer("ALTER USER seller SUPERUSER");
+      run(seller, "BEGIN; " + change);
+      administer("ALTER USER seller NOSUPERUSER");
+      assertThat(stateOf(() -> run(seller, "COMMIT"))).as(change).isEqualTo(DENIED);
+    }
+    run(seller, "BEGIN; ALTER USER seller PASSWORD 'own'; COMMIT");
+  }
+
+  @Test
   void aRevokeAlsoWorksOnAUserWhoReadsEverything() throws SQLException {
     administer("GRANT pg_read_all_data TO seller");
     assertThat(run(seller, "SELECT id FROM sales")).hasSize(2);
