@@ -145,14 +145,16 @@ final class ClusterReporter {
         .findAny();
   }
 
-  private static List<ClusterReport.Held> pins(ReadableEpochs history) {
+  private List<ClusterReport.Held> pins(ReadableEpochs history) {
     List<ClusterReport.Held> rows = new ArrayList<>();
-    history.pinnedEpochs().forEach(epoch -> rows.add(new ClusterReport.Held(epoch, "pin_epoch()")));
+    List<Long> pinned = history.pinnedEpochs();
+    pinned.forEach(epoch -> rows.add(new ClusterReport.Held(epoch, "pin_epoch()")));
     history
         .holds()
         .forEach((gateway, held) ->
             held.stream()
                 .filter(epoch -> epoch < history.floor())
+                .filter(epoch -> !pinned.contains(epoch) || gateways.isReading(gateway, epoch))
                 .forEach(epoch -> rows.add(new ClusterReport.Held(epoch, gateway.name()))));
     return rows;
   }

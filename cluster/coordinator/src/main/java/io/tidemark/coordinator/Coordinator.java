@@ -350,7 +350,9 @@ public final class Coordinator {
           .leader()
           .filter(node -> !node.equals(network.self()))
           .ifPresent(node -> network.send(node, Channel.COORDINATOR, status));
-    } else if (isNews) {
+    }
+    // A follower answers too, since the leader's announcements may not reach this gateway.
+    if (isNews && (leader != null || log().isCaughtUp())) {
       update(status, Announcement.of(state));
     }
   }
@@ -378,7 +380,7 @@ public final class Coordinator {
   }
 
   private void update(GatewayStatus gateway, Announcement announcement) {
-    ToGateway.Update update = announcement.updateFor(gateway.knowledge());
+    ToGateway.Update update = announcement.updateFor(gateway.gateway(), gateway.knowledge());
     if (update != null) {
       network.send(gateway.gateway(), Channel.GATEWAY, update);
     }

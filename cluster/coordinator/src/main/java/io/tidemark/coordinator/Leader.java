@@ -292,7 +292,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     // A new leader first gives the gateways time to renew their leases.
     boolean informed = clock.nanos() - startedNanos > WorkerHeartbeats.SILENCE.toNanos();
     long floor = informed ? gateways.floor(history.latest().epoch()) : history.floor();
-    append(new CommitLogRecord.Commit(predecessor, epoch, floor, gateways.holds(history), written));
+    append(
+        new CommitLogRecord.Commit(
+            predecessor, epoch, floor, gateways.holds(history, epoch.epoch()), written));
     proposed = epoch.stamp();
     meter.observe();
     stalls.committed(driver().orElseThrow().overdueNanos(), timings());

@@ -50,6 +50,7 @@ final class FakeCluster implements Cluster {
 
   final AtomicLong epoch = new AtomicLong();
   final AtomicInteger holds = new AtomicInteger();
+  volatile @Nullable Sessions sessions;
   final AtomicInteger pinCount = new AtomicInteger();
   volatile CompletableFuture<Void> pinOutcome = CompletableFuture.completedFuture(null);
   volatile List<ViewError> errors = List.of();
@@ -161,6 +162,11 @@ final class FakeCluster implements Cluster {
     CompletableFuture<Void> wait = new CompletableFuture<>();
     offsetWaits.add(wait);
     return wait;
+  }
+
+  @Override
+  public void serve(Sessions own) {
+    sessions = own;
   }
 
   private HeapShard shard() {

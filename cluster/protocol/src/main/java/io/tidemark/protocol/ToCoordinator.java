@@ -138,6 +138,7 @@ public sealed interface ToCoordinator {
    *
    * @param floor short queries may be reading any epoch from this one on
    * @param held the epochs that its transactions and long statements read
+   * @param pins the pinned epochs that it has looked up, and so may begin to read at any moment
    */
   record GatewayStatus(
       NodeId gateway,
@@ -145,7 +146,8 @@ public sealed interface ToCoordinator {
       long sequence,
       Knowledge knowledge,
       long floor,
-      List<Long> held)
+      List<Long> held,
+      List<Long> pins)
       implements ToCoordinator {}
 
   /** What a gateway has heard of, so that only what it lacks is sent. */

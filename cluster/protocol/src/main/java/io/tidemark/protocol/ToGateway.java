@@ -16,14 +16,25 @@ public sealed interface ToGateway {
    * A committed epoch. The catalog and the placement are left out if the gateway has them.
    *
    * @param pinned the epochs that users have pinned
+   * @param unleased whether the leader had not been hearing from this gateway when it committed the
+   *     epoch, and so does not keep it for transactions that it has yet to hear of
    */
   @Stored("pinned-epoch-receipt")
   record Update(
       CommittedEpoch epoch,
       List<Long> pinned,
       @Nullable Catalog catalog,
-      List<PlacementChange> placement)
-      implements ToGateway {}
+      List<PlacementChange> placement,
+      boolean unleased)
+      implements ToGateway {
+    public Update(
+        CommittedEpoch epoch,
+        List<Long> pinned,
+        @Nullable Catalog catalog,
+        List<PlacementChange> placement) {
+      this(epoch, pinned, catalog, placement, false);
+    }
+  }
 
   /**
    * Answers {@link ToCoordinator.Confirm}, with an update if the gateway is behind.

@@ -145,6 +145,7 @@ public final class ClusterClient implements Cluster {
   public CompletableFuture<Snapshot> pinned(long epoch) {
     return confirmed(loop)
         .thenCompose(latest -> {
+          lease.follow(epoch);
           Snapshot known = pinned.get(epoch);
           if (known != null && ((EpochSnapshot) latest).pinned().contains(epoch)) {
             return CompletableFuture.completedFuture(known);
@@ -157,6 +158,7 @@ public final class ClusterClient implements Cluster {
                         new EpochFeed.Heard(
                             found.epoch(), requireNonNull(found.catalog()), List.of()));
                 pinned.put(epoch, snapshot);
+                lease.follow(epoch);
                 return snapshot;
               });
         });

@@ -39,6 +39,7 @@ final class EpochConfirmer {
 
   private static final long ASK_ALL_NANOS = Duration.ofMillis(15).toNanos();
   private static final long GIVE_UP_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long NO_COMMITS_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long BUSY_ROUNDS_PER_EPOCH = 20;
   private static final long NOT_ASKED = -1;
 
@@ -146,6 +147,14 @@ final class EpochConfirmer {
     return pauseNanos <= 0;
   }
 
+  /**
+   * Coordinators assume that a gateway which they do not hear serves no new epochs, so it waits for
+   * one that they committed while hearing it. While there are no commits, none is given up either.
+   */
+  private boolean isKeptFor(EpochSnapshot epoch) {
+    return feed.isLeased(epoch) || clock.nanos() - epoch.heardNanos() > NO_COMMITS_NANOS;
+  }
+
   private boolean isToBeHedged(Round current) {
     return !current.hedged && clock.nanos() - current.startedNanos > 2 * usualNanos + HEDGE_NANOS;
   }
@@ -181,7 +190,7 @@ final class EpochConfirmer {
       for (Group group : groups) {
         group.neededEpoch =
             group.neededEpoch == NOT_ASKED ? current.highestEpoch : group.neededEpoch;
-        if (told != null && told.epoch() >= group.neededEpoch) {
+        if (told != null && told.epoch() >= group.neededEpoch && isKeptFor(told)) {
           served.add(group);
         }
       }

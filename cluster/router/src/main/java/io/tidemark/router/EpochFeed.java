@@ -18,6 +18,7 @@ final class EpochFeed {
   private final Function<Heard, EpochSnapshot> snapshots;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile @Nullable EpochSnapshot newest;
+  private volatile long lastUnleasedEpoch;
   private volatile Placement placement = Placement.NONE;
 
   /** A committed epoch with its catalog, and the epochs that users had pinned by then. */
@@ -34,6 +35,11 @@ final class EpochFeed {
 
   Placement placement() {
     return placement;
+  }
+
+  /** Returns whether the leader has been hearing from this gateway since it committed an epoch. */
+  boolean isLeased(EpochSnapshot snapshot) {
+    return snapshot.epoch() > lastUnleasedEpoch;
   }
 
   /** Calls the listener, on any thread, after each change. */
@@ -71,6 +77,7 @@ final class EpochFeed {
     if (catalog != null
         && placement.version() > 0
         && (last == null || update.epoch().epoch() > last.epoch())) {
+      lastUnleasedEpoch = update.unleased() ? update.epoch().epoch() : lastUnleasedEpoch;
       newest = snapshots.apply(new Heard(update.epoch(), catalog, update.pinned()));
       changed = true;
     }

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -28,6 +30,10 @@ final class Lease {
   private final EpochFeed feed;
   private final long incarnation;
   private final Map<Long, Integer> held = new ConcurrentHashMap<>();
+
+  /** When each pin that has been looked up was last asked for, or known to stand. */
+  private final SortedMap<Long, Long> pinNanos = new TreeMap<>();
+
   private final List<Sample> recent = new ArrayList<>();
   private long sequence;
   private volatile long renewedNanos;
@@ -53,6 +59,16 @@ final class Lease {
     };
   }
 
+  /**
+   * Keeps a pinned epoch until a moment after this gateway has heard that the pin is gone. A hold
+   * counts only from the next heartbeat, and the pin may be released or lapse before that.
+   */
+  synchronized void follow(long pin) {
+    if (pinNanos.put(pin, platform.clock().nanos()) == null) {
+      renew();
+    }
+  }
+
   boolean isHolding() {
     return !held.isEmpty();
   }
@@ -75,7 +91,12 @@ final class Lease {
   synchronized void renew() {
     long now = platform.clock().nanos();
     renewedNanos = now;
-    ToCoordinator.Knowledge knowledge = feed.knowledge(feed.newest());
+    EpochSnapshot newest = feed.newest();
+    if (newest != null) {
+      newest.pinned().forEach(pin -> pinNanos.replace(pin, now));
+    }
+    pinNanos.values().removeIf(nanos -> now - nanos > SHORT_QUERY_NANOS);
+    ToCoordinator.Knowledge knowledge = feed.knowledge(newest);
     if (knowledge.epoch() > 0) {
       recent.add(new Sample(now, knowledge.epoch()));
     }
@@ -94,7 +115,8 @@ final class Lease {
                 .filter(epoch -> epoch > 0)
                 .distinct()
                 .sorted()
-                .toList());
+                .toList(),
+            List.copyOf(pinNanos.keySet()));
     roster
         .get()
         .coordinators()

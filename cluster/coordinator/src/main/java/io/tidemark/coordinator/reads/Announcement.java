@@ -7,23 +7,33 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.ToCoordinator.Knowledge;
 import io.tidemark.protocol.ToGateway;
+import io.tidemark.types.NodeId;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a coordinator can tell gateways. It never changes, so any thread may use it. */
 public record Announcement(
-    CommittedEpoch epoch, List<Long> pinned, Catalog catalog, Placements placements) {
+    CommittedEpoch epoch,
+    List<Long> pinned,
+    Catalog catalog,
+    Placements placements,
+    Predicate<NodeId> isLeased) {
   public static Announcement of(ClusterState state) {
     ReadableEpochs history = state.history();
+    Map<NodeId, List<Long>> holds = history.holds();
+    long latest = history.latest().epoch();
     return new Announcement(
         history.served(),
         history.pinnedEpochs(),
         history.catalogOf(history.served()),
-        state.placements());
+        state.placements(),
+        gateway -> holds.getOrDefault(gateway, List.of()).contains(latest));
   }
 
   /** Returns what a gateway lacks, or null if that is nothing. */
-  public ToGateway.@Nullable Update updateFor(Knowledge knowledge) {
+  public ToGateway.@Nullable Update updateFor(NodeId gateway, Knowledge knowledge) {
     boolean placementIsNews = knowledge.placementVersion() < placements.latest().version();
     if (epoch.epoch() == 0 || (knowledge.epoch() >= epoch.epoch() && !placementIsNews)) {
       return null;
@@ -32,6 +42,7 @@ public record Announcement(
         epoch,
         pinned,
         knowledge.catalogVersion() == catalog.version() ? null : catalog,
-        placements.since(knowledge.placementVersion()));
+        placements.since(knowledge.placementVersion()),
+        !isLeased.test(gateway));
   }
 }

@@ -62,7 +62,7 @@ public final class EpochWitness {
               current.era,
               highest,
               gateway.equals(network.self()) ? 0 : period.afterRound(gateway, clock.nanos()),
-              latest.updateFor(request.knowledge())));
+              latest.updateFor(gateway, request.knowledge())));
     }
   }
 }

@@ -7,6 +7,7 @@ import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -98,7 +99,8 @@ public final class GatewayLeases {
                   0,
                   new ToCoordinator.Knowledge(0, -1, -1),
                   history.floor(),
-                  held);
+                  held,
+                  List.of());
           long silentNanos = clock.nanos() - WorkerHeartbeats.SILENCE.toNanos();
           Lease lease = new Lease(status, silentNanos, silentNanos);
           lease.lastPossibleEpoch = wasServing ? history.latest().epoch() + 1 : 0;
@@ -117,6 +119,12 @@ public final class GatewayLeases {
 
   public boolean isHeard(NodeId gateway) {
     return heard().stream().anyMatch(status -> status.gateway().equals(gateway));
+  }
+
+  /** Returns whether a gateway last said that a transaction or statement of its reads an epoch. */
+  public boolean isReading(NodeId gateway, long epoch) {
+    return leases.getOrDefault(gateway, Collections.emptySortedMap()).values().stream()
+        .anyMatch(lease -> lease.status.held().contains(epoch));
   }
 
   public List<GatewayStatus> heard() {
@@ -154,13 +162,19 @@ public final class GatewayLeases {
 
   /**
    * Returns the epochs that each gateway holds, or may hold for all that it has been able to say.
+   * The epoch that is being committed is among them only if the gateway is heard, which tells the
+   * gateway that it may serve that epoch.
    */
-  public SortedMap<NodeId, List<Long>> holds(ReadableEpochs history) {
+  public SortedMap<NodeId, List<Long>> holds(ReadableEpochs history, long committing) {
     SortedMap<NodeId, List<Long>> holds = new TreeMap<>();
     leases.forEach((gateway, own) -> {
       own.values().removeIf(lease -> clock.nanos() - lease.renewedNanos > LEASE_NANOS);
       List<Long> held =
-          own.values().stream().flatMap(lease -> held(lease, history)).distinct().sorted().toList();
+          own.values().stream()
+              .flatMap(lease -> held(lease, history, committing))
+              .distinct()
+              .sorted()
+              .toList();
       if (!held.isEmpty()) {
         holds.put(gateway, held);
       }
@@ -168,24 +182,22 @@ public final class GatewayLeases {
     return holds;
   }
 
-  private Stream<Long> held(Lease lease, ReadableEpochs history) {
-    long latest = history.latest().epoch();
+  private Stream<Long> held(Lease lease, ReadableEpochs history, long committing) {
+    GatewayStatus status = lease.status;
     if (isHeard(lease)) {
-      GatewayStatus status = lease.status;
       List<Long> known =
           isDeaf(status)
               ? history.readableEpochs(status.floor(), status.knowledge().epoch())
               : List.of();
-      return Stream.of(status.held(), known, List.of(latest)).flatMap(List::stream);
+      // One that knows of no epoch yet does not keep the floor from passing this one.
+      long newest = status.floor() > 0 ? committing : history.latest().epoch();
+      return Stream.of(status.held(), status.pins(), known, List.of(newest)).flatMap(List::stream);
     }
     if (lease.lastPossibleEpoch < 0) {
-      lease.lastPossibleEpoch = latest;
+      lease.lastPossibleEpoch = committing - 1;
     }
-    // Any coordinator that confirms epochs to it also passes its heartbeats on, so it stopped
-    // learning of new ones about when it fell silent.
-    return Stream.concat(
-        lease.status.held().stream(),
-        history.readableEpochs(lease.status.floor(), lease.lastPossibleEpoch).stream());
+    List<Long> leased = history.readableEpochs(status.floor(), lease.lastPossibleEpoch);
+    return Stream.of(status.held(), status.pins(), leased).flatMap(List::stream);
   }
 
   private Stream<Lease> all() {

@@ -82,7 +82,8 @@ class PinTimersTest {
   /** Lets minutes pass, and asks the timers every second. */
   private boolean lapsesWithin(int minutes) {
     GatewayStatus gateway =
-        new GatewayStatus(new NodeId("gateway"), 1, 1, new Knowledge(EPOCH, 0, 0), EPOCH, held);
+        new GatewayStatus(
+            new NodeId("gateway"), 1, 1, new Knowledge(EPOCH, 0, 0), EPOCH, held, List.of());
     for (int second = 0; second <= 60 * minutes; second++) {
       if (!timers.lapsed(List.of(pin), List.of(gateway)).isEmpty()) {
         return true;

@@ -2,6 +2,7 @@ package io.tidemark.gateway.wire;
 
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SqlText;
+import io.tidemark.gateway.session.Activity;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Prepared;
 import io.tidemark.gateway.session.Session;
@@ -52,6 +53,7 @@ final class Portal implements Task {
     if (finished && statement.columns() == null) {
       throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run");
     }
+    client.session().activity().enter(Activity.State.ACTIVE);
     limit = maxRows > 0 ? maxRows : Long.MAX_VALUE;
     return this;
   }

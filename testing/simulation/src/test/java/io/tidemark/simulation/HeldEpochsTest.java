@@ -1,0 +1,109 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.fakes.Simulation;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToGateway;
+import io.tidemark.router.Snapshot;
+import io.tidemark.runtime.Channel;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A transaction keeps the epoch that it was given, however soon that is let go by all others. */
+class HeldEpochsTest {
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 4, new Bank().logs);
+  private final SimulatedNode gateway = simulation.nodes().getLast();
+  private final Session reader;
+  private final Session other;
+  private boolean heartbeatsLost;
+  private long rows;
+
+  HeldEpochsTest() {
+    simulation.runFor(Duration.ofSeconds(5));
+    reader = cluster.sessionOn(gateway);
+    other = cluster.sessionOn(simulation.nodes().getFirst());
+    await(other.define("CREATE TABLE t (id bigint PRIMARY KEY)"));
+    simulation
+        .network()
+        .dropIf(sent ->
+            heartbeatsLost
+                && sent.message() instanceof ToCoordinator.GatewayStatus status
+                && status.gateway().equals(gateway.id()));
+  }
+
+  @Test
+  void aPinThatIsReleasedBeforeTheNextHeartbeatIsKept() {
+    write(1);
+    Snapshot pin = await(other.latest());
+    await(other.cluster().pin(pin));
+    write(40);
+
+    Snapshot read = await(reader.cluster().pinned(pin.epoch()));
+    heartbeatsLost = true;
+    try (Snapshot.Hold _ = read.hold()) {
+      await(other.cluster().release(pin.epoch()));
+      heartbeatsLost = false;
+      write(40);
+      assertThat(await(reader.query("SELECT count(*) FROM t", read))).containsExactly("1");
+    }
+
+    write(60);
+    Snapshot latest = await(other.latest());
+    assertThat(await(other.query("SELECT * FROM tidemark.pins", latest))).isEmpty();
+  }
+
+  @Test
+  void aGatewayWhoseHeartbeatsAreLostStartsNothingThatItCouldNotFinish() {
+    heartbeatsLost = true;
+    write(40);
+
+    CompletableFuture<Snapshot> first = reader.latest();
+    var _ = first.thenAccept(Snapshot::hold);
+    write(22);
+    heartbeatsLost = false;
+    write(60);
+
+    Snapshot read = await(first);
+    assertThat(await(reader.query("SELECT count(*) >= 40 FROM t", read))).containsExactly("t");
+  }
+
+  @Test
+  void aGatewayThatTheLeaderCannotReachStillHearsOfCommits() {
+    Set<NodeId> announcers = new HashSet<>();
+    simulation
+        .network()
+        .dropIf(sent -> {
+          if (sent.message() instanceof ToGateway.Update && announcers.isEmpty()) {
+            announcers.add(sent.from());
+          }
+          return sent.to().equals(gateway.id())
+              && sent.channel() == Channel.GATEWAY
+              && announcers.contains(sent.from());
+        });
+
+    write(20);
+
+    long committed = await(other.latest()).epoch();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(reader.cluster().newest().epoch()).isGreaterThanOrEqualTo(committed);
+  }
+
+  private void write(int times) {
+    for (int i = 0; i < times; i++) {
+      await(other.write("INSERT INTO t VALUES ($1)", ++rows));
+      simulation.runFor(Duration.ofMillis(50));
+    }
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    simulation.await("a statement", Duration.ofSeconds(10), future::isDone);
+    return future.join();
+  }
+}
