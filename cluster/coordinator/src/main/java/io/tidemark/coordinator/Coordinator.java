@@ -365,6 +365,9 @@ public final class Coordinator {
         leader.membershipManager().submit(gateway, id, order);
       }
     } else if (outcome != null) {
+      if (leader != null) {
+        leader.repeated(id);
+      }
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, outcome));
     } else if (leader != null && command instanceof Command.Report) {
       Outcome report =
@@ -406,6 +409,9 @@ public final class Coordinator {
       CommitLogRecord record =
           Codec.decodeStored(bytes, CommitLogRecord.class, "the coordinators' log");
       List<ClusterState.Reply> replies = state.apply(record);
+      if (record instanceof CommitLogRecord.Adopt) {
+        platform.stateOpened();
+      }
       announce();
       if (record instanceof CommitLogRecord.WorkersAhead) {
         recordingAhead = false;

@@ -28,6 +28,7 @@ import io.tidemark.protocol.ClusterReport.Decision;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
+import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
@@ -101,6 +102,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final long startedNanos;
   private final PinTimers pinTimers;
   private final WriteTimers writeTimers;
+  private final UnappliedRequests unapplied = new UnappliedRequests();
   private final ViewFailures viewFailures;
 
   private Phase phase = new Recovering("this coordinator has taken the lead");
@@ -222,9 +224,14 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Logs a gateway's command, at once unless it has to wait for a source's answer. */
   void submit(CommitLogRecord.Submitted request) {
-    if (!resumptions.take(request)) {
+    if (!resumptions.take(request) && unapplied.add(request)) {
       append(request);
     }
+  }
+
+  /** Notes that a gateway has repeated a request which is in the log. */
+  void repeated(RequestId id) {
+    writeTimers.askedAbout(id);
   }
 
   /** Does whatever is due. */
@@ -239,6 +246,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       expirePins();
       writeTimers.lapsed(state, gateways::isHeard).forEach(this::append);
       resumptions.step();
+      unapplied.forgetApplied(state);
     }
     switch (phase) {
       case Running(EpochDriver driver) -> driver.step();
@@ -498,5 +506,6 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     pinTimers
         .lapsed(state.history().pins(), gateways.heard())
         .forEach(pin -> append(new CommitLogRecord.ExpirePin(pin.epoch(), pin.serial())));
+    pinTimers.ages().ifPresent(this::append);
   }
 }

@@ -5,6 +5,7 @@ import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.Outcome;
+import io.tidemark.protocol.RequestId;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -12,8 +13,10 @@ import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Gives up transactions with DDL whose writes do not come, since they are in others' way. */
@@ -22,14 +25,30 @@ final class WriteTimers {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(25).toNanos();
 
   private static final long PATIENCE_IN_SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** A gateway repeats a request until it is decided, and gives up after this long. */
+  private static final long ORPHANED_NANOS = Duration.ofSeconds(20).toNanos();
+
   private static final Outcome.Failed LATE =
       new Outcome.Failed(SqlState.CANNOT_CONNECT_NOW, "the transaction's writes did not come");
 
   private final Clock clock;
   private final Map<RelationId, Long> sinceNanos = new HashMap<>();
+  private final Map<Asker, Long> askedNanos = new HashMap<>();
+
+  private record Asker(long client, long sequence) {
+    Asker(RequestId id) {
+      this(id.client(), id.sequence());
+    }
+  }
 
   WriteTimers(Clock clock) {
     this.clock = clock;
+  }
+
+  /** Notes that the process which has a request's writes is still there. */
+  void askedAbout(RequestId id) {
+    askedNanos.replace(new Asker(id), clock.nanos());
   }
 
   /** Returns the records that abandon the transactions whose time is up. */
@@ -39,18 +58,39 @@ final class WriteTimers {
     sinceNanos.keySet().retainAll(waiting.stream().map(Build::id).toList());
     // It may be the transaction's own write, or one that this has to wait for.
     boolean writing = state.history().latest().errors().stream().anyMatch(ViewError::isLargeWrite);
-    List<CommitLogRecord> records = new ArrayList<>();
+    List<CommitLogRecord> records = orphaned(state);
     for (Build build : waiting) {
-      if (writing && isHeard.test(state.gatewayOf(build))) {
+      if (writing && isHeard.test(state.requestOf(build).gateway())) {
         sinceNanos.remove(build.id());
       }
       long waitedNanos = clock.nanos() - sinceNanos.computeIfAbsent(build.id(), _ -> clock.nanos());
       if (waitedNanos
-          > (isHeard.test(state.gatewayOf(build)) ? PATIENCE_NANOS : PATIENCE_IN_SILENCE_NANOS)) {
+          > (isHeard.test(state.requestOf(build).gateway())
+              ? PATIENCE_NANOS
+              : PATIENCE_IN_SILENCE_NANOS)) {
         sinceNanos.remove(build.id());
         records.add(new CommitLogRecord.FinishBuild(build.id(), LATE));
       }
     }
+    return records;
+  }
+
+  /** Ends the backfills of transactions whose writes have died with their gateway. */
+  private List<CommitLogRecord> orphaned(ClusterState state) {
+    List<CommitLogRecord> records = new ArrayList<>();
+    Set<Asker> building = new HashSet<>();
+    for (Build build : state.history().newestCatalog().builds()) {
+      if (build.transaction() != null && build.transaction().writes() && !build.mayBeWritten()) {
+        Asker asker = new Asker(state.requestOf(build).id());
+        if (clock.nanos() - askedNanos.computeIfAbsent(asker, _ -> clock.nanos())
+            > ORPHANED_NANOS) {
+          records.add(new CommitLogRecord.FinishBuild(build.id(), LATE));
+        } else {
+          building.add(asker);
+        }
+      }
+    }
+    askedNanos.keySet().retainAll(building);
     return records;
   }
 }

@@ -205,6 +205,7 @@ public final class ClusterState {
           stoppedSources.putIfAbsent(stop.source(), stop.reason());
       case CommitLogRecord.SuspendView(RelationId view, String reason, int operator) ->
           suspend(view, reason, operator, replies);
+      case CommitLogRecord.AgePins(var seconds) -> history.age(seconds);
       case CommitLogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
     }
     return replies;
@@ -250,9 +251,9 @@ public final class ClusterState {
     }
   }
 
-  /** Returns the gateway that has asked for a build. */
-  public NodeId gatewayOf(Build build) {
-    return requireNonNull(builds.get(build.id())).gateway();
+  /** Returns the request that has asked for a build. */
+  public CommitLogRecord.Submitted requestOf(Build build) {
+    return requireNonNull(builds.get(build.id()));
   }
 
   private void place(CommitLogRecord.Place place) {
@@ -358,8 +359,7 @@ public final class ClusterState {
   private Outcome complete(Build build) {
     Catalog catalog = history.newestCatalog();
     try {
-      if (requireNonNull(builds.get(build.id())).command()
-          instanceof Command.Define(Statement.Steps transaction)) {
+      if (requestOf(build).command() instanceof Command.Define(Statement.Steps transaction)) {
         transaction.requireUsers(catalog);
       }
       if (build.transaction() != null && build.transaction().writes()) {
@@ -432,7 +432,7 @@ public final class ClusterState {
     if (build == null) {
       return;
     }
-    CommitLogRecord.Submitted request = requireNonNull(builds.get(build.id()));
+    CommitLogRecord.Submitted request = requestOf(build);
     Outcome failure = finish.failure();
     if (build.mayBeWritten()) {
       if (failure != null && build.awaitsWrites()) {

@@ -99,6 +99,9 @@ public sealed interface CommitLogRecord {
   record SkipGaps(Submitted request, RelationId source, SourceGaps gaps)
       implements CommitLogRecord {}
 
+  /** Tells later leaders how much of their time the pins have had, by their serials. */
+  record AgePins(SortedMap<Long, Long> seconds) implements CommitLogRecord {}
+
   /** Ends a pin whose time is up, unless it was renewed after {@code serial}. */
   record ExpirePin(long epoch, long serial) implements CommitLogRecord {}
 }

@@ -53,8 +53,9 @@ public final class ReadableEpochs {
    *
    * @param count so that one user's release does not break another's pin
    * @param serial is new with each renewal
+   * @param ageSeconds how long it has lasted since then, at least
    */
-  public record Pin(long epoch, int count, long serial) {}
+  public record Pin(long epoch, int count, long serial, long ageSeconds) {}
 
   /**
    * All of this in a snapshot.
@@ -225,15 +226,24 @@ public final class ReadableEpochs {
           SqlState.SNAPSHOT_TOO_OLD, "epoch %d is no longer kept".formatted(epoch));
     }
     Pin earlier = pins.get(epoch);
-    pins.put(epoch, new Pin(epoch, earlier == null ? 1 : earlier.count() + 1, ++pinSerial));
+    pins.put(epoch, new Pin(epoch, earlier == null ? 1 : earlier.count() + 1, ++pinSerial, 0));
   }
 
   boolean release(long epoch) {
     Pin pin = pins.remove(epoch);
     if (pin != null && pin.count() > 1) {
-      pins.put(epoch, new Pin(epoch, pin.count() - 1, pin.serial()));
+      pins.put(epoch, new Pin(epoch, pin.count() - 1, pin.serial(), pin.ageSeconds()));
     }
     return pin != null;
+  }
+
+  void age(SortedMap<Long, Long> secondsBySerial) {
+    pins.replaceAll((epoch, pin) ->
+        new Pin(
+            epoch,
+            pin.count(),
+            pin.serial(),
+            secondsBySerial.getOrDefault(pin.serial(), pin.ageSeconds())));
   }
 
   void expire(long epoch, long serial) {

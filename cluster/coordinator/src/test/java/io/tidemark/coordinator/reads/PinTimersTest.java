@@ -18,6 +18,7 @@ class PinTimersTest {
 
   private long nanos;
   private long wallMillis;
+  private long loggedAgeSeconds;
   private final Clock clock =
       new Clock() {
         @Override
@@ -31,7 +32,7 @@ class PinTimersTest {
         }
       };
   private PinTimers timers = new PinTimers(clock);
-  private ReadableEpochs.Pin pin = new ReadableEpochs.Pin(EPOCH, 1, 1);
+  private ReadableEpochs.Pin pin = new ReadableEpochs.Pin(EPOCH, 1, 1, 0);
   private List<Long> held = List.of();
 
   @BeforeEach
@@ -53,7 +54,7 @@ class PinTimersTest {
   }
 
   @Test
-  void aNewLeaderCannotKnowItsAgeAndGivesItTheWholeTime() {
+  void aNewLeaderThatFindsNoAgeGivesItTheWholeTime() {
     assertThat(lapsesWithin(9)).isFalse();
 
     timers = new PinTimers(clock);
@@ -62,10 +63,21 @@ class PinTimersTest {
   }
 
   @Test
+  void itLapsesNeitherSoonerNorMuchLaterIfLeadersChangeAllTheTime() {
+    for (int leader = 0; leader < 5; leader++) {
+      assertThat(lapsesWithin(2)).isFalse();
+      pin = new ReadableEpochs.Pin(EPOCH, 1, 1, loggedAgeSeconds);
+      timers = new PinTimers(clock);
+    }
+
+    assertThat(lapsesWithin(3)).isTrue();
+  }
+
+  @Test
   void bobGetsHisOwnTenMinutesWhenHePinsTheSameEpochLater() {
     assertThat(lapsesWithin(9)).isFalse();
 
-    pin = new ReadableEpochs.Pin(EPOCH, 2, 2);
+    pin = new ReadableEpochs.Pin(EPOCH, 2, 2, 0);
 
     assertThat(lapsesWithin(10)).isFalse();
   }
@@ -88,6 +100,7 @@ class PinTimersTest {
       if (!timers.lapsed(List.of(pin), List.of(gateway)).isEmpty()) {
         return true;
       }
+      timers.ages().ifPresent(record -> loggedAgeSeconds = record.seconds().get(pin.serial()));
       nanos += Duration.ofSeconds(1).toNanos();
     }
     return false;
