@@ -12,12 +12,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param catalog the definitions, or null if they are those of the epoch before
  * @param eventBudget how many live events each lane may read at most
+ * @param freeDiskShare how much of the fullest worker's disk is free
  */
 public record EpochPlan(
-    Stamp stamp, @Nullable Catalog catalog, int eventBudget, List<Feed> feeds, List<Load> loads) {
+    Stamp stamp,
+    @Nullable Catalog catalog,
+    int eventBudget,
+    double freeDiskShare,
+    List<Feed> feeds,
+    List<Load> loads) {
+  /** Makes a plan for warming up, which writes nothing to a disk. */
+  public EpochPlan(
+      Stamp stamp, @Nullable Catalog catalog, int eventBudget, List<Feed> feeds, List<Load> loads) {
+    this(stamp, catalog, eventBudget, 1, feeds, loads);
+  }
+
   /** Returns this plan for an epoch that will never close, so that readers stay where they are. */
   public EpochPlan withoutEvents() {
-    return new EpochPlan(stamp, catalog, 0, feeds, loads);
+    return new EpochPlan(stamp, catalog, 0, freeDiskShare, feeds, loads);
   }
 
   /** Returns the largest {@linkplain Replay#budget budget} of a replay, or 0. */
@@ -30,7 +42,7 @@ public record EpochPlan(
   }
 
   public EpochPlan withCatalog(Catalog definitions) {
-    return new EpochPlan(stamp, definitions, eventBudget, feeds, loads);
+    return new EpochPlan(stamp, definitions, eventBudget, freeDiskShare, feeds, loads);
   }
 
   /**

@@ -29,6 +29,11 @@ public interface WriteAdmission {
         public void requireDisk() {}
 
         @Override
+        public double freeDiskShare() {
+          return 1;
+        }
+
+        @Override
         public long elapsedNanos() {
           return 0;
         }
@@ -61,6 +66,9 @@ public interface WriteAdmission {
 
   /** Throws if there is no disk space for keeping a large write until it is complete. */
   void requireDisk();
+
+  /** Returns how much of the fullest worker's disk is free, from 0 to 1. */
+  double freeDiskShare();
 
   /** Returns for how long the epoch's writes have been running. */
   long elapsedNanos();

@@ -49,6 +49,7 @@ class StagedWritesTest {
   private final int rowsAtFirst = storedRows();
   private long timeMicros;
   private boolean diskFull;
+  private double freeDiskShare = 1;
 
   /** How much time seems to pass between two looks at the clock. */
   private Duration slowness = Duration.ZERO;
@@ -238,6 +239,19 @@ class StagedWritesTest {
   }
 
   @Test
+  void aLoadIsTakenBackWhileTheDiskStillHasRoomForThat() {
+    freeDiskShare = 0.6;
+    WriteResult begun = send(client.request(upload(), LOAD.formatted("bag", 1, 60_000)));
+    freeDiskShare = 0.35;
+    for (int epoch = 0; epoch < 4; epoch++) {
+      assertThat(send(begun.inquiry())).isEqualTo(begun);
+    }
+    freeDiskShare = 0.25;
+    assertThat(failureOf(() -> finish(begun))).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+    assertHolds("bag", "0|null");
+  }
+
+  @Test
   void piecesThatNobodyCommitsAreDeleted() {
     byte[] request = client.request(upload(), LOAD.formatted("keyed", 1, 60_000));
     timeMicros += TimeUnit.MICROSECONDS.convert(Duration.ofMinutes(31));
@@ -347,6 +361,11 @@ class StagedWritesTest {
     public long elapsedNanos() {
       nanos += slowness.toNanos();
       return nanos;
+    }
+
+    @Override
+    public double freeDiskShare() {
+      return freeDiskShare;
     }
 
     @Override

@@ -127,6 +127,7 @@ final class EpochPlanner {
             stamp,
             changed ? catalog : null,
             pacing.eventsPerLane(workers.worstStrain(), feeds),
+            workers.worstStrain().freeDiskShare(),
             feeds,
             loads),
         catalog,

@@ -89,6 +89,7 @@ final class StageRun {
                 context.clock(),
                 context.store().memoryBudgetBytes(),
                 epoch.plan.eventBudget() == 0,
+                epoch.plan.freeDiskShare(),
                 context.store()::usage,
                 dataflow::pendingBytes),
             dataflow,

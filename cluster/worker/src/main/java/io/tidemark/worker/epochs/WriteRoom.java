@@ -54,6 +54,7 @@ final class WriteRoom {
   private final long startNanos;
   private final long roomBytes;
   private final boolean diskFull;
+  private final double leastFreeDiskShare;
   private final Supplier<Usage> usage;
   private final LongSupplier sentBytes;
   private final long sentBefore;
@@ -63,18 +64,21 @@ final class WriteRoom {
   /**
    * Makes an epoch's room.
    *
+   * @param leastFreeDiskShare the least that any worker has reported
    * @param sentBytes rises by what the views send
    */
   WriteRoom(
       Clock clock,
       long storeBytes,
       boolean diskFull,
+      double leastFreeDiskShare,
       Supplier<Usage> usage,
       LongSupplier sentBytes) {
     this.clock = clock;
     startNanos = clock.nanos();
     roomBytes = Math.min(MOST_BYTES, storeBytes / STORE_BYTES_PER_BYTE);
     this.diskFull = diskFull;
+    this.leastFreeDiskShare = leastFreeDiskShare;
     this.usage = usage;
     this.sentBytes = sentBytes;
     sentBefore = sentBytes.getAsLong();
@@ -120,7 +124,7 @@ final class WriteRoom {
       if (demand.rows() <= FEW_ROWS && demand.bytes() <= FEW_BYTES) {
         return usedBytes() <= ROOMS_FOR_FEW_ROWS * roomBytes;
       }
-      if (demand.grows() && usage.get().freeDiskShare() < SHORT_DISK_SHARE) {
+      if (demand.grows() && freeDiskShare() < SHORT_DISK_SHARE) {
         throw diskIsFull();
       }
       return usedBytes() <= roomBytes
@@ -144,6 +148,11 @@ final class WriteRoom {
     @Override
     public long elapsedNanos() {
       return clock.nanos() - startNanos;
+    }
+
+    @Override
+    public double freeDiskShare() {
+      return Math.min(leastFreeDiskShare, usage.get().freeDiskShare());
     }
 
     @Override

@@ -82,7 +82,7 @@ class WriteRoomTest implements Clock {
 
   private WriteRoom room(boolean diskFull, double freeDiskShare, LongSupplier sentBytes) {
     Usage usage = new Usage(0, 0, 0, 0, 0, 0, 0, freeDiskShare);
-    return new WriteRoom(this, STORE_BYTES, diskFull, () -> usage, sentBytes);
+    return new WriteRoom(this, STORE_BYTES, diskFull, 1, () -> usage, sentBytes);
   }
 
   private static WriteAdmission.Demand demand(long bytes, boolean grows) {

@@ -116,7 +116,7 @@ class WriteSequencerTest implements ShardRequests {
         .run(
             Catalog.EMPTY,
             shard,
-            new WriteRoom(worker.platform().clock(), 1 << 30, false, () -> empty, () -> 0),
+            new WriteRoom(worker.platform().clock(), 1 << 30, false, 1, () -> empty, () -> 0),
             DataflowPlan.of(Catalog.EMPTY, 1).newDataflow(),
             new Dataflow.EpochContext(epoch, 0, (_, _) -> Dataflow.Phase.WAITING));
   }

@@ -104,7 +104,7 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
     WireReader piece = new WireReader(area.get(write, Entry.PIECE, write.nextPiece));
     RelationId id = new RelationId(write.tables[piece.readInt()]);
     try {
-      admission.requireDisk();
+      write.requireDisk(admission);
       if (id.value() == StagedWrite.PASSED_OVER
           || check(new WireReader(piece.readBytes()), id, admission)) {
         var _ = area.delete(write, Entry.PIECE, write.nextPiece++);

@@ -2,10 +2,12 @@ package io.tidemark.query.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,9 @@ final class StagedWrite {
   /** How many rows of the next piece have been merged, if that is an upsert. */
   long mergedRows;
 
+  /** How much of the fullest disk was free when its first piece came. */
+  double firstFreeDiskShare;
+
   long rowCount;
   @Nullable SqlException failure;
 
@@ -71,6 +76,19 @@ final class StagedWrite {
     return phase == Phase.APPLYING || phase == Phase.UNDOING;
   }
 
+  /**
+   * Throws unless it may store more. Taking it back, and the checkpoint that then frees its part of
+   * the log, may each need a good part of what it has stored so far.
+   */
+  void requireDisk(WriteAdmission admission) {
+    admission.requireDisk();
+    if (admission.freeDiskShare() < firstFreeDiskShare / 2) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "this large write has used half of a worker's free disk space, and had no effect; split it into smaller ones");
+    }
+  }
+
   List<RelationId> tableIds() {
     return Arrays.stream(tables)
         .filter(id -> id != PASSED_OVER)
@@ -85,6 +103,7 @@ final class StagedWrite {
     if (first == WITH_TERMS) {
       write.terms = Terms.readFrom(in);
       write.mergedRows = in.readLong();
+      write.firstFreeDiskShare = Double.longBitsToDouble(in.readLong());
     }
     write.phase = Phase.valueOf(new String(in.readBytes(), UTF_8));
     write.tables = in.readInts();
@@ -104,7 +123,10 @@ final class StagedWrite {
 
   void writeTo(WireWriter out) {
     terms.writeTo(out.writeLong(WITH_TERMS).writeLong(number));
-    out.writeLong(mergedRows).writeBytes(phase.name().getBytes(UTF_8)).writeInts(tables);
+    out.writeLong(mergedRows)
+        .writeLong(Double.doubleToLongBits(firstFreeDiskShare))
+        .writeBytes(phase.name().getBytes(UTF_8))
+        .writeInts(tables);
     out.writeBoolean(build != null);
     if (build != null) {
       out.writeLong(build.value());

@@ -50,6 +50,9 @@ final class StagedWrites {
     }
     long number = in.readLong();
     StagedWrite write = number == 0 ? open() : staging(number);
+    if (number != 0) {
+      write.requireDisk(admission);
+    }
     for (int index = in.readInt(); in.hasMore(); index++) {
       addPiece(write, index, in.readInt(), in.readBytes());
     }
@@ -141,7 +144,9 @@ final class StagedWrites {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES, "too many large writes are under way; try again later");
     }
-    return area.open(target.timeMicros());
+    StagedWrite write = area.open(target.timeMicros());
+    write.firstFreeDiskShare = admission.freeDiskShare();
+    return write;
   }
 
   private StagedWrite staging(long number) {
