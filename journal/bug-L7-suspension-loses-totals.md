@@ -11,8 +11,9 @@ the same effect. The rankings read and wrote a fixed number of rows at once, as 
 **Fix.** A failure now names its operator, and the catalog records that. Only that operator and those that it feeds stop, in the
 view and in the views over it. All others go on, and `RESUME` or a replacement keeps their state. The work of a new version's
 formulas is charged to that version. Not fixed: the failed operator itself and those that it feeds are built again, and so need
-their history. With 160 MB of 500 kB upserts on nodes of 1 GiB, the ranking was no longer suspended, but in one run a node ran out
-of memory and in another a write timed out, for causes that were not found.
+their history. Wide changes now reach an
+operator in passes of 4 MB. Two loads still suspend a view on nodes of 1 GiB: a ranking that shows 160 MB of rows of 500 kB, whose
+summaries hold whole rows, and deletes of as many such upserts in one epoch, whose retractions nothing paces.
 
 **Test.** `SuspensionTest` and `WideRowsTest`.
 

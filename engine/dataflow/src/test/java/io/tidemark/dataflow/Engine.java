@@ -429,6 +429,10 @@ final class Engine {
     return shards.get(number);
   }
 
+  long failedRows() {
+    return counted.stream().mapToLong(ViewError::rows).sum();
+  }
+
   int storedRows() {
     return shards.stream().mapToInt(HeapShard::rowCount).sum();
   }

@@ -35,6 +35,24 @@ class SkippedRowsTest {
   }
 
   @Test
+  void rowsWithManyKindsOfErrorAreCountedUntilTheyAreGone() {
+    engine.create("CREATE TABLE raw (k int, s text)");
+    view(
+        """
+        SELECT CASE k WHEN 0 THEN s::int::text WHEN 1 THEN s::numeric::text WHEN 2 THEN s::date::text
+          WHEN 3 THEN s::boolean::text ELSE s::float8::text END FROM raw
+        """);
+    engine.commit();
+    for (String row : List.of("0,x", "1,x", "2,x", "3,x", "4,x", "4,x")) {
+      engine.insert("raw", row).commit();
+    }
+    engine.delete("raw", "0,x").commit().insert("raw", "4,x").commit();
+    assertThat(engine.failedRows()).isEqualTo(6);
+    assertThat(engine.delete("raw", "1,x", "2,x", "3,x", "4,x", "4,x", "4,x").commit().failedRows())
+        .isZero();
+  }
+
+  @Test
   void aGroupWhoseResultFailsIsSetAside() {
     view("SELECT k, 10 / sum(n) AS share FROM e GROUP BY k");
     engine.insert("e", "1,2", "1,-2", "2,10").commit();

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an operator does between two chances to pause is bounded in bytes, not only in rows. */
 class WideRowsTest {
@@ -54,6 +55,20 @@ class WideRowsTest {
     engine.insert("u", rows(0, changes, _ -> "1," + "y".repeat(changeWidth)));
     assertThat(largestEpochBytes()).isLessThan(3 << 20);
     assertThat(engine.read("v")).containsExactly(Integer.toString(stored * changes));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"row_number", "rank"})
+  void aRankingGetsTheWideChangesOfOnePartitionBitByBit(String ranking) {
+    engine.create(
+        "CREATE MATERIALIZED VIEW v AS SELECT id, note FROM (SELECT *, %s() OVER (PARTITION BY k ORDER BY id) r FROM t) x WHERE r <= 2"
+            .formatted(ranking));
+    String[] before = rows(0, 100, _ -> "1," + "x".repeat(100_000));
+    String[] after = rows(50, 150, _ -> "1," + "y".repeat(100_000));
+    engine.commit().insert("t", before).commit().delete("t", before).insert("t", after).commit();
+    assertThat(engine.read("v"))
+        .containsExactly("50," + "y".repeat(100_000), "51," + "y".repeat(100_000));
+    assertThat(engine.delete("t", after).commit().storedRows()).isZero();
   }
 
   @Test

@@ -285,7 +285,7 @@ public final class LocalDataflow implements Dataflow {
       }
     }
     Passes.forEach(
-        task.node(),
+        task,
         inputs,
         shardCount,
         (pass, isLast) ->

@@ -2,8 +2,10 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.exchange.Partitioner;
 import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.StageSchedule;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,11 +13,12 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
- * Splits a node's records by key when there are too many for one run, whose scratch memory is many
- * times their size.
+ * Splits a node's records by key when they are too many or too large for one run, whose scratch
+ * memory is many times their size.
  */
 final class Passes {
   private static final int RECORDS_PER_PASS = 16 << 10;
+  private static final int BYTES_PER_PASS = 4 << 20;
 
   private Passes() {}
 
@@ -36,23 +39,35 @@ final class Passes {
    * says whether it is the last.
    */
   static void forEach(
-      OperatorNode node,
+      StageSchedule.Task task,
       List<Records> inputs,
       int shardCount,
       BiConsumer<List<Records>, Boolean> pass) {
-    int passes = recordCount(inputs) / RECORDS_PER_PASS;
-    if (isOneEnough(recordCount(inputs))
+    OperatorNode node = task.node();
+    int passesByCount = recordCount(inputs) / RECORDS_PER_PASS;
+    int passes =
+        (int)
+            Math.max(
+                passesByCount, inputs.stream().mapToLong(Records::bytes).sum() / BYTES_PER_PASS);
+    if (passes < 2
         || node instanceof OperatorNode.Sifting
+        || node instanceof OperatorNode.Resifting
         || node instanceof OperatorNode.Thresholding) {
       pass.accept(inputs, true);
       return;
     }
     // A shard's keys share the first bits of their hashes, so passes go by the bits after those.
     int parts = Math.multiplyExact(shardCount, passes);
+    boolean splitsPartitions = passes > passesByCount && ranksInAnyOrder(task);
     List<int[][]> rowsByInput =
         IntStream.range(0, inputs.size())
             .mapToObj(i ->
-                rowsByPass(partitioner(node, node.inputs().get(i), parts), inputs.get(i), passes))
+                rowsByPass(
+                    splitsPartitions
+                        ? Partitioner.byWholeKey(parts)
+                        : partitioner(node, node.inputs().get(i), parts),
+                    inputs.get(i),
+                    passes))
             .toList();
     for (int number = 0; number < passes; number++) {
       List<Records> chosen = new ArrayList<>();
@@ -61,6 +76,18 @@ final class Passes {
       }
       pass.accept(chosen, number == passes - 1);
     }
+  }
+
+  /**
+   * Returns whether a task is a ranking that may get a partition's changes bit by bit. One over an
+   * aggregate may rely on its table, or on a group's old and new row coming together.
+   */
+  private static boolean ranksInAnyOrder(StageSchedule.Task task) {
+    return task.node() instanceof OperatorNode.Top top
+        && top.input().edges().stream()
+            .noneMatch(edge ->
+                edge.origin() instanceof Edge.Upstream(int below)
+                    && task.graph().nodes().get(below) instanceof OperatorNode.Grouping);
   }
 
   private static int[][] rowsByPass(Partitioner partitioner, Records records, int passes) {

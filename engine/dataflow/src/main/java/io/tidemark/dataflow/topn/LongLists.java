@@ -31,7 +31,7 @@ public final class LongLists {
   /** Segments of wide rows have fewer, but not so few that their summaries would be the burden. */
   private static final int SEGMENT_BYTES = 1 << 20;
 
-  private static final int MIN_SEGMENT_ROWS = 16;
+  private static final int MIN_SEGMENT_ROWS = 8;
 
   private final Rel.TopN topN;
   private final long lastPlace;
@@ -71,7 +71,7 @@ public final class LongLists {
 
   /** Returns whether a partition may have so many distinct leaders without being long. */
   boolean isShort(long leaders, long bytes) {
-    return leaders <= 4L * segmentRowsOf(bytes / Math.max(1, leaders));
+    return leaders <= 4L * segmentRows && (bytes <= 4L * SEGMENT_BYTES || leaders <= 2);
   }
 
   /** Returns how many rows of some size make a segment. */

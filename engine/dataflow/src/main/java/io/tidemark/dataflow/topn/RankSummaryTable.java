@@ -52,14 +52,12 @@ record RankSummaryTable(TableId table, Rel.Ranking ranking) {
     BytesVector values = new BytesVector();
     byte[] after = null;
     do {
-      keys.clear();
-      values.clear();
-      state.scan(table, range, after, PAGE_ROWS, keys, values);
+      boolean more = state.scanPage(table, range, after, PAGE_ROWS, keys, values);
       for (int row = 0; row < keys.size; row++) {
         ByteBuffer value = ByteBuffer.wrap(values.data, values.starts[row], values.lengths[row]);
         segments.add(RankSummary.decode(ranking, withoutKind(keys, row), value));
       }
-      after = keys.size == PAGE_ROWS ? keys.bytes(PAGE_ROWS - 1) : null;
+      after = more ? keys.bytes(keys.size - 1) : null;
     } while (after != null);
     return segments;
   }
