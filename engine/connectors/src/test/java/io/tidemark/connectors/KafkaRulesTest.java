@@ -446,6 +446,12 @@ class KafkaRulesTest {
     unread.reader.expect(0, latest.marks()[0]);
     assertThat(unread.readUntilFailure()).contains("truncated");
 
+    // It has read two records of a leader that the log never had, and the log's own two end there.
+    TestTopic diverged = open(broker.address(), intact.name);
+    diverged.seek(0, 2);
+    diverged.reader.expect(0, intact.reader.mark(0) - 1);
+    assertThat(diverged.readUntilFailure()).contains("truncated");
+
     TestTopic replay = open(broker.address(), regrown.name);
     replay.reader.expectBefore(new Places(new long[] {2}, new int[] {regrown.reader.mark(0)}));
     replay.seek(0, 0);

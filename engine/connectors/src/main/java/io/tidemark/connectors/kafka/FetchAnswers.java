@@ -30,7 +30,7 @@ final class FetchAnswers {
   }
 
   /** Where a partition stood when it was asked for. */
-  record Asked(PartitionBuffer partition, long offset, int leaderEpoch, long deletesKnownMillis) {}
+  record Asked(PartitionBuffer partition, long offset, int leaderEpoch, long deletesKnownMillis, boolean looksBack) {}
 
   private final TopicLink link;
   private final Partitions partitions;
@@ -64,7 +64,10 @@ final class FetchAnswers {
       return Next.GO_ON;
     }
     Errors error = Errors.forCode(data.errorCode());
-    if (error == Errors.OFFSET_OUT_OF_RANGE) {
+    if (asked.looksBack() && (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE)) {
+ return lookBack(asked, data);
+ }
+ if (error == Errors.OFFSET_OUT_OF_RANGE) {
       return outOfRange(layout, asked);
     }
     if (error != Errors.NONE) {
@@ -101,7 +104,7 @@ final class FetchAnswers {
 
   /**
    * A replica that was copied from a compacted log knows nothing of a leader epoch whose records
-   * are all gone. It then names an end that lies at or after what was read, which is no truncation.
+   * are all gone. It then names an end that lies at or after what was read. So does one whose own older records happen to end there, and only a look at the last of them tells the two apart.
    */
   private Next diverged(Asked asked, long endOffset) throws UnreadableLog {
     if (endOffset < asked.offset()) {
@@ -109,6 +112,17 @@ final class FetchAnswers {
     }
     synchronized (partitions) {
       asked.partition().hideLastEpoch();
+    }
+    return Next.GO_ON;
+  }
+
+  private Next lookBack(Asked asked, PartitionData data) throws UnreadableLog {
+    RecordBatch batch = ((MemoryRecords) FetchResponse.recordsOrFail(data)).firstBatch();
+    // Other partitions may have left no room for a whole batch.
+    if (batch != null || (FetchResponse.recordsSize(data) == 0 && data.lastStableOffset() <= asked.offset())) {
+      synchronized (partitions) {
+        asked.partition().lookedBack(batch);
+      }
     }
     return Next.GO_ON;
   }
@@ -157,7 +171,7 @@ final class FetchAnswers {
     }
     for (RecordBatch batch : fetched.all()) {
       if (batch.baseOffset() < places.offsets()[index]
-          && batch.partitionLeaderEpoch() > places.marks()[index]) {
+          && batch.partitionLeaderEpoch() > Marks.leaderEpoch(places.marks()[index])) {
         throw UnreadableLog.truncated(batch.baseOffset(), places.offsets()[index]);
       }
     }

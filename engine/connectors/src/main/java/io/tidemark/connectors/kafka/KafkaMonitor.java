@@ -290,7 +290,7 @@ final class KafkaMonitor implements SourceMonitor {
         }
         if (partition.offset() != ListOffsetsResponse.UNKNOWN_OFFSET) {
           answers.offsets()[partition.partitionIndex()] = partition.offset();
-          answers.marks()[partition.partitionIndex()] = partition.leaderEpoch();
+          answers.marks()[partition.partitionIndex()] = Marks.atMost(partition.leaderEpoch());
         }
       }
     }

@@ -139,14 +139,14 @@ final class KafkaReader implements SourceReader {
   @Override
   public int mark(int partition) {
     synchronized (partitions) {
-      return partitions.get(partition).leaderEpochAtPosition();
+      return partitions.get(partition).mark();
     }
   }
 
   @Override
   public void expect(int partition, int mark) {
     synchronized (partitions) {
-      partitions.get(partition).expectLeaderEpoch(mark);
+      partitions.get(partition).expect(mark);
     }
   }
 

@@ -79,9 +79,12 @@ final class PartitionBuffer {
   private long stableEnd = NO_ANSWER;
   private long deletesKnownMillis;
   private long lastMillis = Backlog.UNKNOWN;
-  private int fetchedEpoch = SourceReader.NO_MARK;
-  private int deliveredEpoch = SourceReader.NO_MARK;
+  private int fetchedMark = SourceReader.NO_MARK;
+ private int deliveredMark = SourceReader.NO_MARK;
   private int leastNextEpoch = SourceReader.NO_MARK;
+
+ /** Whether the record before the fetch offset has to be looked at again before any other. */
+ private boolean looksBack;
 
   PartitionBuffer(Object lock, FetchBudget budget, String identity, int index, long offset) {
     this.lock = lock;
@@ -96,15 +99,10 @@ final class PartitionBuffer {
     return position;
   }
 
-  /** Returns a leader epoch that lasted at least until the position. */
-  int leaderEpochAtPosition() {
-    return deliveredEpoch;
-  }
+  /** See {@link Marks}. */
+ int mark() { return deliveredMark; }
 
-  void expectLeaderEpoch(int leaderEpoch) {
-    fetchedEpoch = leaderEpoch;
-    deliveredEpoch = leaderEpoch;
-  }
+  void expect(int mark) { fetchedMark = mark; deliveredMark = mark; }
 
   long fetchOffset() {
     return fetchOffset;
@@ -130,15 +128,31 @@ final class PartitionBuffer {
 
   /** Returns the leader epoch under which the record before the fetch offset was written. */
   Optional<Integer> lastFetchedEpoch() {
-    return fetchedEpoch < 0 || leastNextEpoch >= 0 ? Optional.empty() : Optional.of(fetchedEpoch);
+    return Optional.of(Marks.leaderEpoch(fetchedMark)).filter(epoch -> epoch >= 0 && leastNextEpoch < 0);
   }
 
   /**
-   * Stops naming the last leader epoch in fetches, since the broker has no record of it. The next
-   * batch then has to show that the log is the same.
+   * Stops naming the last leader epoch in fetches, since the broker has no record of it. The batches on both sides of the fetch offset then have to show that the log is the same.
    */
   void hideLastEpoch() {
-    leastNextEpoch = fetchedEpoch;
+    leastNextEpoch = Marks.leaderEpoch(fetchedMark);
+    looksBack = Marks.isExact(fetchedMark) && fetchOffset > 0;
+  }
+
+  boolean looksBack() {
+    return looksBack;
+  }
+
+  /** Takes the batch that now holds or follows the last record read, or null if there is none. */
+  void lookedBack(@Nullable RecordBatch batch) throws UnreadableLog {
+    if (batch != null && batch.partitionLeaderEpoch() < leastNextEpoch) {
+      throw truncation();
+    }
+    looksBack = false;
+  }
+
+  private UnreadableLog truncation() {
+    return new UnreadableLog("the log was truncated after it had been read up to " + fetchOffset);
   }
 
   boolean isHeldBack(long horizonMillis) {
@@ -164,12 +178,11 @@ final class PartitionBuffer {
     transactions.follow(fetched);
     if (!fetched.all().isEmpty()) {
       if (fetched.all().getFirst().partitionLeaderEpoch() < leastNextEpoch) {
-        throw new UnreadableLog(
-            "the log was truncated after it had been read up to " + fetchOffset);
+        throw truncation();
       }
       RecordBatch last = fetched.all().getLast();
       fetchOffset = Math.max(fetchOffset, last.nextOffset());
-      fetchedEpoch = last.partitionLeaderEpoch();
+      fetchedMark = last.partitionLeaderEpoch();
       leastNextEpoch = SourceReader.NO_MARK;
       blockedMillis = NOT_BLOCKED;
       undecided = false;
@@ -199,16 +212,17 @@ final class PartitionBuffer {
   /** Moves past a slice that was cut by the order. */
   void pass(Slicer.Order order, Slicer slice) {
     resting = slice.resting;
-    deliveredEpoch = order.batch().partitionLeaderEpoch();
+    int leaderEpoch = order.batch().partitionLeaderEpoch();
     boolean blocked = slice.end == Slicer.End.HORIZON && judgedUpTo == fetchOffset;
     blockedMillis = blocked ? slice.nextMillis : NOT_BLOCKED;
     undecided &= blocked;
     waiting = slice.end == Slicer.End.WAIT;
     if (slice.count > 0) {
       position = slice.lastOffset + 1;
+ deliveredMark = leaderEpoch;
       lastMillis = Math.min(slice.lastMillis, order.horizonMillis());
-    } else if (slice.end != Slicer.End.BATCH) {
-      position = Math.max(position, Math.min(order.limit(), slice.nextOffset));
+    } else if (slice.end != Slicer.End.BATCH && Math.min(order.limit(), slice.nextOffset) > position) { position = Math.min(order.limit(), slice.nextOffset);
+ deliveredMark = Marks.atMost(leaderEpoch);
     }
     if (slice.end == Slicer.End.BATCH) {
       free(batches.remove().freedBytes);
@@ -230,7 +244,9 @@ final class PartitionBuffer {
     deletesKnownMillis = fetchOffset == position ? deletesKnownMillis : 0;
     transactions.rewind(position);
     fetchOffset = position;
-    fetchedEpoch = deliveredEpoch;
+    fetchedMark = deliveredMark;
+ leastNextEpoch = SourceReader.NO_MARK;
+ looksBack = false;
     undecided = false;
     parked = true;
   }
@@ -308,7 +324,7 @@ final class PartitionBuffer {
   private void passGap() {
     if (Math.min(limit, fetchOffset) > position) {
       position = Math.min(limit, fetchOffset);
-      deliveredEpoch = fetchedEpoch;
+      deliveredMark = position == fetchOffset ? fetchedMark : Marks.atMost(Marks.leaderEpoch(fetchedMark));
     }
   }
 
