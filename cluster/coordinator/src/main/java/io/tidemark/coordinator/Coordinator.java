@@ -34,9 +34,11 @@ import io.tidemark.runtime.Ticker;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +71,7 @@ public final class Coordinator {
   private final ClusterReporter reporter;
   private final HistoryCheck historyCheck;
   private final Origins origins;
+  private final Set<NodeId> strangers = new HashSet<>();
   private @Nullable ReplicatedLog log;
   private @Nullable NodeRegistry register;
   private ClusterState state = ClusterState.empty();
@@ -318,6 +321,15 @@ public final class Coordinator {
 
   private void accept(NodeId worker, WorkerStatus status, boolean direct) {
     workers.accept(worker, status, direct);
+    if (historyCheck.isStranger(state, worker)) {
+      workers.forget(worker::equals);
+      if (log().isCaughtUp() && strangers.add(worker)) {
+        LOG.warn(
+            "{} is refused, since it has replicas that this cluster never gave it. To let it join, empty its data folder.",
+            worker);
+      }
+      return;
+    }
     if (!historyCheck.isVouchedFor()) {
       announce();
     }

@@ -45,13 +45,24 @@ final class HistoryCheck {
     }
     Set<NodeId> agreeing =
         workers.known().stream()
-            .filter(node -> knows(node, known -> includes(state, known)))
+            .filter(
+                node -> !isStranger(state, node) && knows(node, known -> includes(state, known)))
             .collect(Collectors.toSet());
     vouchedFor = voters > 1 ? !agreeing.isEmpty() : suffice(agreeing, state.placement());
     return vouchedFor
         ? ""
         : "the workers to confirm that its log is current; %s have. Start the others, or for one that is gone for good, a node of its name on an empty folder"
             .formatted(agreeing.isEmpty() ? "none" : agreeing.stream().sorted().toList());
+  }
+
+  /**
+   * Returns whether a worker has replicas that this cluster never gave it. The folders of release
+   * 0.1.0 do not say which of two clusters with one id they belong to.
+   */
+  boolean isStranger(ClusterState state, NodeId worker) {
+    return state.placement().version() > 0
+        && !state.placement().addresses().containsKey(worker)
+        && knows(worker, KnownHistory::isAnonymous);
   }
 
   /** Returns whether this worker has just shown that it belongs among those ahead, or no more. */
@@ -75,7 +86,7 @@ final class HistoryCheck {
   private boolean isAhead(ClusterState state, NodeId worker) {
     return state.workersAhead().contains(worker)
         ? !knows(worker, KnownHistory.NONE::equals)
-        : knows(worker, known -> !includes(state, known));
+        : !isStranger(state, worker) && knows(worker, known -> !includes(state, known));
   }
 
   private boolean knows(NodeId worker, Predicate<KnownHistory> test) {

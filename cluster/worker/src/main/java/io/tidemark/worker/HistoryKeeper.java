@@ -25,6 +25,7 @@ final class HistoryKeeper {
   private final Loop aside;
   private KnownHistory known;
   private boolean hasReadStore;
+  private volatile boolean placed;
 
   /** The newest generation that the worker has entered. */
   @Stored("generation-file")
@@ -38,11 +39,17 @@ final class HistoryKeeper {
         file.load()
             .map(saved -> KnownHistory.NONE.entering(saved.generation(), saved.id()))
             .orElse(KnownHistory.NONE);
+    placed = known.generationId() != Lineage.NO_ID;
   }
 
   /** Returns null while the replicas may have more to tell. */
   @Nullable KnownHistory known() {
     return hasReadStore ? known : null;
+  }
+
+  /** Returns whether the replicas are known to be this cluster's. Safe from any thread. */
+  boolean belongs() {
+    return placed;
   }
 
   void read(Store store) {
@@ -65,6 +72,7 @@ final class HistoryKeeper {
     if (!placement.follows(known)) {
       return false;
     }
+    placed = true;
     long id = placement.lineage().idOf(placement.generation());
     if (id != Lineage.NO_ID && id != known.generationId()) {
       known = new KnownHistory(placement.generation(), id, known.committed());

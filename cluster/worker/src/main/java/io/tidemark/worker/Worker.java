@@ -151,7 +151,7 @@ public final class Worker {
 
   @Nullable ShardReader snapshot(int shard, Stamp stamp) {
     Store open = keeper.store();
-    Shard replica = open == null ? null : open.shard(shard);
+    Shard replica = open == null || !history.belongs() ? null : open.shard(shard);
     return replica == null ? null : replica.snapshot(stamp);
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedDisk;
+import io.tidemark.protocol.NodeVerb;
 import io.tidemark.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
 import java.util.List;
@@ -63,6 +64,27 @@ class OldDisksTest {
 
     assertThat(pair.count(0)).contains(3);
     assertThat(pair.pay(0, 1)).isTrue();
+  }
+
+  @Test
+  void aWorkerOfAnotherClusterWhoseFolderDoesNotSaySoIsLeftOut() {
+    Payments other = new Payments(Shape.small(4));
+    assertThat(other.pay(0, 5)).isTrue();
+    other.disk(3).root().delete("generation");
+    Payments four = new Payments(Shape.small(4));
+    assertThat(four.administer(NodeVerb.REMOVE_NODES, 3)).isCompleted();
+    four.simulation.runFor(Duration.ofSeconds(5));
+    four.node(3).kill();
+    four.disk(3).restore(other.disk(3).copy());
+    assertThat(four.administer(NodeVerb.ADD_NODES, 3)).isCompleted();
+
+    if (!four.node(3).isRunning()) {
+      four.start(3);
+    }
+    four.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(four.nodesWhere("copies_in_sync > 0")).containsExactly(0, 1, 2);
+    assertThat(four.count(3)).contains(0);
   }
 
   @Test

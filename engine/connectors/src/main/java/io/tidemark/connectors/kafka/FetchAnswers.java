@@ -30,7 +30,12 @@ final class FetchAnswers {
   }
 
   /** Where a partition stood when it was asked for. */
-  record Asked(PartitionBuffer partition, long offset, int leaderEpoch, long deletesKnownMillis, boolean looksBack) {}
+  record Asked(
+      PartitionBuffer partition,
+      long offset,
+      int leaderEpoch,
+      long deletesKnownMillis,
+      boolean looksBack) {}
 
   private final TopicLink link;
   private final Partitions partitions;
@@ -65,9 +70,9 @@ final class FetchAnswers {
     }
     Errors error = Errors.forCode(data.errorCode());
     if (asked.looksBack() && (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE)) {
- return lookBack(asked, data);
- }
- if (error == Errors.OFFSET_OUT_OF_RANGE) {
+      return lookBack(asked, data);
+    }
+    if (error == Errors.OFFSET_OUT_OF_RANGE) {
       return outOfRange(layout, asked);
     }
     if (error != Errors.NONE) {
@@ -104,7 +109,8 @@ final class FetchAnswers {
 
   /**
    * A replica that was copied from a compacted log knows nothing of a leader epoch whose records
-   * are all gone. It then names an end that lies at or after what was read. So does one whose own older records happen to end there, and only a look at the last of them tells the two apart.
+   * are all gone. It then names an end that lies at or after what was read. So does one whose own
+   * older records happen to end there, and only a look at the last of them tells the two apart.
    */
   private Next diverged(Asked asked, long endOffset) throws UnreadableLog {
     if (endOffset < asked.offset()) {
@@ -119,7 +125,8 @@ final class FetchAnswers {
   private Next lookBack(Asked asked, PartitionData data) throws UnreadableLog {
     RecordBatch batch = ((MemoryRecords) FetchResponse.recordsOrFail(data)).firstBatch();
     // Other partitions may have left no room for a whole batch.
-    if (batch != null || (FetchResponse.recordsSize(data) == 0 && data.lastStableOffset() <= asked.offset())) {
+    if (batch != null
+        || (FetchResponse.recordsSize(data) == 0 && data.lastStableOffset() <= asked.offset())) {
       synchronized (partitions) {
         asked.partition().lookedBack(batch);
       }

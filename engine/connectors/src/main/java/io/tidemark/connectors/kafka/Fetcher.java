@@ -316,11 +316,13 @@ final class Fetcher {
                   partition,
                   partition.fetchOffset(),
                   lastEpoch.orElse(SourceReader.NO_MARK),
-                  partition.deletesKnownMillis(), partition.looksBack()));
+                  partition.deletesKnownMillis(),
+                  partition.looksBack()));
           wanted.put(
               new TopicPartition(link.topic(), partition.index),
               new FetchRequest.PartitionData(
-                  layout.id(), partition.fetchOffset() - (partition.looksBack() ? 1 : 0),
+                  layout.id(),
+                  partition.fetchOffset() - (partition.looksBack() ? 1 : 0),
                   FetchRequest.INVALID_LOG_START_OFFSET,
                   bytes,
                   Optional.ofNullable(layout.leaderEpochs().get(partition.index)),

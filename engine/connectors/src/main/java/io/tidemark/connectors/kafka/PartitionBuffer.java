@@ -80,11 +80,11 @@ final class PartitionBuffer {
   private long deletesKnownMillis;
   private long lastMillis = Backlog.UNKNOWN;
   private int fetchedMark = SourceReader.NO_MARK;
- private int deliveredMark = SourceReader.NO_MARK;
+  private int deliveredMark = SourceReader.NO_MARK;
   private int leastNextEpoch = SourceReader.NO_MARK;
 
- /** Whether the record before the fetch offset has to be looked at again before any other. */
- private boolean looksBack;
+  /** Whether the record before the fetch offset has to be looked at again before any other. */
+  private boolean looksBack;
 
   PartitionBuffer(Object lock, FetchBudget budget, String identity, int index, long offset) {
     this.lock = lock;
@@ -100,9 +100,14 @@ final class PartitionBuffer {
   }
 
   /** See {@link Marks}. */
- int mark() { return deliveredMark; }
+  int mark() {
+    return deliveredMark;
+  }
 
-  void expect(int mark) { fetchedMark = mark; deliveredMark = mark; }
+  void expect(int mark) {
+    fetchedMark = mark;
+    deliveredMark = mark;
+  }
 
   long fetchOffset() {
     return fetchOffset;
@@ -128,11 +133,13 @@ final class PartitionBuffer {
 
   /** Returns the leader epoch under which the record before the fetch offset was written. */
   Optional<Integer> lastFetchedEpoch() {
-    return Optional.of(Marks.leaderEpoch(fetchedMark)).filter(epoch -> epoch >= 0 && leastNextEpoch < 0);
+    return Optional.of(Marks.leaderEpoch(fetchedMark))
+        .filter(epoch -> epoch >= 0 && leastNextEpoch < 0);
   }
 
   /**
-   * Stops naming the last leader epoch in fetches, since the broker has no record of it. The batches on both sides of the fetch offset then have to show that the log is the same.
+   * Stops naming the last leader epoch in fetches, since the broker has no record of it. The
+   * batches on both sides of the fetch offset then have to show that the log is the same.
    */
   void hideLastEpoch() {
     leastNextEpoch = Marks.leaderEpoch(fetchedMark);
@@ -219,10 +226,12 @@ final class PartitionBuffer {
     waiting = slice.end == Slicer.End.WAIT;
     if (slice.count > 0) {
       position = slice.lastOffset + 1;
- deliveredMark = leaderEpoch;
+      deliveredMark = leaderEpoch;
       lastMillis = Math.min(slice.lastMillis, order.horizonMillis());
-    } else if (slice.end != Slicer.End.BATCH && Math.min(order.limit(), slice.nextOffset) > position) { position = Math.min(order.limit(), slice.nextOffset);
- deliveredMark = Marks.atMost(leaderEpoch);
+    } else if (slice.end != Slicer.End.BATCH
+        && Math.min(order.limit(), slice.nextOffset) > position) {
+      position = Math.min(order.limit(), slice.nextOffset);
+      deliveredMark = Marks.atMost(leaderEpoch);
     }
     if (slice.end == Slicer.End.BATCH) {
       free(batches.remove().freedBytes);
@@ -245,8 +254,8 @@ final class PartitionBuffer {
     transactions.rewind(position);
     fetchOffset = position;
     fetchedMark = deliveredMark;
- leastNextEpoch = SourceReader.NO_MARK;
- looksBack = false;
+    leastNextEpoch = SourceReader.NO_MARK;
+    looksBack = false;
     undecided = false;
     parked = true;
   }
@@ -324,7 +333,8 @@ final class PartitionBuffer {
   private void passGap() {
     if (Math.min(limit, fetchOffset) > position) {
       position = Math.min(limit, fetchOffset);
-      deliveredMark = position == fetchOffset ? fetchedMark : Marks.atMost(Marks.leaderEpoch(fetchedMark));
+      deliveredMark =
+          position == fetchOffset ? fetchedMark : Marks.atMost(Marks.leaderEpoch(fetchedMark));
     }
   }
 

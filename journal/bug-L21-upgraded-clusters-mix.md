@@ -1,0 +1,16 @@
+# L21: two clusters of release 0.1.0 mixed after the upgrade
+
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** A worker of a cluster joined its restored copy, and its gateway answered with the rows of the original.
+
+**Cause.** All folders of 0.1.0 count as one creation.
+
+**Fix.** Coordinators ignore a worker that has replicas, no [generation id](bug-L5-mixed-histories.md), and no place in their placement.
+Such a worker serves no replica until it has been given a placement. From its first generation under this release on, the ids tell the two
+clusters apart.
+
+**Test.** `OldDisksTest.aWorkerOfAnotherClusterWhoseFolderDoesNotSaySoIsLeftOut`.
+
+**What is left.** A folder of 0.1.0 whose node has a namesake in the other cluster is noticed only if it knows of a commit that this one
+lacks. Nothing else in it differs.
