@@ -3,9 +3,13 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.KeptState;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +64,23 @@ class KeptStateTest {
     replace("v " + REPORT.formatted("t"));
     assertThat(replayed("v")).isEmpty();
     assertThat(engine.read("v")).containsExactly("1,2,5");
+  }
+
+  @Test
+  void aNewConditionOnAnAddedColumnNeedsHistory() {
+    String query = "v AS SELECT k, count(*) FROM e %s GROUP BY k";
+    create(query.formatted(""));
+    engine.insert("e", "1,1").commit();
+    Relation.Source source = (Relation.Source) engine.relation("e");
+    List<Column> columns = new ArrayList<>(source.columns());
+    columns.add(new Column("added", SqlType.INTEGER));
+    Catalog wider = engine.catalog().updating(source.widened(columns, List.of()));
+
+    engine
+        .adopt(wider)
+        .replace("CREATE OR REPLACE MATERIALIZED VIEW " + query.formatted("WHERE added > 0"));
+
+    assertThat(engine.catalog().views().toList().getLast().backfills()).contains(source.id());
   }
 
   @Test

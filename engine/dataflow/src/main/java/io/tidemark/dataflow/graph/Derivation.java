@@ -85,7 +85,12 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
         return Optional.empty();
       }
       List<Expr> all = joined(core.conditions, ExprTrees.substitute(want.conditions, core.outputs));
-      List<Expr> columns = withOneOfEqualKeys(have.core);
+      // The wanted scan has the columns that were added meanwhile too.
+      List<Expr> columns =
+          withOneOfEqualKeys(
+              have.core instanceof Rel.Scan && want.core instanceof Rel.Scan
+                  ? want.core
+                  : have.core);
       List<Expr> conditions =
           new ArrayList<>(new LinkedHashSet<>(ExprTrees.substitute(all, columns)));
       List<Expr> applied = ExprTrees.substitute(have.conditions, columns);
