@@ -5,8 +5,10 @@ import static io.tidemark.storage.Rows.STOCK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import io.tidemark.types.Stamp;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,6 +47,24 @@ class LargeReplicaTest extends StoreStory {
     node.machine.restart();
     assertThat(Rows.scan(shard().snapshot(shard().head()), PRICES)).hasSize(KEYS.size() - 300);
     assertThat(stockOf(KEYS.getFirst())).startsWith("0299");
+  }
+
+  @Test
+  void aCheckpointNeedsRoomForRowsThatWereDeletedAfterItsEpoch() {
+    Rows.putAll(shard(), PRICES, KEYS, _ -> "x".repeat(1000));
+    Stamp full = seal().stamp();
+    KEYS.forEach(key -> Rows.put(shard(), PRICES, key, null));
+    Stamp emptied = seal().stamp();
+    assertThat(node.sync()).isTrue();
+    node.machine.disk().setCapacity(DISK_BYTES);
+    node.store.retain(new Retention(emptied, full.epoch(), new long[0], _ -> false));
+    settle();
+
+    for (int round = 0; round < 20; round++) {
+      Rows.putAll(shard(), STOCK, KEYS.subList(0, 100), _ -> "y".repeat(100));
+      step();
+    }
+    assertThat(node.store.freeDiskShare()).isGreaterThan(0.8);
   }
 
   private void step() {

@@ -149,8 +149,7 @@ final class Compactor {
   }
 
   private boolean fitsWhole(StoredReplica replica) {
-    Size size = replica.state.size();
-    return room.fitsRows(size.liveBytes() + size.pinnedBytes(), replica.state.stack().fileBytes());
+    return room.fitsRows(replica.state.wholeBytes(), replica.state.stack().fileBytes());
   }
 
   private boolean rewrites(StoredReplica replica) {

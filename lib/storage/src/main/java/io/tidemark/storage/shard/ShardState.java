@@ -10,7 +10,9 @@ import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.Stamp;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -222,7 +224,7 @@ public final class ShardState {
    */
   public Checkpoint freeze(Checkpoint.Reason reason, DiskRoom room) {
     synchronized (tables) {
-      boolean isRoomy = room.allowsResident(size.liveBytes() + size.pinnedBytes());
+      boolean isRoomy = room.allowsResident(wholeBytes());
       boolean isArchive =
           isRoomy && reason != Checkpoint.Reason.SPILL && needsArchive() && !tables.isSpilled();
       if (isArchive) {
@@ -248,7 +250,7 @@ public final class ShardState {
   public long unsavedBytes() {
     synchronized (tables) {
       long diskMark = tables.diskMark;
-      long[] bytes = {size.pinnedMemory()};
+      long[] bytes = {size.pinnedMemory() + shrunkBytes()};
       for (Table table : tables.all()) {
         table.rows.forEach(row -> {
           if (Row.version(row) >= diskMark) {
@@ -258,6 +260,22 @@ public final class ShardState {
       }
       return bytes[0];
     }
+  }
+
+  /** Returns about how many bytes of rows a checkpoint writes if it replaces all segments. */
+  public long wholeBytes() {
+    synchronized (tables) {
+      return size.liveBytes() + size.pinnedBytes() + shrunkBytes();
+    }
+  }
+
+  /** A checkpoint has the rows of the horizon, which may be far more than the newest. */
+  private long shrunkBytes() {
+    Map<Table, Long> lost = new HashMap<>();
+    for (UndoRun run : tables.runsOf(chain.between(chain.horizon().number(), Long.MAX_VALUE))) {
+      lost.merge(run.table, Math.max(0, run.liveBytesBefore - run.table.liveBytes), Math::max);
+    }
+    return lost.values().stream().mapToLong(bytes -> bytes).sum();
   }
 
   public void thaw() {
