@@ -10,10 +10,24 @@ import java.util.TreeMap;
 /** The options of a materialized view. */
 public final class ViewOptions {
   public static final String HISTORY = "history";
+
+  /**
+   * This and the next let a view be made although Kafka has lost events that it should count; no
+   * other gain was measured. They are off because its totals then lack those events. Turn one on to
+   * accept that. See journal/history-that-is-gone.md.
+   */
   public static final String AVAILABLE = "available";
+
   public static final String DISCARD = "discard";
   public static final String ON_ERROR = "on_error";
+
+  /**
+   * Keeps a view readable while some of its rows fail; no other gain was measured. It is off
+   * because the view then answers without those rows. Turn it on where a part of the answer is
+   * better than none. See journal/containing-failures.md.
+   */
   public static final String SKIP = "skip";
+
   public static final String SHARD_BY = "shard_by";
   public static final String ALL_COLUMNS = "all_columns";
 

@@ -12,6 +12,11 @@ import java.util.regex.Pattern;
 /** The variables of SET and SHOW. Many have one possible value, and exist for drivers' sake. */
 public enum Setting {
   READ_EPOCH("read_epoch", ""),
+  /**
+   * Turns a stale answer into an error; its cost was not measured. It is off because queries then
+   * fail through every outage of a source. Turn it on where a stale answer costs more than none.
+   * See journal/rising-epochs.md.
+   */
   MAX_STALENESS("max_staleness", "0"),
   STATEMENT_TIMEOUT("statement_timeout", "0"),
   APPLICATION_NAME("application_name", ""),

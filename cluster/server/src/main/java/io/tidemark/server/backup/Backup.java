@@ -23,11 +23,15 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.sql.DataSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads one pinned epoch through a gateway, as an administrator's SQL, and writes it to a folder.
  */
 public final class Backup {
+  private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
+  private static final int RELEASE_SECONDS = 3;
   private static final int CONNECTIONS = 4;
   private static final Set<String> RETRYABLE = Set.of("53000", "57P03");
   private static final int PAGES_PER_RENEWAL = 500;
@@ -56,7 +60,7 @@ public final class Backup {
       try {
         copy(control, epoch);
       } finally {
-        value(control, Boolean.class, "SELECT release_epoch(?)", epoch);
+        release(control, epoch);
       }
       return epoch;
     }
@@ -107,10 +111,20 @@ public final class Backup {
             if (pages.incrementAndGet() % PAGES_PER_RENEWAL == 0) {
               // A pin lasts ten minutes from its last taking.
               value(connection, Long.class, "SELECT pin_epoch()");
-              value(connection, Boolean.class, "SELECT release_epoch(?)", epoch);
+              release(connection, epoch);
             }
           }
         });
+  }
+
+  /** A release waits for a commit, which a backup does not need. A pin that is left lapses. */
+  private static void release(Connection connection, long epoch) {
+    try (var statement = connection.createStatement()) {
+      statement.setQueryTimeout(RELEASE_SECONDS);
+      statement.execute("SELECT release_epoch(" + epoch + ")");
+    } catch (SQLException e) {
+      LOG.warn("Epoch {} may stay pinned for ten more minutes: {}", epoch, e.getMessage());
+    }
   }
 
   private static void readAt(Connection connection, long epoch) throws SQLException {

@@ -87,6 +87,8 @@ final class ClusterCommand {
         description = "The number of shards. Default: 256, or 4 for each node if that is more.")
     @Nullable Integer shards;
 
+    // As for the command node, which says what it gains and when it is needed. See
+    // journal/security.md.
     @Option(
         names = "--credentials",
         defaultValue = "${env:TIDEMARK_CREDENTIALS}",
@@ -107,6 +109,10 @@ final class ClusterCommand {
         description = "How long to wait for SQL. Default: ${DEFAULT-VALUE}.")
     int timeoutSeconds = 120;
 
+    // Has a cluster ready after about 6 s instead of 22 s. It is off because the full load then
+    // leaves the tables
+    // 15-21 s behind instead of 7-10 s. Turn it on for tests and light loads. See
+    // journal/warm-up.md.
     @Option(
         names = "--no-warm-up",
         description = "Has a new cluster ready sooner, and slower in its first minute of load.")
@@ -126,6 +132,11 @@ final class ClusterCommand {
                 where.dir + " holds a cluster; --create and --restore need a new folder");
           }
           cluster = updated(folder.description());
+          if (!Objects.equals(cluster.credentials(), folder.description().credentials())
+              && folder.status().stream().anyMatch(node -> node.pid() != null)) {
+            throw new CommandFailure(
+                "running nodes would go on without these credentials; run cluster down first");
+          }
           // Nodes can start on a full disk, where this file could not be written.
           if (!cluster.equals(folder.description())) {
             folder.describe(cluster);

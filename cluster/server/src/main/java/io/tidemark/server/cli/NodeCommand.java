@@ -92,6 +92,9 @@ final class NodeCommand implements Callable<Integer> {
       description = "Where SQL clients connect to a gateway. Default: ${DEFAULT-VALUE}.")
   HostAndPort sql;
 
+  // Gains probes, metrics and the console; its cost was not measured. It is off so that a node
+  // opens no port
+  // unasked. Turn it on wherever the node is monitored. See journal/console.md.
   @Option(
       names = "--http",
       paramLabel = "[HOST:]PORT",
@@ -99,6 +102,10 @@ final class NodeCommand implements Callable<Integer> {
       description = "Where to serve probes, metrics and the console. Default: nowhere.")
   @Nullable HostAndPort http;
 
+  // Gains encryption and passwords, for about 3% more CPU time. It is off because it needs files
+  // that the
+  // operator makes. Turn it on for any address but loopback, which insists on it. See
+  // journal/security.md.
   @Option(
       names = "--credentials",
       defaultValue = "${env:TIDEMARK_CREDENTIALS}",
@@ -135,6 +142,11 @@ final class NodeCommand implements Callable<Integer> {
       description = "Starts a new cluster. Give it to each coordinator, on its first start only.")
   boolean createCluster;
 
+  // Under the full load it cut a new cluster's largest lag from 15-21 s to 7-10 s, and delayed its
+  // start by
+  // about 16 s. It is off at a restart, where clients are waiting. Turn it on for a node that joins
+  // a busy cluster and
+  // may start slowly. See journal/warm-up.md.
   @Option(
       names = "--warm-up",
       negatable = true,
@@ -157,6 +169,9 @@ final class NodeCommand implements Callable<Integer> {
       description = "With --restore: this is worker I of N. Default: 1/1.")
   Share share = new Share(1, 1);
 
+  // Lets a cluster start again that would wait for ever. It is off because it can lose commits.
+  // Turn it on only
+  // for coordinators whose disks are gone for good. See journal/restart-rule.md.
   @Option(
       names = "--lost-coordinators",
       converter = NameConverter.class,

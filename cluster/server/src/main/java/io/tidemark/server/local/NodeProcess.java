@@ -6,6 +6,7 @@ import io.tidemark.server.node.NodeConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,6 +78,15 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
         }
         Thread.sleep(50);
       }
+    }
+  }
+
+  /** A node opens its port once it has checked its folder. */
+  boolean listens() {
+    try (var _ = new Socket(config.sqlAddress().getAddress(), peerPort)) {
+      return true;
+    } catch (IOException e) {
+      return false;
     }
   }
 

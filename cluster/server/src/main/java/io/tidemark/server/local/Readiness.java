@@ -20,7 +20,7 @@ final class Readiness {
   static void await(NodeSession session, List<NodeProcess> started, Duration timeout)
       throws IOException, InterruptedException {
     long start = System.nanoTime();
-    for (NodeProcess node : started.stream().filter(NodeProcess::servesSql).toList()) {
+    for (NodeProcess node : started) {
       for (Optional<String> obstacle = probe(node);
           obstacle.isPresent() && !wasRemoved(session, node);
           obstacle = probe(node)) {
@@ -28,7 +28,7 @@ final class Readiness {
         if (System.nanoTime() - start > timeout.toNanos()) {
           throw failure(
               node,
-              "runs, but serves no SQL after %d s: %s"
+              "runs, but does not serve after %d s: %s"
                   .formatted(timeout.toSeconds(), obstacle.get()));
         }
         Thread.sleep(100);
@@ -50,8 +50,11 @@ final class Readiness {
     return session.exitStatus(node).equals(Optional.of("0"));
   }
 
-  /** Returns what keeps the node from answering a query, if anything does. */
+  /** Returns what keeps a gateway from answering a query, or another node from listening. */
   private static Optional<String> probe(NodeProcess node) {
+    if (!node.servesSql()) {
+      return node.listens() ? Optional.empty() : Optional.of("it has not opened its port");
+    }
     try (Connection connection = LocalSql.connect(node.config().sqlAddress(), PROBE_TIMEOUT);
         var statement = connection.createStatement()) {
       statement.execute("SELECT current_epoch()");

@@ -60,6 +60,10 @@ public final class SchemaRegistry {
             .map(user -> user + ":" + options.text("registry_password"))
             .map(login -> "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)));
     tls = options.optionalText("registry_ca").map(SchemaRegistry::trusting);
+    // Rejecting keeps one stray record from blocking its partition; no other gain was measured. It
+    // is off because a
+    // wrong registry would then lose every event. Turn it on once the schema is known to be gone.
+    // See journal/avro.md.
     rejectsUnknown = options.choice("unknown_schema", "wait", "reject").equals("reject");
   }
 

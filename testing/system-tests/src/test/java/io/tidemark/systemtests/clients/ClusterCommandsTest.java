@@ -92,6 +92,38 @@ class ClusterCommandsTest {
   }
 
   @Test
+  void credentialsAreRefusedWhileNodesRunWithoutThem() {
+    try (var _ =
+        LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL.withNodes(1))) {
+      Commands.run(Commands.tidemark("credentials", "--dir=" + dir.resolve("keys")))
+          .checkedOutput();
+
+      assertThat(
+              failureOf(
+                  "cluster",
+                  "up",
+                  "--dir=" + dir.resolve("cluster"),
+                  "--credentials=" + dir.resolve("keys")))
+          .contains("cluster down");
+    }
+  }
+
+  @Test
+  void aBackupNeedsNoCommit() {
+    try (LocalCluster cluster =
+        LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL.withNodes(2))) {
+      cluster.kill(1);
+
+      Commands.Result backup =
+          Commands.run(
+              Commands.tidemark(
+                  "backup", "--gateway=" + cluster.sqlPort(0), "--dir=" + dir.resolve("backup")));
+
+      assertThat(backup.status()).as(backup.errors()).isZero();
+    }
+  }
+
+  @Test
   void badOptionsAreExplained() {
     assertThat(failureOf("cluster", "up", "--dir=" + dir, "--memory=lots"))
         .contains("is not a size");
