@@ -10,6 +10,7 @@ change, and the leader logged a request again whenever its gateway repeated it: 
 **Fix.** The footprints of C5 replace the pairs, snapshots store differences (C4), and a leader logs DDL once. A transaction can
 have 2,000 statements on relations, since the coordinators' work grows with their square: 1.6 s for 2,000 and 5.6 s for 4,000, on
 a busy machine.
+With 300 clients, on three busy cores, another client's commits now wait for 2.8 s at most.
 
 **Test.** `ConcurrentDdlTest.aThousandTransactionsAreWrittenTogether`, `UnappliedRequestsTest` and
 `TransactionTest.aTransactionsDdlIsLimited`.
