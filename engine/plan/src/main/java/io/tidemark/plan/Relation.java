@@ -222,7 +222,7 @@ public sealed interface Relation {
    *
    * @param indexKey that order, or empty if this is no index
    * @param starts the offsets from which it counts each source. One that is missing counts from
-   *     where the source began.
+   *     where the source began, and an empty list says that its start is not known.
    * @param layoutVersion the rules by which its rows and state are placed and stored. A view keeps
    *     those under which it was created.
    * @param inheritance what it keeps of its previous version's state
@@ -438,6 +438,19 @@ public sealed interface Relation {
         inheritance.spared().forEach(inputs::remove);
       }
       return inputs;
+    }
+
+    /** Returns whether release 0.1.0 may have let it start late, without a record of where. */
+    public boolean hasUnknownStart(RelationId source) {
+      List<Long> start = starts.get(source);
+      return start == null
+          ? layoutVersion == 0 && isOfEarlierRelease() && ViewOptions.acceptMissingHistory(options)
+          : start.isEmpty();
+    }
+
+    /** Returns whether release 0.1.0 or 0.2.0 made its plan. */
+    public boolean isOfEarlierRelease() {
+      return inheritance == null ? layoutVersion < 2 : inheritance.predatesProvisos();
     }
 
     /** Returns whether it is being built with state that belongs to another view for now. */

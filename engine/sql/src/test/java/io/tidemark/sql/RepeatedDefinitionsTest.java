@@ -3,6 +3,7 @@ package io.tidemark.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
@@ -71,6 +72,22 @@ class RepeatedDefinitionsTest {
     run("ALTER TABLE a RENAME TO c");
 
     assertThat(discards(DISCARDING + "select count(*) from c", Zone.UTC)).isFalse();
+  }
+
+  @Test
+  void theSameTextReplacesAViewThatAnEarlierReleasePlannedDifferently() {
+    String sql = DISCARDING + "SELECT x, ts FROM a WHERE x > 0";
+    run(sql);
+    Relation.View view = (Relation.View) catalog.find("v").orElseThrow();
+    catalog = catalog.updating(view.inheriting(view.plan(), 1, null));
+    assertThat(replacement(sql, Zone.UTC).repeats()).isTrue();
+
+    Rel wrong = new Rel.Scan(view.reads().getFirst(), view.types());
+    catalog = catalog.updating(view.inheriting(wrong, 1, null));
+
+    assertThat(replacement(sql, Zone.UTC).repeats()).isFalse();
+    assertThat(replacement(sql, Zone.UTC).discards()).isFalse();
+    assertThat(replacement("ALTER MATERIALIZED VIEW v RESUME", Zone.UTC).repeats()).isTrue();
   }
 
   private boolean discards(String sql, Zone zone) {

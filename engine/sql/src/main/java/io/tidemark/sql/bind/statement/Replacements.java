@@ -70,6 +70,7 @@ final class Replacements {
     boolean repeats =
         sameText
             && samePlan
+            && !isOutdated(before, version)
             && before.columns().equals(version.columns())
             && shaping(before).equals(shaping(version))
             && (!discards || hasDiscarded);
@@ -90,7 +91,17 @@ final class Replacements {
                 Errors.of(
                     SqlState.UNDEFINED_TABLE, "materialized view \"%s\" does not exist", name));
     Statement.ObjectKind.MATERIALIZED_VIEW.require(old);
-    return of((Relation.Derived) bindAgain((Relation.Derived) old, catalog, old), null, catalog);
+    Statement.Replace same =
+        (Statement.Replace)
+            of((Relation.Derived) bindAgain((Relation.Derived) old, catalog, old), null, catalog);
+    return new Statement.Replace(same.versions(), same.replaced(), false, true);
+  }
+
+  /** An earlier release may have planned the same text wrongly, or kept state that did not fit. */
+  private static boolean isOutdated(Relation.Derived old, Relation.Derived version) {
+    return old instanceof Relation.View stored
+        && stored.isOfEarlierRelease()
+        && (stored.inheritance() != null || !stored.plan().equals(((Relation.View) version).plan()));
   }
 
   private static boolean hasDiscarded(Relation.Derived old, Relation.Derived version) {
