@@ -8,7 +8,6 @@ import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewError;
-import io.tidemark.plan.ViewOptions;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.Batch;
@@ -76,10 +75,10 @@ final class HistoryRows {
   /** Returns null for a view that may have started late, and has no record of where. */
   private static @Nullable Long firstOffset(
       Relation.View view, RelationId source, int partition, long origin) {
-    List<Long> starts = view.starts().get(source);
-    if (starts == null) {
-      return ViewOptions.acceptMissingHistory(view.options()) ? null : origin;
+    if (view.hasUnknownStart(source)) {
+      return null;
     }
+    List<Long> starts = view.starts().getOrDefault(source, List.of());
     return partition < starts.size() ? starts.get(partition) : origin;
   }
 }

@@ -36,6 +36,7 @@ final class Coverage {
    *
    * @param holder the name of that view, or of the source if it stores its rows itself
    * @param log is the same for all sources over one topic
+   * @param mayStartLater whether those offsets are only the earliest at which it can have started
    */
   record Count(
       String holder,
@@ -43,6 +44,7 @@ final class Coverage {
       boolean upserts,
       String log,
       List<Long> from,
+      boolean mayStartLater,
       List<SourceGaps.Gap> gaps) {
     long[] offsets() {
       return from.stream().mapToLong(Long::longValue).toArray();
@@ -125,6 +127,7 @@ final class Coverage {
         upserts,
         progress.identity(),
         from,
+        !upserts && view.hasUnknownStart(id),
         source.gaps().all());
   }
 
@@ -139,8 +142,17 @@ final class Coverage {
     for (Count count : counting) {
       // What the old version read as well does no harm, as long as the rest has all the events.
       List<Count> having = counted.contains(count) ? inLog(counting, count.log) : List.of(count);
-      List<Integer> partitions = lacking(rivals(count, counted, counting), having);
-      if (!partitions.isEmpty()) {
+      List<Count> had =
+          rivals(count, counted, counting).stream()
+              .filter(before -> !before.mayStartLater || !counting.contains(before))
+              .toList();
+      List<Integer> partitions =
+          lacking(had, having.stream().filter(each -> !each.mayStartLater).toList());
+      if (!partitions.isEmpty() && count.mayStartLater) {
+        losses.add(
+            "release 0.1.0 did not record where \"%s\" began to count source %s"
+                .formatted(count.holder, catalog.get(count.source).name()));
+      } else if (!partitions.isEmpty()) {
         losses.add(
             "\"%s\" lacks %s history of source %s in partitions %s"
                 .formatted(

@@ -72,6 +72,26 @@ class BackfillStartsTest {
   }
 
   @Test
+  void aViewWhoseStartWasNeverRecordedMayLackAnyEvent() {
+    RelationId source = source("a", 0);
+    RelationId view = view("v", source);
+    Relation.View late =
+        new Relation.View(
+            NEW,
+            "late",
+            COLUMNS,
+            "",
+            definition("late", source).plan(),
+            Map.of("history", "available"),
+            false);
+    RelationId unknown = publish(late.inheriting(late.plan(), 0, null));
+
+    assertThat(replace(view, false, unknown).refusal()).contains("did not record where \"late\"");
+    assertThat(replace(view("over", unknown), false, unknown).refusal()).isNull();
+    assertThat(replace(unknown, false, source).refusal()).isNull();
+  }
+
+  @Test
   void aTopicThatWasCreatedAgainHasNoneOfTheOldEvents() {
     RelationId view = view("v", source("a", 0));
     log = new Found("another", new long[] {0}, new long[] {100}, 0);
@@ -126,8 +146,12 @@ class BackfillStartsTest {
   }
 
   private RelationId view(String name, RelationId input) {
+    return publish(definition(name, input));
+  }
+
+  private RelationId publish(Relation.View view) {
     RelationId id = next();
-    catalog = catalog.adding(definition(name, input));
+    catalog = catalog.adding(view);
     catalog = catalog.publishing(catalog.builds().getLast());
     return id;
   }

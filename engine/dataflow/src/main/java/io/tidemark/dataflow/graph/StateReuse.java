@@ -354,6 +354,9 @@ public final class StateReuse {
             .toList();
     Map<RelationId, List<Long>> starts = new TreeMap<>(old.starts());
     starts.keySet().retainAll(spared);
+    spared.stream()
+        .filter(id -> catalog.get(id) instanceof Relation.Source && old.hasUnknownStart(id))
+        .forEach(source -> starts.put(source, List.of()));
     return keeping(view, kept, spared, skipped, provisos).startingAt(starts);
   }
 

@@ -101,7 +101,8 @@ final class Replacements {
   private static boolean isOutdated(Relation.Derived old, Relation.Derived version) {
     return old instanceof Relation.View stored
         && stored.isOfEarlierRelease()
-        && (stored.inheritance() != null || !stored.plan().equals(((Relation.View) version).plan()));
+        && (stored.inheritance() != null
+            || !stored.plan().equals(((Relation.View) version).plan()));
   }
 
   private static boolean hasDiscarded(Relation.Derived old, Relation.Derived version) {
