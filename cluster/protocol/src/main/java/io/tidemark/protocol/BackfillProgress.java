@@ -8,5 +8,9 @@ import java.util.SortedMap;
  *
  * @param loadedShards it has loaded the shards below this of the tables and views that it reads
  * @param offsets its own next offsets in each source that it reads
+ * @param audits for those of the sources whose events it must judge as they did
  */
-public record BackfillProgress(int loadedShards, SortedMap<RelationId, long[]> offsets) {}
+public record BackfillProgress(
+    int loadedShards,
+    SortedMap<RelationId, long[]> offsets,
+    SortedMap<RelationId, ReplayAudit> audits) {}

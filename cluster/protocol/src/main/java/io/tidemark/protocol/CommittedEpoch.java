@@ -7,6 +7,7 @@ import io.tidemark.types.Stamp;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the commit record of an epoch says about it.
@@ -66,6 +67,11 @@ public record CommittedEpoch(
   public long[] replayOffsets(RelationId view, RelationId source) {
     BackfillProgress progress = builds.get(view);
     return progress == null ? new long[0] : progress.offsets().getOrDefault(source, new long[0]);
+  }
+
+  public @Nullable ReplayAudit replayAudit(RelationId view, RelationId source) {
+    BackfillProgress progress = builds.get(view);
+    return progress == null ? null : progress.audits().get(source);
   }
 
   public CommittedEpoch beforeRest() {

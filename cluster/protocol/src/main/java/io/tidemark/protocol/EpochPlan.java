@@ -1,7 +1,9 @@
 package io.tidemark.protocol;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededDeletes;
+import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.List;
@@ -54,6 +56,8 @@ public record EpochPlan(
    * @param marks those of the starts; partitions past its end have none
    * @param reading false while the source is paused, has failed, or has no view
    * @param horizonMillis events with later record times wait for a later epoch
+   * @param holes those that are known, or null if the reader need not look for any
+   * @param listsStoredRejections whether the shards are to report its rejected events
    * @param replays the new views that read this source
    */
   public record Feed(
@@ -65,6 +69,8 @@ public record EpochPlan(
       boolean reading,
       long horizonMillis,
       NeededDeletes deletes,
+      @Nullable LogHoles holes,
+      boolean listsStoredRejections,
       List<Replay> replays) {
     /** The reader of a partition that rests on its way from one member to another. */
     public static final int NOBODY = -1;
@@ -77,7 +83,25 @@ public record EpochPlan(
    *     it stands still
    * @param wholeBefore the view fails if the log has lost an event before these offsets
    */
-  public record Replay(RelationId view, long[] starts, int budget, long[] wholeBefore) {}
+  public record Replay(
+      RelationId view, long[] starts, int budget, long[] wholeBefore, Judging judging) {}
+
+  /**
+   * What a replay knows of how its source has judged the events.
+   *
+   * @param rejected those that it has rejected before the offsets {@code judgedBefore}
+   * @param auditedFrom see {@link ReplayAudit#from}; null if the view may differ from its source
+   */
+  public record Judging(
+      RejectedOffsets rejected, long[] judgedBefore, long @Nullable [] auditedFrom) {
+    public static final Judging NONE = new Judging(RejectedOffsets.NONE, new long[0], null);
+
+    public RejectedOffsets.Verdict verdictOn(int partition, long offset) {
+      return partition < judgedBefore.length && offset < judgedBefore[partition]
+          ? rejected.verdictOn(partition, offset)
+          : RejectedOffsets.Verdict.UNKNOWN;
+    }
+  }
 
   /** A new view has loaded the shards below {@code from}, and now loads those below {@code to}. */
   public record Load(RelationId view, int from, int to) {}

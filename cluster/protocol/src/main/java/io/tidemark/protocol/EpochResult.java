@@ -1,5 +1,7 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.LogHoles;
+import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.RelationId;
 import java.util.List;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param outOfRoom whether a lane stopped reading because the epoch had all the bytes that it may
  * @param changedBytes the size of the deltas of the shards that it leads, without empty ones
  * @param written the builds whose transactions' writes have succeeded in it
+ * @param storedRejections by source, what its shards hold, if the plan has asked for that
  */
 public record EpochResult(
     long epoch,
@@ -21,6 +24,7 @@ public record EpochResult(
     int mostEvents,
     boolean outOfRoom,
     long changedBytes,
+    SortedMap<RelationId, RejectedOffsets> storedRejections,
     List<RelationId> written) {
   public boolean changedRows() {
     return changedBytes > 0;
@@ -35,6 +39,9 @@ public record EpochResult(
    * @param failure why it has stopped for good
    * @param obstacle why one of its partitions waits for now
    * @param cutOff whether that is because this worker cannot fetch it, which another may
+   * @param rejected what the live reader has rejected in the epoch
+   * @param owed how the epoch has changed the audit of a replay
+   * @param holes those that the live reader knows of
    */
   public record Reading(
       RelationId source,
@@ -43,5 +50,8 @@ public record EpochResult(
       SortedMap<Integer, Integer> marks,
       @Nullable String failure,
       @Nullable String obstacle,
-      boolean cutOff) {}
+      boolean cutOff,
+      RejectedOffsets rejected,
+      RejectedOffsets.Tally owed,
+      LogHoles holes) {}
 }

@@ -1,5 +1,9 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.LogHoles;
+import io.tidemark.plan.RejectedOffsets;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How far a source has been read.
  *
@@ -12,6 +16,8 @@ package io.tidemark.protocol;
  * @param beganMillis the wall time before which nothing was read, or 0 if that is not known
  * @param deletesGoneMillis compaction has been free to remove the deletes from before this wall
  *     time
+ * @param rejected null if an earlier release has read the source and the list is yet to be made
+ * @param holes null if there have been none
  */
 public record SourceProgress(
     String identity,
@@ -21,4 +27,29 @@ public record SourceProgress(
     long completeMillis,
     long currentMillis,
     long beganMillis,
-    long deletesGoneMillis) {}
+    long deletesGoneMillis,
+    @Nullable RejectedOffsets rejected,
+    @Nullable LogHoles holes) {
+  /** Makes the progress that an epoch is planned from. Its summary adds the rest. */
+  public SourceProgress(
+      String identity,
+      long[] origins,
+      long[] offsets,
+      int[] marks,
+      long completeMillis,
+      long currentMillis,
+      long beganMillis,
+      long deletesGoneMillis) {
+    this(
+        identity,
+        origins,
+        offsets,
+        marks,
+        completeMillis,
+        currentMillis,
+        beganMillis,
+        deletesGoneMillis,
+        null,
+        null);
+  }
+}

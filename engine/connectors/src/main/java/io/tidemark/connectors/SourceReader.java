@@ -1,6 +1,8 @@
 package io.tidemark.connectors;
 
+import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededDeletes;
+import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.types.Batch;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -57,6 +59,17 @@ public interface SourceReader extends AutoCloseable {
    * is fetched afterwards is checked.
    */
   default void needsAllBefore(long[] offsets) {}
+
+  /**
+   * Has the reader look for holes from compaction, and heed these, until they lie before the
+   * committed offsets.
+   */
+  default void watch(LogHoles known, long[] committed) {}
+
+  /** Returns the holes that it was told of or has found. */
+  default LogHoles holes() {
+    return LogHoles.NONE;
+  }
 
   /** Keeps the partition's position from passing an offset, until it is limited anew. */
   void limit(int partition, long endOffset);
@@ -135,6 +148,11 @@ public interface SourceReader extends AutoCloseable {
     /** Returns after how many bytes of events a poll should end. */
     default int maxBytes() {
       return Integer.MAX_VALUE;
+    }
+
+    /** Returns what the source made of an event when it first read it, which a replay keeps to. */
+    default RejectedOffsets.Verdict verdictOn(int partition, long offset) {
+      return RejectedOffsets.Verdict.UNKNOWN;
     }
 
     void rejected(int partition, long offset, String reason, byte[] payload);

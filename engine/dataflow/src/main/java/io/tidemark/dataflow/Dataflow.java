@@ -1,11 +1,13 @@
 package io.tidemark.dataflow;
 
 import io.tidemark.dataflow.pipeline.RowCost;
+import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,12 @@ public interface Dataflow {
       RelationId source, Batch events, Predicate<RelationId> views, IntFunction<String> names) {
     ingest(source, events, views);
   }
+
+  /** Counts and records an event that a source has rejected. */
+  void reject(RelationId source, Batch rejection);
+
+  /** Returns, by source, the offsets of the rejected events that a shard holds. */
+  Map<RelationId, RejectedOffsets> storedRejections(ShardWriter state);
 
   /** Returns the most that its views' first step can make of a row of a source or a table. */
   RowCost costOf(RelationId input);

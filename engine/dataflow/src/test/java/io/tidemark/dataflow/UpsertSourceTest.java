@@ -23,7 +23,12 @@ class UpsertSourceTest {
   /** An event is its row, partition, record time, offset and whether it is a tombstone. */
   private Engine send(String... events) {
     return engine
-        .send(engine.relation("prices"), Arrays.stream(events).map(Rows::parse).toList())
+        .send(
+            engine.relation("prices"),
+            Arrays.stream(events)
+                .map(event -> event.split(",", -1).length == 6 ? event + ",NULL,f,NULL" : event)
+                .map(Rows::parse)
+                .toList())
         .commit();
   }
 
@@ -99,5 +104,25 @@ class UpsertSourceTest {
       return "%s,%d,%d,%d,%d,%s"
           .formatted(key, offset, partition, time, offset, tombstone ? "t" : "f");
     }
+  }
+
+  @Test
+  void aValueThatIsLeftOutComesFromTheKeysLastRecordInAnyPartition() {
+    String withoutPrice = ",NULL,1,30,0,f,\\x02,f,0";
+    send("a,1,0,10,0,f", "b,1,0,10,1,f");
+    send("a" + withoutPrice, "a,2,0,20,2,f", "b" + withoutPrice);
+    assertThat(send("b,2,0,20,3,f").read("prices")).containsExactly("a,2", "b,2");
+    send("b,3,1,40,2,f");
+    assertThat(send("b,9,0,25,4,f").read("total")).containsExactly("2,5");
+  }
+
+  @Test
+  void aValueIsNotTakenFromBeforeAHoleInTheLog() {
+    send("a,1,0,10,0,f", "b,1,0,20,2,f");
+    send("a,NULL,0,30,3,f,\\x02,f,20", "b,NULL,0,30,4,f,\\x02,f,20");
+    send("a,NULL,0,40,5,f,\\x02,f,0");
+    assertThat(engine.read("tidemark.rejected_events"))
+        .map(row -> row.split(",", -1)[2])
+        .containsExactly("3", "5");
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.plan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
@@ -10,7 +12,16 @@ public final class Rejections {
   private static final int MAX_REASON_CHARS = 1024;
   private static final int MAX_PAYLOAD_CHARS = 8192;
 
+  private static final int MAX_CHAR_BYTES = 4;
+
   private Rejections() {}
+
+  /** Makes the event of a payload in UTF-8, of which only the start is looked at. */
+  public static Batch row(
+      String source, int partition, long offset, String reason, byte[] payload) {
+    int length = Math.min(payload.length, MAX_CHAR_BYTES * (MAX_PAYLOAD_CHARS + 1));
+    return row(source, partition, offset, reason, new String(payload, 0, length, UTF_8));
+  }
 
   public static Batch row(
       String source, int partition, long offset, String reason, String payload) {

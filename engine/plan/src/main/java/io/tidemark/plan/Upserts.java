@@ -16,8 +16,26 @@ public final class Upserts {
   public static final int OFFSET = 2;
   public static final int TOMBSTONE = 3;
 
+  /**
+   * The bits of the columns whose values an update leaves as they are, or NULL if there are none.
+   */
+  public static final int LEFT_OUT = 4;
+
+  /** Whether the record was rejected. Only its key is known then, and perhaps what it left out. */
+  public static final int UNREAD = 5;
+
+  /** The log may have lost the successor of a record from before this time. NULL if it has not. */
+  public static final int WHOLE_SINCE_MILLIS = 6;
+
   public static final List<SqlType> RECORD_TYPES =
-      List.of(SqlType.INTEGER, SqlType.BIGINT, SqlType.BIGINT, SqlType.BOOLEAN);
+      List.of(
+          SqlType.INTEGER,
+          SqlType.BIGINT,
+          SqlType.BIGINT,
+          SqlType.BOOLEAN,
+          SqlType.BYTEA,
+          SqlType.BOOLEAN,
+          SqlType.BIGINT);
 
   private Upserts() {}
 

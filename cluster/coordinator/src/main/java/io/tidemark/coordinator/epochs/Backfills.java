@@ -7,6 +7,7 @@ import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewError;
@@ -54,6 +55,7 @@ final class Backfills {
   /** One view's way through history. */
   private static final class Course {
     final SortedMap<RelationId, long[]> starts = new TreeMap<>();
+    final SortedMap<RelationId, long[]> auditedFrom = new TreeMap<>();
     final SortedMap<RelationId, long[]> goals = new TreeMap<>();
     int loadedShards;
 
@@ -114,15 +116,53 @@ final class Backfills {
         long[] starts =
             Offsets.extend(build.starts.getOrDefault(source, new long[0]), progress.origins());
         long[] committed = state.history().latest().replayOffsets(view, source);
+        long[] position = Offsets.later(starts, committed);
+        boolean waits = RejectionLists.isMissing(state.history().latest().sources().get(source));
         replays.add(
             new EpochPlan.Replay(
                 view,
-                Offsets.later(starts, committed),
-                budget,
-                wholeBefore(catalog, view, progress)));
+                position,
+                waits ? 0 : budget,
+                wholeBefore(catalog, view, progress),
+                waits ? EpochPlan.Judging.NONE : judging(catalog, view, source, position)));
       }
     });
     return replays;
+  }
+
+  private EpochPlan.Judging judging(
+      Catalog catalog, RelationId view, RelationId source, long[] position) {
+    SourceProgress read = state.history().latest().sources().get(source);
+    RejectedOffsets rejected =
+        read == null ? RejectedOffsets.NONE : requireNonNull(read.rejected());
+    long[] from =
+        requireNonNull(started.get(view))
+            .auditedFrom
+            .computeIfAbsent(
+                source,
+                _ -> read == null ? position : rejected.knownFrom(position, read.origins()));
+    boolean mayDiffer =
+        BackfillStarts.acceptsLoss(
+            catalog.buildOf(view).orElseThrow(), (Relation.View) catalog.get(view));
+    return new EpochPlan.Judging(
+        rejected, read == null ? new long[0] : read.offsets(), mayDiffer ? null : from);
+  }
+
+  /** Returns why a view that has caught up does not count the events that its sources accepted. */
+  private static Optional<String> misjudgement(
+      Catalog catalog, RelationId view, CommittedEpoch epoch) {
+    BackfillProgress progress = requireNonNull(epoch.builds().get(view));
+    return progress.audits().entrySet().stream()
+        .filter(audit -> !audit.getValue().owed().equals(RejectedOffsets.Tally.ZERO))
+        .findFirst()
+        .map(audit ->
+            ("\"%s\" would %s source %s %s, since a schema, a column or the release has changed;"
+                    + " to count the events as they read today, create the view WITH (history = 'available') or replace it WITH (history = 'discard')")
+                .formatted(
+                    catalog.get(view).name(),
+                    audit.getValue().owed().count() > 0 ? "count events that" : "lack events that",
+                    catalog.get(audit.getKey()).name(),
+                    audit.getValue().owed().count() > 0 ? "has rejected" : "has accepted"));
   }
 
   /**
@@ -183,6 +223,11 @@ final class Backfills {
         fail(error.view(), error.state(), error.in(catalog.get(error.view()).name()).getMessage());
       }
     }
+    for (RelationId view : epoch.builds().keySet()) {
+      if (isLevel(view, epoch)) {
+        misjudgement(catalog, view, epoch).ifPresent(reason -> fail(view, reason));
+      }
+    }
     for (Build build : catalog.builds()) {
       List<RelationId> views =
           build.adds().stream().filter(id -> catalog.get(id) instanceof Relation.View).toList();
@@ -234,6 +279,7 @@ final class Backfills {
       // loaded.
       course.loadedShards = resumed.loadedShards();
       course.starts.putAll(resumed.offsets());
+      resumed.audits().forEach((source, audit) -> course.auditedFrom.put(source, audit.from()));
       return course;
     }
     Build build = catalog.buildOf(view.id()).orElseThrow();

@@ -66,7 +66,8 @@ public record Backpressure(Set<RelationId> held) {
     return replays.stream()
         .map(replay ->
             held.contains(replay.view())
-                ? new EpochPlan.Replay(replay.view(), replay.starts(), 0, replay.wholeBefore())
+                ? new EpochPlan.Replay(
+                    replay.view(), replay.starts(), 0, replay.wholeBefore(), replay.judging())
                 : replay)
         .toList();
   }

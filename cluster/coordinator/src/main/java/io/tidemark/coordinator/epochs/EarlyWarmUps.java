@@ -73,6 +73,8 @@ public final class EarlyWarmUps {
                 true,
                 SourceReader.UNLIMITED,
                 NeededDeletes.NONE,
+                null,
+                false,
                 List.of()));
       }
     }

@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.epochs;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
@@ -10,6 +11,7 @@ import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededDeletes;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
@@ -162,9 +164,14 @@ final class EpochPlanner {
     long[] starts = ((Relation.Source) catalog.get(source)).gaps().past(progress.offsets());
     List<long[]> builders = builds.startsOf(catalog, source);
     if (!live && !builders.isEmpty()) {
-      // Nothing depends on the events before the earliest view's start, which may be gone.
-      starts = Offsets.later(starts, builders.stream().reduce(Offsets::earlier).orElseThrow());
+      // No view needs the events before the earliest one's start, which may be gone. Those that are
+      // left are read all the same, since later views go by what is rejected now.
+      long[] needed = builders.stream().reduce(Offsets::earlier).orElseThrow();
+      SourceMonitor.Found found = watch.found(source);
+      starts =
+          Offsets.later(starts, found == null ? needed : Offsets.earlier(needed, found.starts()));
     }
+    SourceProgress committed = state.history().latest().sources().get(source);
     int[] marks = marksAt(progress, starts);
     boolean reading =
         !builds.holds(source, stamp.epoch())
@@ -179,7 +186,21 @@ final class EpochPlanner {
         reading,
         horizonMillis,
         neededDeletes((Relation.Source) catalog.get(source), progress, starts),
+        knownHoles((Relation.Source) catalog.get(source), committed),
+        RejectionLists.isMissing(committed),
         replays);
+  }
+
+  /** Holes from before a source's first read have taken their keys' earlier records with them. */
+  private static @Nullable LogHoles knownHoles(
+      Relation.Source source, @Nullable SourceProgress committed) {
+    boolean wasWhole =
+        committed != null
+            && (committed.completeMillis() > committed.beganMillis()
+                || !source.gaps().compacted().isEmpty());
+    return committed != null && wasWhole && Upserts.feed(source)
+        ? requireNonNullElse(committed.holes(), LogHoles.NONE)
+        : null;
   }
 
   /** Returns the marks of those partitions that go on from where they are. */

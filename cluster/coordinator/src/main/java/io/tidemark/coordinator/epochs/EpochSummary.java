@@ -3,6 +3,9 @@ package io.tidemark.coordinator.epochs;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.plan.LogHoles;
+import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewErrors;
 import io.tidemark.protocol.BackfillProgress;
@@ -10,6 +13,7 @@ import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.EpochResult.Reading;
+import io.tidemark.protocol.ReplayAudit;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
@@ -47,7 +51,9 @@ final class EpochSummary {
     planned
         .plan()
         .loads()
-        .forEach(load -> builds.put(load.view(), new BackfillProgress(load.to(), new TreeMap<>())));
+        .forEach(load ->
+            builds.put(
+                load.view(), new BackfillProgress(load.to(), new TreeMap<>(), new TreeMap<>())));
     for (EpochPlan.Feed feed : planned.plan().feeds()) {
       SourceProgress before = previous.sources().get(feed.source());
       long[] earlier = before == null ? new long[0] : before.offsets();
@@ -64,8 +70,15 @@ final class EpochSummary {
               reached.completeMillis(),
               reached.currentMillis(),
               known.beganMillis(),
-              known.deletesGoneMillis()));
+              known.deletesGoneMillis(),
+              rejected(feed, offsets),
+              holes(feed, offsets)));
       for (EpochPlan.Replay replay : feed.replays()) {
+        ReplayAudit audit =
+            RejectionLists.audit(previous, feed.source(), replay, readings(feed, replay.view()));
+        if (audit != null) {
+          requireNonNull(builds.get(replay.view())).audits().put(feed.source(), audit);
+        }
         requireNonNull(builds.get(replay.view()))
             .offsets()
             .put(
@@ -86,6 +99,31 @@ final class EpochSummary {
         sources,
         builds,
         errors());
+  }
+
+  /** An upsert source is never replayed, so its list stays empty. */
+  private @Nullable RejectedOffsets rejected(EpochPlan.Feed feed, long[] offsets) {
+    SourceProgress before = previous.sources().get(feed.source());
+    RejectedOffsets list = before == null ? RejectedOffsets.NONE : before.rejected();
+    if (Upserts.feed(planned.catalog().get(feed.source()))) {
+      return RejectedOffsets.NONE;
+    } else if (list == null) {
+      return feed.listsStoredRejections()
+          ? RejectionLists.fromStored(feed.source(), offsets, results, errors())
+          : null;
+    }
+    return readings(feed, null).map(Reading::rejected).reduce(list, RejectedOffsets::plus);
+  }
+
+  private @Nullable LogHoles holes(EpochPlan.Feed feed, long[] offsets) {
+    SourceProgress before = previous.sources().get(feed.source());
+    LogHoles all =
+        Stream.concat(
+                Stream.ofNullable(before == null ? null : before.holes()),
+                readings(feed, null).map(Reading::holes))
+            .reduce(LogHoles.NONE, LogHoles::plus)
+            .after(offsets);
+    return all.equals(LogHoles.NONE) ? null : all;
   }
 
   Stream<Reading> readings() {

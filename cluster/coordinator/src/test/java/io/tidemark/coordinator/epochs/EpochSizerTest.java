@@ -8,6 +8,7 @@ import io.tidemark.protocol.Timings;
 import io.tidemark.types.Stamp;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class EpochSizerTest {
@@ -25,7 +26,8 @@ class EpochSizerTest {
   private Duration lengthAfterEpochs(boolean full) {
     EpochPlan plan = new EpochPlan(new Stamp(1, 1), null, 1000, List.of(), List.of());
     for (int epoch = 0; epoch < 30; epoch++) {
-      EpochResult result = new EpochResult(epoch, List.of(), List.of(), 100, full, 1, List.of());
+      EpochResult result =
+          new EpochResult(epoch, List.of(), List.of(), 100, full, 1, new TreeMap<>(), List.of());
       sizer.observe(0, 0, List.of(result), plan, Duration.ZERO);
       sizer.trailing(60_000, Timings.DIRECT, 0);
     }

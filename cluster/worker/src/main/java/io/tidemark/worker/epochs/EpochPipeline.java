@@ -314,6 +314,7 @@ public final class EpochPipeline {
             }
             scope.onControlLoop(() -> {
               epoch.changedBytes += made.deltas().stream().mapToLong(Delta::changedBytes).sum();
+              made.storedRejections().forEach(epoch::addStoredRejections);
               replicas.sealed(made.deltas());
               finishLane(epoch, Math.max(1, made.shards()), made.output());
             });

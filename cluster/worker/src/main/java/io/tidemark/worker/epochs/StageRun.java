@@ -1,9 +1,11 @@
 package io.tidemark.worker.epochs;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.Shard;
+import io.tidemark.types.RelationId;
 import io.tidemark.worker.context.Overruns;
 import io.tidemark.worker.context.WorkerContext;
 import java.util.ArrayList;
@@ -32,7 +34,11 @@ final class StageRun {
   private final ConcurrentNavigableMap<Integer, Dataflow> running = new ConcurrentSkipListMap<>();
 
   /** What one lane made. */
-  record LaneResult(int shards, Dataflow.Output output, List<Delta> deltas) {}
+  record LaneResult(
+      int shards,
+      Dataflow.Output output,
+      List<Delta> deltas,
+      List<Map<RelationId, RejectedOffsets>> storedRejections) {}
 
   StageRun(
       WorkerContext context,
@@ -74,6 +80,7 @@ final class StageRun {
     Dataflow dataflow = epoch.program.forStages(lane);
     Overruns.Watch watch = context.lanes().get(lane).overruns().watch();
     List<Delta> deltas = new ArrayList<>();
+    List<Map<RelationId, RejectedOffsets>> storedRejections = new ArrayList<>();
     for (int i = first;
         i < shards.length && !context.scope().hasEnded();
         i = next.getAndIncrement()) {
@@ -102,12 +109,15 @@ final class StageRun {
           shard.writer(),
           epochContext);
       if (stage == epoch.program.plan().lastStage()) {
+        if (epoch.listsStoredRejections) {
+          storedRejections.add(dataflow.storedRejections(shard.writer()));
+        }
         deltas.add(shard.seal(epoch.stamp()));
       }
       running.remove(i);
       done++;
     }
     watch.end(dataflow.takeBusiest());
-    return new LaneResult(done, dataflow.flush(), deltas);
+    return new LaneResult(done, dataflow.flush(), deltas, storedRejections);
   }
 }

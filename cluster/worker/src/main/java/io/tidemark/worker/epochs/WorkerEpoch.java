@@ -1,12 +1,17 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import io.tidemark.worker.exchange.Exchange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +21,8 @@ final class WorkerEpoch {
   final CompiledCatalog program;
   final MemberDuties duties;
   final Exchange exchange;
+  final boolean listsStoredRejections;
+  private final SortedMap<RelationId, RejectedOffsets> storedRejections = new TreeMap<>();
 
   /** The shards that another worker led in the epoch before. */
   int[] inherited = {};
@@ -53,6 +60,11 @@ final class WorkerEpoch {
     this.duties = duties;
     this.exchange = exchange;
     this.partsLeft = lanes;
+    listsStoredRejections = plan.feeds().stream().anyMatch(EpochPlan.Feed::listsStoredRejections);
+  }
+
+  void addStoredRejections(Map<RelationId, RejectedOffsets> ofShard) {
+    ofShard.forEach((source, list) -> storedRejections.merge(source, list, RejectedOffsets::plus));
   }
 
   Stamp stamp() {
@@ -67,6 +79,7 @@ final class WorkerEpoch {
         mostEvents,
         outOfRoom,
         changedBytes,
+        storedRejections,
         writes == null ? List.of() : writes.written());
   }
 }

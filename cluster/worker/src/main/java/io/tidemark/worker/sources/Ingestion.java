@@ -2,28 +2,36 @@ package io.tidemark.worker.sources;
 
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Rejections;
 import io.tidemark.plan.Relation;
-import io.tidemark.plan.SystemRelations;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
-import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /**
  * Hands a reader's events to some of the views.
  *
- * @param recordsRejections false for a replay, whose bad events the live reader has recorded
  * @param roomBytes how much the views may make of one poll's events
  */
 record Ingestion(
     Dataflow dataflow,
     Relation.Source source,
     Predicate<RelationId> views,
-    boolean recordsRejections,
+    Role role,
     long roomBytes)
     implements SourceReader.Sink {
+  /** Whose events they are. */
+  sealed interface Role {}
+
+  /** Those of the live reader, which some new views will read again for themselves. */
+  record Live(RejectionLedger ledger, List<RelationId> replaying) implements Role {}
+
+  /** Those of a new view, whose bad events the live reader has recorded. */
+  record Replaying(RejectionLedger ledger, RelationId view) implements Role {}
+
   /** Returns how many of the events that are wanted certainly fit the room. */
   int maxEvents(long wanted) {
     return (int) Math.min(wanted, dataflow.costOf(source.id()).rowsIn(roomBytes));
@@ -50,12 +58,22 @@ record Ingestion(
   }
 
   @Override
+  public RejectedOffsets.Verdict verdictOn(int partition, long offset) {
+    return role instanceof Replaying(RejectionLedger ledger, RelationId view)
+        ? ledger.judging(view).verdictOn(partition, offset)
+        : RejectedOffsets.Verdict.UNKNOWN;
+  }
+
+  @Override
   public void rejected(int partition, long offset, String reason, byte[] payload) {
-    if (!recordsRejections) {
-      return;
+    switch (role) {
+      case Replaying(RejectionLedger ledger, RelationId view) ->
+          ledger.addReplayed(view, partition, offset);
+      case Live(RejectionLedger ledger, List<RelationId> replaying) -> {
+        ledger.addLive(partition, offset, replaying);
+        dataflow.reject(
+            source.id(), Rejections.row(source.name(), partition, offset, reason, payload));
+      }
     }
-    String text = new String(payload, StandardCharsets.UTF_8);
-    Batch row = Rejections.row(source.name(), partition, offset, reason, text);
-    dataflow.ingest(SystemRelations.REJECTIONS.id(), row, _ -> true);
   }
 }

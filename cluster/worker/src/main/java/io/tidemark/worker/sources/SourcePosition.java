@@ -1,10 +1,12 @@
 package io.tidemark.worker.sources;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededDeletes;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
@@ -30,6 +32,7 @@ final class SourcePosition implements AutoCloseable {
   private WantedColumns columns = new WantedColumns(new BitSet());
   private NeededDeletes deletes = NeededDeletes.NONE;
   private long[] wholeBefore = {};
+  private @Nullable LogHoles holes;
   private Places expected = new Places(new long[0], new int[0]);
   private @Nullable SourceReader reader;
   private boolean announces;
@@ -110,6 +113,19 @@ final class SourcePosition implements AutoCloseable {
     deletes = needed;
   }
 
+  /** See {@link SourceReader#watch}. */
+  synchronized void watch(LogHoles known, long[] committed) {
+    holes = holes().after(committed).plus(known);
+    if (reader != null) {
+      reader.watch(known, committed);
+    }
+  }
+
+  /** Returns the holes that this reader or an earlier one has found. */
+  synchronized LogHoles holes() {
+    return reader != null ? reader.holes() : requireNonNullElse(holes, LogHoles.NONE);
+  }
+
   /** See {@link SourceReader#needsAllBefore}. A reader that has failed for less goes on. */
   synchronized void needsAllBefore(long[] offsets) {
     wholeBefore = offsets;
@@ -185,6 +201,7 @@ final class SourcePosition implements AutoCloseable {
   public synchronized void close() {
     if (reader != null) {
       positions();
+      holes = holes == null ? null : holes();
       reader.close();
       reader = null;
     }
@@ -199,6 +216,9 @@ final class SourcePosition implements AutoCloseable {
     if (reader == null) {
       SourceReader opened = connectors.reader(source, columns);
       opened.needsAllBefore(wholeBefore);
+      if (holes != null) {
+        opened.watch(holes, new long[0]);
+      }
       opened.expectBefore(expected);
       positions.forEach((partition, position) -> seek(opened, partition, position));
       announces = opened.onArrival(onArrival);

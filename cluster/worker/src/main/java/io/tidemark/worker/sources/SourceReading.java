@@ -7,6 +7,8 @@ import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.LogHoles;
+import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
@@ -62,6 +64,7 @@ final class SourceReading implements AutoCloseable {
   private final List<SourcePosition> retired = new ArrayList<>();
 
   private Set<RelationId> liveViews = Set.of();
+  private RejectionLedger ledger = new RejectionLedger(List.of());
   private int livePolls;
 
   /** How many more events each replay that runs may read in this epoch. */
@@ -97,6 +100,10 @@ final class SourceReading implements AutoCloseable {
     replays.values().forEach(replay -> replay.connectAs(source));
     live.assign(feed.identity(), columns, partitions, feed.starts(), feed.marks(), rewinds);
     live.needs(feed.deletes());
+    if (feed.holes() != null) {
+      live.watch(feed.holes(), feed.starts());
+    }
+    ledger = new RejectionLedger(feed.replays());
     // Until a view is published, the live cursor reads history for those that are being built.
     live.needsAllBefore(
         catalog.hasPublishedReader(source.id())
@@ -152,7 +159,13 @@ final class SourceReading implements AutoCloseable {
         return 0;
       }
       livePolls++;
-      sink = new Ingestion(dataflow, source, liveViews::contains, true, roomBytes);
+      sink =
+          new Ingestion(
+              dataflow,
+              source,
+              liveViews::contains,
+              new Ingestion.Live(ledger, replayingViews()),
+              roomBytes);
     }
     int events = 0;
     try {
@@ -181,7 +194,9 @@ final class SourceReading implements AutoCloseable {
     for (RelationId view : replayingViews()) {
       SourcePosition replay;
       long allowance;
+      Ingestion.Role role;
       synchronized (this) {
+        role = new Ingestion.Replaying(ledger, view);
         replay = replays.get(view);
         allowance = allowances.getOrDefault(view, 0L);
         if (replay == null || allowance <= 0) {
@@ -189,7 +204,7 @@ final class SourceReading implements AutoCloseable {
         }
         replay.limit(live.positions());
       }
-      Ingestion sink = new Ingestion(dataflow, source, view::equals, false, roomBytes);
+      Ingestion sink = new Ingestion(dataflow, source, view::equals, role, roomBytes);
       int read =
           poll(
               replay, sink.maxEvents(Math.min(maxEvents, allowance)), SourceReader.UNLIMITED, sink);
@@ -253,7 +268,10 @@ final class SourceReading implements AutoCloseable {
         // Only the views that need those events fail, and the source does not stop.
         view == null && cursor.lacksEvents() ? null : cursor.failure(),
         cursor.obstacle(),
-        cursor.isCutOff());
+        cursor.isCutOff(),
+        view == null ? ledger.rejectedLive() : RejectedOffsets.NONE,
+        view == null ? RejectedOffsets.Tally.ZERO : ledger.owedBy(view),
+        view == null ? cursor.holes() : LogHoles.NONE);
   }
 
   private boolean isHeldForMeeting() {

@@ -43,7 +43,12 @@ import tools.jackson.core.json.JsonFactory;
 public final class AvroToJson {
   private static final JsonFactory JSON = JsonFactory.builder().rootValueSeparator("").build();
   private static final int MAX_DEPTH = 100;
-  private static final int MAX_BYTES = 32 << 20;
+  public static final int MAX_BYTES = 32 << 20;
+
+  /** Nulls and empty records take no bytes, so a few bytes could stand for any amount of JSON. */
+  private static final int MAX_GROWTH = 256;
+
+  private static final int FREE_BYTES = 256 << 10;
   private static final int MAX_DECIMAL_BYTES = 1024;
   private static final int MAX_BITS = 1 << 16;
   private static final int MAX_INT_BYTES = 5;
@@ -61,6 +66,10 @@ public final class AvroToJson {
   private final Map<Schema, Field[]> fields = new WeakHashMap<>();
   private final Map<Schema, LogicalType> logicalTypes = new WeakHashMap<>();
   private Text text = new Text();
+
+  /** The size that the texts must not reach while the current value is added. */
+  private long limit;
+
   private JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), text);
 
   public AvroToJson(List<Column> columns) {
@@ -103,6 +112,7 @@ public final class AvroToJson {
    */
   public void add(Schema schema, byte[] bytes, int start, int end, @Nullable SqlType whole)
       throws UnreadableAvro {
+    limit = Math.min(MAX_BYTES, FREE_BYTES + (long) MAX_GROWTH * (end - start)) + text.size();
     ByteBuffer in = ByteBuffer.wrap(bytes, start, end - start).order(ByteOrder.LITTLE_ENDIAN);
     try {
       write(schema, in, 0, whole == null ? Kind.UNKNOWN : kindOf(whole), true);
@@ -121,9 +131,39 @@ public final class AvroToJson {
     }
   }
 
+  /** Adds a value of the schema "bytes", which Confluent's serializer writes without a length. */
+  public void addBareBytes(Schema schema, byte[] bytes, int start, int end, @Nullable SqlType whole)
+      throws UnreadableAvro {
+    ByteBuffer sized = ByteBuffer.allocate(MAX_INT_BYTES + end - start);
+    ByteUtils.writeVarint(end - start, sized);
+    add(schema, sized.put(bytes, start, end - start).array(), 0, sized.position(), whole);
+  }
+
+  /** Returns whether some bytes start with the number of those that follow. */
+  public static boolean startsWithLength(byte[] bytes, int start, int end) {
+    ByteBuffer in = ByteBuffer.wrap(bytes, start, end - start);
+    try {
+      return readLong(in) == in.remaining();
+    } catch (BufferUnderflowException | IllegalArgumentException _) {
+      return false;
+    }
+  }
+
+  /** Returns how many bytes {@link #add} would write for a row, without keeping any. */
+  public int measure(Schema schema, byte[] bytes, int start, int end) {
+    int before = text.size();
+    text.countsOnly = true;
+    try {
+      add(schema, bytes, start, end, null);
+    } catch (UnreadableAvro _) {
+      // What it writes until then takes memory too.
+    }
+    return text.takeBack(before);
+  }
+
   /** Writes one value for a kind of column, which is {@code UNKNOWN} if it feeds none directly. */
   private void write(Schema schema, ByteBuffer in, int depth, Kind column, boolean isRow) {
-    check(depth < MAX_DEPTH && text.size() < MAX_BYTES, "it is too deep or too large");
+    check(depth < MAX_DEPTH && text.size() < limit, "it is too deep or too large");
     switch (schema.getType()) {
       case NULL -> json.writeNull();
       case BOOLEAN -> {
@@ -353,6 +393,25 @@ public final class AvroToJson {
   }
 
   private static final class Text extends ByteArrayOutputStream {
+    boolean countsOnly;
+
+    @Override
+    public synchronized void write(byte[] bytes, int start, int length) {
+      if (countsOnly) {
+        count += length;
+      } else {
+        super.write(bytes, start, length);
+      }
+    }
+
+    /** Stops counting, and returns how many bytes there were beyond this size. */
+    int takeBack(int size) {
+      int counted = count - size;
+      count = size;
+      countsOnly = false;
+      return counted;
+    }
+
     byte[] array() {
       return buf;
     }

@@ -1,6 +1,6 @@
 package io.tidemark.connectors.json;
 
-import io.tidemark.connectors.json.JsonValue.Member;
+import io.tidemark.connectors.json.JsonValue.Envelope;
 import io.tidemark.types.Column;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +41,13 @@ public final class ChangeEvents {
   /** Moves to an event, and returns whether it deletes its row. */
   public boolean open(byte[] bytes, int from, int end) throws UnreadableEvent {
     truncates = false;
-    JsonValue event = new JsonValue(bytes, RegistryHeader.skip(bytes, from, end), end);
-    List<Member> members = event.members();
+    JsonValue event = JsonValue.ofEvent(bytes, RegistryHeader.skip(bytes, from, end), end);
+    Envelope members = event.envelope();
     typed = spelled;
-    if (members != null && ConnectJson.isWrapper(members)) {
-      typed |= JsonValue.field(members, "schema").startsWith('{');
+    if (members != null && members.isConnects()) {
+      typed |= members.field("schema").startsWith('{');
       event = connect.unwrap(members);
-      members = event.members();
+      members = event.envelope();
     }
     before = JsonValue.NULL;
     after = JsonValue.NULL;
@@ -57,11 +57,11 @@ public final class ChangeEvents {
       throw new UnreadableEvent(
           RegistryHeader.starts(bytes, from, end)
               ? JsonDecoder.NOT_JSON_AFTER_HEADER
-              : "the event is not a JSON object of at most 32 levels");
+              : "the event is not a JSON object");
     }
-    before = JsonValue.field(members, "before");
-    after = JsonValue.field(members, "after");
-    String op = JsonValue.field(members, "op").text();
+    before = members.field("before");
+    after = members.field("after");
+    String op = members.field("op").text();
     updates = op.equals("u");
     truncates = op.equals("t");
     return switch (op) {

@@ -3,6 +3,7 @@ package io.tidemark.connectors.json;
 import io.tidemark.types.Column;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -21,20 +22,28 @@ final class ColumnNames {
   }
 
   private final Match unknown;
+  private final int firstAdded;
   private final Map<String, Match> exact = new HashMap<>();
   private final Map<String, Match> folded = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   ColumnNames(List<Column> columns) {
-    this(columns, List.of());
+    this(columns, List.of(), columns.size());
   }
 
-  /** A wrapper may repeat the key, so the key's columns are no sign of a row if it has others. */
-  ColumnNames(List<Column> columns, List<Integer> primaryKey) {
+  /**
+   * A wrapper may repeat the key, so the key's columns are no sign of a row if it has others. A
+   * column that was added later leaves its name the meaning that it had in envelopes.
+   */
+  ColumnNames(List<Column> columns, List<Integer> primaryKey, int firstAdded) {
+    this.firstAdded = firstAdded;
     unknown = new Match(-1, false, columns.isEmpty() ? Wrappers.ROW : Wrappers.ANY);
     for (int i = 0; i < columns.size(); i++) {
       String name = columns.get(i).name();
       boolean ofRow = !primaryKey.contains(i) || primaryKey.size() == columns.size();
       int signs = (ofRow ? Wrappers.ROW : Wrappers.ANY) | (Wrappers.signsOf(name) & Wrappers.LABEL);
+      if (isAdded(i) && Wrappers.NAMES.contains(name.toLowerCase(Locale.ROOT))) {
+        signs = Wrappers.ANY | Wrappers.signsOf(name);
+      }
       boolean takesJson = ValueParser.takesJson(columns.get(i).type());
       exact.put(name, new Match(i, true, signs, takesJson));
       folded.putIfAbsent(name, new Match(i, false, signs, takesJson));
@@ -44,9 +53,17 @@ final class ColumnNames {
         exact.put(name, new Match(-1, false, unknown.signs | Wrappers.signsOf(name)));
       }
     }
-    if (!primaryKey.isEmpty() && !folded.containsKey(Wrappers.DELETED_FIELD)) {
-      exact.put(Wrappers.DELETED_FIELD, new Match(-1, false, Wrappers.ANY | Wrappers.MAY_DELETE));
+    Match flag = find(Wrappers.DELETED_FIELD);
+    if (!primaryKey.isEmpty() && (flag.column < 0 || isAdded(flag.column))) {
+      exact.put(
+          Wrappers.DELETED_FIELD,
+          new Match(flag.column, flag.exact, Wrappers.ANY | Wrappers.MAY_DELETE, flag.takesJson));
     }
+  }
+
+  /** Returns whether the source got a column by ADD COLUMN. */
+  boolean isAdded(int column) {
+    return column >= firstAdded;
   }
 
   Match find(String fieldName) {

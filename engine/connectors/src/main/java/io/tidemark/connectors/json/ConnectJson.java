@@ -1,11 +1,14 @@
 package io.tidemark.connectors.json;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.avro.UnreadableAvro;
-import io.tidemark.connectors.json.JsonValue.Member;
+import io.tidemark.connectors.json.JsonValue.Envelope;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.Deque;
@@ -28,6 +31,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class ConnectJson {
   private static final int MAX_SCHEMAS = 8;
+  private static final int MAX_SCHEMA_BYTES = 1 << 20;
   private static final int MAX_VARINT_BYTES = 10;
   private static final String SCALED_DECIMAL = "io.debezium.data.VariableScaleDecimal";
 
@@ -46,6 +50,11 @@ final class ConnectJson {
 
   /** An array whose elements need rewriting. */
   private record Each(Plan element) implements Plan {}
+
+  /** A map. It is an object if its keys are strings, and otherwise an array of pairs. */
+  private record Entries(Plan key, Plan value) implements Plan {}
+
+  private record Pair(Plan key, Plan value) implements Plan {}
 
   /** An object whose fields come with no schema. */
   private record Untyped() implements Plan {}
@@ -75,17 +84,10 @@ final class ConnectJson {
     names = new ColumnNames(columns);
   }
 
-  /** Returns whether an object's fields are those of the converter's wrapper. */
-  static boolean isWrapper(List<Member> members) {
-    return members.size() == 2
-        && members.stream().anyMatch(member -> member.name().equals("schema"))
-        && members.stream().anyMatch(member -> member.name().equals("payload"));
-  }
-
   /** Returns a wrapper's payload. One that is no struct is meant for the first column. */
-  JsonValue unwrap(List<Member> wrapper) throws UnreadableEvent {
-    JsonValue schema = JsonValue.field(wrapper, "schema");
-    return rewritten(JsonValue.field(wrapper, "payload"), planFor(schema));
+  JsonValue unwrap(Envelope wrapper) throws UnreadableEvent {
+    JsonValue schema = wrapper.field("schema");
+    return rewritten(wrapper.field("payload"), planFor(schema));
   }
 
   /** Rewrites a row that Debezium wrote with no schema, as far as its columns leave no doubt. */
@@ -102,15 +104,18 @@ final class ConnectJson {
     return new JsonValue(out.bytes(), 0, out.size());
   }
 
-  private Plan planFor(JsonValue schema) {
+  private Plan planFor(JsonValue schema) throws UnreadableEvent {
     for (Known entry : known) {
       if (schema.hasText(entry.schema.bytes)) {
         return entry.plan;
       }
     }
+    if (schema.end - schema.from > MAX_SCHEMA_BYTES) {
+      throw new UnreadableEvent("the event's \"schema\" has over 1 MiB");
+    }
     JsonNode tree = schema.tree();
     Plan plan =
-        tree.has("fields") && !tree.path("name").asString("").equals(SCALED_DECIMAL)
+        isStruct(tree)
             ? structPlan(tree)
             : columns.isEmpty() ? AS_IT_IS : valuePlan(tree, columns.getFirst().type());
     if (known.size() == MAX_SCHEMAS) {
@@ -126,7 +131,7 @@ final class ConnectJson {
     for (JsonNode field : struct.path("fields")) {
       String name = field.path("field").asString("");
       int column = names.find(name).column();
-      boolean holdsRow = (name.equals("before") || name.equals("after")) && field.has("fields");
+      boolean holdsRow = (name.equals("before") || name.equals("after")) && isStruct(field);
       Plan plan =
           holdsRow
               ? structPlan(field)
@@ -143,7 +148,11 @@ final class ConnectJson {
     if (field.has("items")) {
       Plan element = valuePlan(field.path("items"), column);
       return element.equals(AS_IT_IS) ? AS_IT_IS : new Each(element);
-    } else if (field.has("fields") && !name.equals(SCALED_DECIMAL)) {
+    } else if (field.has("values")) {
+      Plan key = valuePlan(field.path("keys"), SqlType.TEXT);
+      Plan value = valuePlan(field.path("values"), SqlType.TEXT);
+      return key.equals(AS_IT_IS) && value.equals(AS_IT_IS) ? AS_IT_IS : new Entries(key, value);
+    } else if (isStruct(field)) {
       Map<String, Plan> parts = new HashMap<>();
       for (JsonNode part : field.path("fields")) {
         parts.put(part.path("field").asString(""), valuePlan(part, SqlType.TEXT));
@@ -153,7 +162,14 @@ final class ConnectJson {
     }
     Schema schema =
         switch (field.path("type").asString("")) {
-          case "int32", "int64" -> name.isEmpty() ? null : named(Schema.Type.LONG, name);
+          case "int8", "int16", "int32", "int64" ->
+              name.isEmpty() ? null : named(Schema.Type.LONG, name);
+          // Only a duration is read differently for its name.
+          case "float", "double" ->
+              name.endsWith("Duration")
+                      || (!name.isEmpty() && column.kind() == SqlType.Kind.INTERVAL)
+                  ? named(Schema.Type.DOUBLE, name)
+                  : null;
           case "bytes" -> named(Schema.Type.BYTES, name);
           case "struct" -> name.equals(SCALED_DECIMAL) ? SCALED : null;
           default -> null;
@@ -171,6 +187,11 @@ final class ConnectJson {
     return new Stored(schema, column);
   }
 
+  /** A decimal of no fixed scale has fields too, but is one value. */
+  private static boolean isStruct(JsonNode schema) {
+    return schema.has("fields") && !schema.path("name").asString("").equals(SCALED_DECIMAL);
+  }
+
   private static Schema named(Schema.Type type, String name) {
     Schema schema = Schema.create(type);
     schema.addProp("connect.name", name);
@@ -182,47 +203,63 @@ final class ConnectJson {
       writeStored(value, stored);
       return;
     }
-    if (plan instanceof Each(Plan element)) {
-      int written = value.from;
-      for (JsonValue item : value.elements()) {
-        out.addAsItIs(value.bytes, written, item.from - written);
-        write(item, element);
-        written = item.end;
-      }
-      out.addAsItIs(value.bytes, written, value.end - written);
-      return;
-    }
-    List<Member> members = value.members();
-    int copied = value.from;
-    for (Member member : members == null ? List.<Member>of() : members) {
-      try {
+    int[] copied = {value.from};
+    if (value.startsWith('[')) {
+      value.forEachElement((_, item) -> {
         Plan inner =
-            plan instanceof Struct struct ? struct.fields.get(member.name()) : impliedPlan(member);
-        if (inner != null) {
-          out.addAsItIs(value.bytes, copied, member.value().from - copied);
-          write(member.value(), inner);
-          copied = member.value().end;
+            switch (plan) {
+              case Each each -> each.element;
+              case Entries map -> new Pair(map.key, map.value);
+              case Pair pair -> copied[0] == value.from ? pair.key : pair.value;
+              default -> AS_IT_IS;
+            };
+        copied[0] = writePart(copied[0], item, inner);
+      });
+    } else {
+      value.forEachField((name, field) -> {
+        try {
+          Plan inner =
+              switch (plan) {
+                case Struct struct -> struct.fields.get(name);
+                case Entries map -> map.value;
+                case Untyped _ -> impliedPlan(name, field);
+                default -> null;
+              };
+          copied[0] = inner == null ? copied[0] : writePart(copied[0], field, inner);
+        } catch (UnreadableEvent e) {
+          throw new UnreadableEvent("field " + Wrappers.quoted(name) + ": " + e.reason());
         }
-      } catch (UnreadableEvent e) {
-        throw new UnreadableEvent("field " + Wrappers.quoted(member.name()) + ": " + e.reason());
-      }
+      });
     }
-    out.addAsItIs(value.bytes, copied, value.end - copied);
+    out.addAsItIs(value.bytes, copied[0], value.end - copied[0]);
   }
 
-  private @Nullable Plan impliedPlan(Member field) throws UnreadableEvent {
-    int column = names.find(field.name()).column();
-    return column < 0 ? null : impliedPlan(columns.get(column).type(), field.value());
+  /** Writes a part after the text that precedes it, and returns its end. */
+  private int writePart(int copied, JsonValue part, Plan plan) throws UnreadableEvent {
+    out.addAsItIs(part.bytes, copied, part.from - copied);
+    if (plan.equals(AS_IT_IS)) {
+      out.addAsItIs(part.bytes, part.from, part.end - part.from);
+    } else {
+      write(part, plan);
+    }
+    if (out.size() > AvroToJson.MAX_BYTES) {
+      throw new UnreadableEvent("with its values spelled out, it has over 32 MiB");
+    }
+    return part.end;
+  }
+
+  private @Nullable Plan impliedPlan(String name, JsonValue field) throws UnreadableEvent {
+    int column = names.find(name).column();
+    return column < 0 ? null : impliedPlan(columns.get(column).type(), field);
   }
 
   private static @Nullable Plan impliedPlan(SqlType type, JsonValue value) throws UnreadableEvent {
-    if (type.element() != null) {
-      Plan element = null;
-      for (JsonValue item : value.elements()) {
-        Plan own = impliedPlan(type.element(), item);
-        element = own == null ? element : own;
-      }
-      return element == null ? null : new Each(element);
+    SqlType elementType = type.element();
+    if (elementType != null) {
+      Plan[] element = {AS_IT_IS};
+      value.forEachElement(
+          (_, item) -> element[0] = requireNonNullElse(impliedPlan(elementType, item), element[0]));
+      return element[0].equals(AS_IT_IS) ? null : new Each(element[0]);
     }
     Schema schema =
         switch (type.kind()) {
@@ -230,7 +267,7 @@ final class ConnectJson {
           case INTERVAL -> MICROS;
           case BYTEA -> BYTES;
           case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> {
-            if (value.startsWith('"') && mayBeUnscaled(value.text(), type)) {
+            if (value.startsWith('"') && mayBeUnscaled(value.text())) {
               throw new UnreadableEvent(
                   "a decimal in base64 has its scale only in the schema: set Kafka Connect's"
                       + " schemas.enable to true, or Debezium's decimal.handling.mode to string");
@@ -242,12 +279,12 @@ final class ConnectJson {
     return schema == null ? null : new Stored(schema, type);
   }
 
-  /** Digits are base64 too. A decimal with places would have a point if it were written as text. */
-  private static boolean mayBeUnscaled(String text, SqlType column) {
+  /** Digits are base64 too, but only of a few large negative numbers, so they are read as text. */
+  private static boolean mayBeUnscaled(String text) {
     return text.length() % 4 == 0
         && BASE64.matcher(text).matches()
         && !text.equalsIgnoreCase("Infinity")
-        && (column.scale() > 0 || !DIGITS.matcher(text).matches());
+        && !DIGITS.matcher(text).matches();
   }
 
   /** A value in another form, such as a decimal as a number, is left for its column to read. */
@@ -256,12 +293,11 @@ final class ConnectJson {
       ByteBuffer avro =
           switch (stored.schema.getType()) {
             case LONG -> value.startsWith('"') || value.isNull() ? null : encodeCount(value);
+            case DOUBLE -> value.isNumber() ? encodeDouble(value) : null;
             case BYTES -> value.startsWith('"') ? encodeBytes(null, value) : null;
             default -> {
-              List<Member> parts = value.members();
-              yield parts == null
-                  ? null
-                  : encodeBytes(JsonValue.field(parts, "scale"), JsonValue.field(parts, "value"));
+              Envelope parts = value.envelope();
+              yield parts == null ? null : encodeBytes(parts.field("scale"), parts.field("value"));
             }
           };
       if (avro == null) {
@@ -284,6 +320,12 @@ final class ConnectJson {
     ByteBuffer avro = ByteBuffer.allocate(MAX_VARINT_BYTES);
     ByteUtils.writeVarlong(Long.parseLong(count.text()), avro);
     return avro;
+  }
+
+  private static ByteBuffer encodeDouble(JsonValue number) {
+    return ByteBuffer.allocate(Double.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putDouble(Double.parseDouble(number.text()));
   }
 
   private static ByteBuffer encodeBytes(@Nullable JsonValue scale, JsonValue base64) {

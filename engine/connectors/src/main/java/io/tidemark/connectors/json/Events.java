@@ -9,6 +9,7 @@ public final class Events {
   byte[] bytes = new byte[0];
   final int[] starts = new int[CAPACITY];
   final int[] ends = new int[CAPACITY];
+  final boolean[] counted = new boolean[CAPACITY];
   int size;
 
   /** Hears of an event that cannot be read. */
@@ -18,6 +19,12 @@ public final class Events {
 
   /** Notes where another event lies, and returns its number. */
   public int add(int from, int end) {
+    return add(from, end, false);
+  }
+
+  /** Does the same for an event that views may have counted before, under fewer columns. */
+  public int add(int from, int end, boolean wasCounted) {
+    counted[size] = wasCounted;
     starts[size] = from;
     ends[size] = end;
     return size++;

@@ -17,7 +17,7 @@ final class GeneralParser {
   private static final int MAX_BYTES_PER_CHAR = 3;
 
   // A shared table of names can overflow, which would make one event's fate depend on others.
-  private static final JsonFactory JSON =
+  static final JsonFactory JSON =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
           // The faster readers know no such limits, and all must agree.

@@ -1,6 +1,6 @@
 package io.tidemark.connectors.json;
 
-import io.tidemark.connectors.json.JsonValue.Member;
+import io.tidemark.connectors.json.JsonValue.Envelope;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -53,6 +53,14 @@ public final class JsonDecoder {
   private final ShapeLearner shapes;
   private final ValueParser values;
   private final Wrappers wrappers;
+  private final ColumnNames names;
+  private final List<Integer> primaryKey;
+  private final BitSet leftOut = new BitSet();
+  private @Nullable JsonValue markedDelete;
+
+  /** Whether the event at hand is known to be a row, because the source once took it for one. */
+  private boolean wasCounted;
+
   private @Nullable ConnectJson connect;
   private int rows;
 
@@ -89,8 +97,11 @@ public final class JsonDecoder {
         defaults.put(column, TextFormat.parse(types[column], text));
       }
     }
-    ColumnNames names = new ColumnNames(columns, primaryKey);
-    wrappers = new Wrappers(columns, names, columns.size() - primaryKey.size());
+    this.primaryKey = primaryKey;
+    int firstAdded =
+        (int) columns.stream().filter(column -> !values.added().contains(column.name())).count();
+    names = new ColumnNames(columns, primaryKey, firstAdded);
+    wrappers = new Wrappers(columns, names, firstAdded - primaryKey.size());
     scanner = new PredictingScanner(names);
     parser = new GeneralParser(names);
     texts = new FieldTexts(types.length);
@@ -110,8 +121,8 @@ public final class JsonDecoder {
     if (problem != null) {
       return start == from || problem.equals(NULL_EVENT) ? problem : NOT_JSON_AFTER_HEADER;
     }
-    List<Member> members = foundColumn() ? null : new JsonValue(bytes, start, end).members();
-    if (members == null || !ConnectJson.isWrapper(members)) {
+    Envelope members = foundColumn() ? null : JsonValue.ofEvent(bytes, start, end).envelope();
+    if (members == null || !members.isConnects()) {
       return addIfRow(bytes, start, end);
     }
     connect = connect != null ? connect : new ConnectJson(columns);
@@ -131,17 +142,60 @@ public final class JsonDecoder {
 
   private @Nullable String addIfRow(byte[] bytes, int from, int end) {
     if ((texts.signs & Wrappers.MAY_DELETE) != 0) {
-      List<Member> members = new JsonValue(bytes, from, end).members();
-      if (members != null
-          && JsonValue.field(members, Wrappers.DELETED_FIELD).text().equals("true")) {
+      JsonValue event = JsonValue.ofEvent(bytes, from, end);
+      Envelope members = event.envelope();
+      if (members != null && members.field(Wrappers.DELETED_FIELD).text().equals("true")) {
+        markedDelete = event;
         return NULL_EVENT;
       }
     }
     String problem =
-        Wrappers.inDoubt(texts.signs)
-            ? wrappers.problem(new JsonValue(bytes, from, end), texts.signs)
+        !wasCounted && Wrappers.inDoubt(texts.signs)
+            ? wrappers.problem(JsonValue.ofEvent(bytes, from, end), texts.signs)
             : null;
+    if (problem == null && !primaryKey.isEmpty()) {
+      takeOutPlaceholders();
+    }
     return problem != null ? problem : addScanned();
+  }
+
+  private void takeOutPlaceholders() {
+    for (int column = 0; column < columns.size(); column++) {
+      int start = texts.starts[column];
+      if (start != FieldTexts.NULL
+          && PlaceholderTexts.matches(texts.bytes, start, texts.ends[column])
+          && !primaryKey.contains(column)) {
+        leftOut.set(column);
+        texts.starts[column] = FieldTexts.NULL;
+      }
+    }
+  }
+
+  /**
+   * Begins an upsert: forgets what {@link #leftOut} and {@link #addKeyOfDelete} know of the last.
+   */
+  public void beginUpsert() {
+    leftOut.clear();
+    markedDelete = null;
+  }
+
+  /**
+   * Returns the columns for which the upsert has Debezium's placeholder. Its row has NULL there.
+   */
+  public BitSet leftOut() {
+    return leftOut;
+  }
+
+  /**
+   * Puts the key of an upsert that is marked as a delete in the place of the last key. Returns
+   * null, or why it cannot be read.
+   */
+  public @Nullable String addKeyOfDelete(KeyDecoder keys) {
+    if (markedDelete == null) {
+      return null;
+    }
+    keys.keepFirst(rows);
+    return keys.addFromRow(markedDelete, true);
   }
 
   /** Finds the fields of an object and returns null, or returns why the bytes are no object. */
@@ -181,7 +235,9 @@ public final class JsonDecoder {
       if (shape != null) {
         takeBack(vectors.length);
       }
+      wasCounted = events.counted[event];
       String problem = add(events.bytes, events.starts[event], events.ends[event]);
+      wasCounted = false;
       if (problem == null) {
         shapes.missed(events.bytes, events.starts[event], events.ends[event]);
       } else {
@@ -313,12 +369,7 @@ public final class JsonDecoder {
     int start = texts.starts[column];
     int length = texts.ends[column] - start;
     if (start == FieldTexts.NULL || shortcut == Shortcut.PATH) {
-      Vector value = defaults.isEmpty() || !texts.isMissing(column) ? null : defaults.get(column);
-      if (value == null) {
-        vector.addNull();
-      } else {
-        vector.addFrom(value, 0);
-      }
+      addDefaultOrNull(column, !defaults.isEmpty() && texts.isMissing(column));
       return;
     }
     if (shortcut == Shortcut.INTEGER && length > 0 && length <= Long.BYTES) {
@@ -333,6 +384,22 @@ public final class JsonDecoder {
     } else if (shortcut == Shortcut.SKIP && checkedText) {
       return;
     }
-    values.parse(types[column], texts.bytes, start, length, vector);
+    try {
+      values.parse(types[column], texts.bytes, start, length, vector);
+    } catch (SqlException e) {
+      if (!wasCounted || !names.isAdded(column)) {
+        throw e;
+      }
+      addDefaultOrNull(column, true);
+    }
+  }
+
+  private void addDefaultOrNull(int column, boolean isMissing) {
+    Vector value = isMissing ? defaults.get(column) : null;
+    if (value == null) {
+      vectors[column].addNull();
+    } else {
+      vectors[column].addFrom(value, 0);
+    }
   }
 }

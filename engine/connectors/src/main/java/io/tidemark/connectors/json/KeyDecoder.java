@@ -1,6 +1,6 @@
 package io.tidemark.connectors.json;
 
-import io.tidemark.connectors.json.JsonValue.Member;
+import io.tidemark.connectors.json.JsonValue.Envelope;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Utf8;
@@ -93,7 +93,7 @@ public final class KeyDecoder {
     if (style != Style.VERBATIM && (start == from || hasId(bytes, from))) {
       if (json.startsWith('"') && rows.scanString(bytes, start, end)) {
         return rows.addScanned();
-      } else if (start > from && !(bareValue && length == Long.BYTES) && json.tree().isNumber()) {
+      } else if (start > from && !(bareValue && length == Long.BYTES) && json.isNumber()) {
         return rows.addText(bytes, start, end);
       }
     }
@@ -153,13 +153,13 @@ public final class KeyDecoder {
   }
 
   private static boolean wraps(JsonValue object) {
-    List<Member> members = object.members();
-    return members != null && ConnectJson.isWrapper(members);
+    Envelope members = object.envelope();
+    return members != null && members.isConnects();
   }
 
   private @Nullable String addScanned(JsonValue object) throws UnreadableEvent {
-    List<Member> members = rows.foundColumn() ? null : object.members();
-    if (members != null && ConnectJson.isWrapper(members)) {
+    Envelope members = rows.foundColumn() ? null : object.envelope();
+    if (members != null && members.isConnects()) {
       return addPlain(connect.unwrap(members));
     }
     return style == Style.DEBEZIUM ? addPlain(connect.withoutSchema(object)) : rows.addScanned();

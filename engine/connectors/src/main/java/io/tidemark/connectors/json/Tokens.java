@@ -9,7 +9,7 @@ final class Tokens {
   static final int DECLINED = -1;
 
   static final String ESCAPES = "\"\\/bfnrt";
-  private static final int MAX_DEPTH = 32;
+  static final int MAX_DEPTH = 32;
   private static final byte[] TRUE = "true".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] FALSE = "false".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] NULL = "null".getBytes(StandardCharsets.US_ASCII);

@@ -2,7 +2,6 @@ package io.tidemark.connectors.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.tidemark.plan.Placeholders;
 import io.tidemark.types.Decimals;
 import io.tidemark.types.InputLimit;
 import io.tidemark.types.Json;
@@ -18,6 +17,7 @@ import io.tidemark.types.text.TextFormat;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +29,13 @@ import org.jspecify.annotations.Nullable;
  * @param timestampUnit what such a count is of, or null if the source does not say
  * @param defaults by column, the text of its value in an event that lacks the field
  * @param jsonInStrings whether a string for a json or a jsonb holds its text, as Debezium's does
+ * @param added the names of the columns that came by ADD COLUMN
  */
 public record ValueParser(
-    @Nullable TimeUnit timestampUnit, Map<String, String> defaults, boolean jsonInStrings) {
+    @Nullable TimeUnit timestampUnit,
+    Map<String, String> defaults,
+    boolean jsonInStrings,
+    Set<String> added) {
   public static final ValueParser DEFAULT = new ValueParser(null);
 
   /** The limits keep arithmetic on a number cheap. */
@@ -43,7 +47,7 @@ public record ValueParser(
   private static final int NANO_DIGITS = 3;
 
   public ValueParser(@Nullable TimeUnit timestampUnit) {
-    this(timestampUnit, Map.of(), false);
+    this(timestampUnit, Map.of(), false, Set.of());
   }
 
   /** Returns whether {@link #parse} takes a value's JSON for this type, with a string's quotes. */
@@ -92,11 +96,7 @@ public record ValueParser(
     if (element == null || value.type() != Json.Type.ARRAY) {
       byte[] inner = value.text();
       Decimals.checkCheap(type, inner, 0, inner.length);
-      if (Placeholders.isText(inner)) {
-        TextFormat.parse(type, text, from, length, into);
-      } else {
-        TextFormat.parse(type, inner, 0, inner.length, into);
-      }
+      TextFormat.parse(type, inner, 0, inner.length, into);
       return;
     }
     Vector array = Vector.of(element);

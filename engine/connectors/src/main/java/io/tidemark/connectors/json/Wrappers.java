@@ -3,14 +3,22 @@ package io.tidemark.connectors.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.types.Column;
+import java.io.ByteArrayInputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
 
 /**
  * Notices events that are not the row itself, and so would give a row of NULLs. The readers only
@@ -29,7 +37,9 @@ final class Wrappers {
   /** The sign of a field that such an envelope has beside the row. */
   static final int LABEL = 8;
 
-  /** The sign of {@link #DELETED_FIELD} in an upsert source that has no such column. */
+  /**
+   * The sign of {@link #DELETED_FIELD} in an upsert source that was not created with such a column.
+   */
   static final int MAY_DELETE = 16;
 
   /** Marks a delete among events that Debezium has flattened. */
@@ -66,50 +76,62 @@ final class Wrappers {
 
   /** Returns why a doubtful event is not a row, or null if it is one. */
   @Nullable String problem(JsonValue event, int signs) {
-    JsonNode fields = event.tree();
-    if (!fields.isObject()) {
-      return (signs & ROW) == 0 ? "none of the event's fields is a column of the source" : null;
-    }
     BitSet found = new BitSet();
-    fields.propertyNames().stream()
-        .mapToInt(name -> names.find(name).column())
-        .filter(column -> column >= 0)
-        .forEach(found::set);
+    Set<String> envelopeNames = new HashSet<>();
+    event.forEachField((name, _) -> {
+      int column = names.find(name).column();
+      if (column >= 0) {
+        found.set(column);
+      }
+      if (NAMES.contains(name)) {
+        envelopeNames.add(name);
+      }
+    });
     Predicate<String> missing =
         name -> {
           int column = names.find(name).column();
-          return column >= 0 && !found.get(column);
+          return column >= 0 && !found.get(column) && !names.isAdded(column);
         };
-    boolean change = fields.has("op") && (fields.has("before") || fields.has("after"));
-    for (Map.Entry<String, JsonNode> field : fields.properties()) {
-      ColumnNames.Match match = names.find(field.getKey());
-      boolean mayHold = (signs & ROW) == 0 ? match.column() < 0 : (match.signs() & HOLDER) != 0;
-      String column = mayHold ? nameWithin(field.getValue(), missing) : null;
-      if (column != null) {
-        return change ? changeEvent() : liesUnder(column, field.getKey());
+    boolean change =
+        envelopeNames.contains("op")
+            && (envelopeNames.contains("before") || envelopeNames.contains("after"));
+    try {
+      event.forEachField((name, value) -> {
+        ColumnNames.Match match = names.find(name);
+        boolean mayHold = (signs & ROW) == 0 ? match.column() < 0 : (match.signs() & HOLDER) != 0;
+        String column = mayHold ? nameWithin(value.bytes, value.from, value.end, missing) : null;
+        if (column != null) {
+          throw new UnreadableEvent(change ? changeEvent() : liesUnder(column, name));
+        }
+      });
+      if ((signs & ROW) != 0) {
+        return null;
       }
+      return change ? changeEvent() : foreignFields(event, found);
+    } catch (UnreadableEvent e) {
+      return e.reason();
     }
-    if ((signs & ROW) != 0) {
-      return null;
-    }
-    return change ? changeEvent() : foreignFields(fields, found);
   }
 
-  private @Nullable String foreignFields(JsonNode fields, BitSet found) {
-    for (String name : fields.propertyNames()) {
+  private @Nullable String foreignFields(JsonValue event, BitSet found) throws UnreadableEvent {
+    Set<String> shown = new LinkedHashSet<>();
+    event.forEachField((name, _) -> {
+      if (shown.size() < MAX_NAMES_SHOWN) {
+        shown.add(name);
+      }
       for (Column column : columns) {
         if (names.find(name).column() < 0
             && letters(name).equalsIgnoreCase(letters(column.name()))) {
-          return "the event spells column \"%s\" as %s: name the column like the field"
-              .formatted(column.name(), quoted(name));
+          throw new UnreadableEvent(
+              "the event spells column \"%s\" as %s: name the column like the field"
+                  .formatted(column.name(), quoted(name)));
         }
       }
-    }
+    });
     if (!found.isEmpty() || rowColumns == 1) {
       return null;
     }
-    return fields.propertyNames().stream()
-        .limit(MAX_NAMES_SHOWN)
+    return shown.stream()
         .map(Wrappers::quoted)
         .collect(
             Collectors.joining(
@@ -117,16 +139,25 @@ final class Wrappers {
   }
 
   /** Looks through objects, arrays and strings that hold an object's JSON. */
-  private static @Nullable String nameWithin(JsonNode value, Predicate<String> wanted) {
-    if (value.isString() && value.asString().startsWith("{")) {
-      byte[] text = value.asString().getBytes(UTF_8);
-      return nameWithin(new JsonValue(text, 0, text.length).tree(), wanted);
+  private static @Nullable String nameWithin(
+      byte[] bytes, int from, int end, Predicate<String> wanted) {
+    String name = null;
+    Reader text = new InputStreamReader(new ByteArrayInputStream(bytes, from, end - from), UTF_8);
+    try (JsonParser parser = GeneralParser.JSON.createParser(ObjectReadContext.empty(), text)) {
+      for (JsonToken token; (token = parser.nextToken()) != null; ) {
+        if (name == null && token == JsonToken.PROPERTY_NAME && wanted.test(parser.currentName())) {
+          name = parser.currentName();
+        } else if (name == null
+            && token == JsonToken.VALUE_STRING
+            && parser.getString().startsWith("{")) {
+          byte[] inner = parser.getString().getBytes(UTF_8);
+          name = nameWithin(inner, 0, inner.length, wanted);
+        }
+      }
+      return name;
+    } catch (JacksonException _) {
+      return null;
     }
-    String name = value.propertyNames().stream().filter(wanted).findFirst().orElse(null);
-    for (JsonNode part : value) {
-      name = name != null ? name : nameWithin(part, wanted);
-    }
-    return name;
   }
 
   private static String changeEvent() {

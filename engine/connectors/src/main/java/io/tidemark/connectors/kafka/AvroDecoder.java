@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class AvroDecoder implements RecordDecoder {
   private static final int SETTLE_AT_BYTES = 256 << 10;
 
+  /** A smaller record cannot come to much JSON, so it is not worth measuring. */
+  private static final int MEASURED_BYTES = 2 << 10;
+
   private final Schemas schemas;
+  private final boolean keysHaveLengths;
   private final boolean avroKeys;
   private final boolean stopsAtTruncate;
   private final RecordDecoder json;
@@ -36,11 +41,13 @@ final class AvroDecoder implements RecordDecoder {
       Schemas schemas,
       List<Column> columns,
       boolean avroKeys,
+      boolean keysHaveLengths,
       boolean stopsAtTruncate,
       @Nullable SqlType keyType,
       RecordDecoder json) {
     text = new AvroToJson(columns);
     this.keyType = keyType;
+    this.keysHaveLengths = keysHaveLengths;
     this.schemas = schemas;
     this.avroKeys = avroKeys;
     this.stopsAtTruncate = stopsAtTruncate;
@@ -56,6 +63,47 @@ final class AvroDecoder implements RecordDecoder {
   @Override
   public Optional<String> obstacle() {
     return schemas.obstacle();
+  }
+
+  @Override
+  public int spelledBytes(RecordCursor record) {
+    return measure(record.bytes, record.valueStart, record.valueLength)
+        + (avroKeys ? measure(record.bytes, record.keyStart, record.keyLength) : 0);
+  }
+
+  private int measure(byte[] bytes, int start, int length) {
+    try {
+      return length < MEASURED_BYTES
+          ? 0
+          : text.measure(
+              schemas.of(bytes, start, length),
+              bytes,
+              start + Schemas.HEADER_BYTES,
+              start + length);
+    } catch (UnreadableAvro e) {
+      return 0;
+    }
+  }
+
+  @Override
+  public void addUnread(int partition, RecordCursor record) {
+    try {
+      rewritten.keyStart = text.size();
+      rewritten.keyLength = rewriteKey(record);
+    } catch (UnreadableAvro e) {
+      return;
+    }
+    rewritten.valueLength = -1;
+    json.addUnread(partition, standIn(record));
+  }
+
+  private RecordCursor standIn(RecordCursor record) {
+    rewritten.bytes = text.bytes();
+    rewritten.offset = record.offset;
+    rewritten.timeMillis = record.timeMillis;
+    rewritten.wasCounted = record.wasCounted;
+    rewritten.wholeSinceMillis = record.wholeSinceMillis;
+    return rewritten;
   }
 
   @Override
@@ -91,12 +139,10 @@ final class AvroDecoder implements RecordDecoder {
       settle(partition, record, sink);
       String hex = "\\x" + HexFormat.of().formatHex(record.copyOfValue());
       sink.rejected(partition, record.offset, part + e.getMessage(), hex.getBytes(US_ASCII));
+      addUnread(partition, record);
       return;
     }
-    rewritten.bytes = text.bytes();
-    rewritten.offset = record.offset;
-    rewritten.timeMillis = record.timeMillis;
-    json.add(partition, rewritten, sink);
+    json.add(partition, standIn(record), sink);
     if (text.size() > SETTLE_AT_BYTES) {
       settle(partition, record, sink);
     }
@@ -110,6 +156,7 @@ final class AvroDecoder implements RecordDecoder {
 
   @Override
   public void flush(Consumer<Batch> receiver) {
+    schemas.forgetProblems();
     json.flush(receiver);
   }
 
@@ -120,6 +167,16 @@ final class AvroDecoder implements RecordDecoder {
             && (SqlType.BYTEA.equals(keyType)
                 || (record.keyLength > 0 && record.bytes[record.keyStart] == 0));
     int start = text.size();
+    if (avro && record.keyLength >= 0) {
+      Schema schema = schemas.of(record.bytes, record.keyStart, record.keyLength);
+      int from = record.keyStart + Schemas.HEADER_BYTES;
+      int end = record.keyStart + record.keyLength;
+      if (schema.getType() == Schema.Type.BYTES
+          && !(keysHaveLengths && AvroToJson.startsWithLength(record.bytes, from, end))) {
+        text.addBareBytes(schema, record.bytes, from, end, keyType);
+        return text.size() - start;
+      }
+    }
     int length = rewrite(avro, keyType, record.bytes, record.keyStart, record.keyLength);
     return avro && length > 0 && text.bytes()[start] == 'n' ? -1 : length;
   }

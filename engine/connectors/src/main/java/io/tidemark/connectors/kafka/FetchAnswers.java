@@ -37,6 +37,8 @@ final class FetchAnswers {
       long deletesKnownMillis,
       boolean looksBack) {}
 
+  final HoleFinder holes = new HoleFinder();
+
   private final TopicLink link;
   private final Partitions partitions;
   private final FetchBudget budget;
@@ -150,6 +152,7 @@ final class FetchAnswers {
       if (!tombstones.allow(asked, fetched)) {
         return Next.GO_ON;
       }
+      holes.search(partition.index, asked.offset(), fetched, data.highWatermark());
       synchronized (partitions) {
         if (isCurrent(asked)) {
           partition.append(fetched, data.lastStableOffset(), askedMillis, first);

@@ -93,13 +93,17 @@ record FetchedBatches(
       if (expected >= end) {
         break;
       }
-      if (batch.baseOffset() > expected
-          || countFrom(batch, expected) < batch.nextOffset() - expected) {
+      if (hasGap(batch, expected)) {
         return true;
       }
       expected = Math.max(expected, batch.nextOffset());
     }
     return false;
+  }
+
+  /** Returns whether a record is missing between an offset and the batch's end. */
+  static boolean hasGap(DefaultRecordBatch batch, long from) {
+    return batch.baseOffset() > from || countFrom(batch, from) < batch.nextOffset() - from;
   }
 
   private static long countFrom(DefaultRecordBatch batch, long offset) {

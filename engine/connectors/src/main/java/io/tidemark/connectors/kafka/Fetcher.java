@@ -139,6 +139,10 @@ final class Fetcher {
     tombstones.needs(deletes);
   }
 
+  HoleFinder holes() {
+    return answers.holes;
+  }
+
   /** See {@link SourceReader#needsAllBefore}. Safe from any thread. */
   void needsAllBefore(long[] offsets) {
     answers.needsAllBefore(offsets);

@@ -3,6 +3,7 @@ package io.tidemark.connectors.kafka;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
+import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededDeletes;
 import io.tidemark.runtime.Clock;
 import java.util.Map;
@@ -68,6 +69,16 @@ final class KafkaReader implements SourceReader {
   }
 
   @Override
+  public void watch(LogHoles known, long[] committed) {
+    fetcher.holes().watch(known, committed);
+  }
+
+  @Override
+  public LogHoles holes() {
+    return fetcher.holes().all();
+  }
+
+  @Override
   public void needsAllBefore(long[] offsets) {
     fetcher.needsAllBefore(offsets);
   }
@@ -101,7 +112,7 @@ final class KafkaReader implements SourceReader {
       slicer.decoder().flush(slicer.positions::events);
       return count;
     } finally {
-      if (slicer.release() > 2 * BYTES_PER_POLL) {
+      if (slicer.release()) {
         // The decoder's columns have grown to the size of that record.
         slicers.remove(Thread.currentThread());
       }
@@ -119,7 +130,7 @@ final class KafkaReader implements SourceReader {
       try {
         slicer.cut(order, maxEvents - count, maxBytes);
         partitions.checkIn(order, slicer);
-        slicer.decode(order.partition().index, slicer.positions);
+        slicer.decode(order.partition().index, holes(), slicer.positions);
       } catch (UnreadableLog e) {
         partitions.fail(e.inPartition(order.partition().index));
         break;

@@ -63,7 +63,7 @@ public record KafkaSource(
   public SourceReader reader(Surroundings surroundings, WantedColumns wanted) {
     return new KafkaReader(
         new TopicLink(this, surroundings),
-        () -> format.decoder(wanted, surroundings.clock()),
+        format.decoders(wanted, surroundings.clock()),
         FetchBudget.OF_PROCESS,
         surroundings);
   }

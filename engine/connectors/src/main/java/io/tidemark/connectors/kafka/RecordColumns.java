@@ -5,6 +5,7 @@ import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.RegistryHeader;
 import io.tidemark.connectors.json.ValueParser;
+import io.tidemark.plan.Upserts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
 import io.tidemark.types.LongVector;
@@ -46,6 +47,7 @@ final class RecordColumns implements RecordDecoder {
   private final @Nullable Column keyColumn;
   private final RecordDecoder fields;
   private final KeyDecoder keys;
+  private final boolean upserts;
   private final LongVector partitions = new LongVector();
   private final LongVector offsets = new LongVector();
 
@@ -59,7 +61,9 @@ final class RecordColumns implements RecordDecoder {
       Map<Integer, Part> parts,
       KeyDecoder.Style keyStyle,
       ValueParser parser,
+      boolean upserts,
       RecordDecoder fields) {
+    this.upserts = upserts;
     this.parts = parts;
     this.fields = fields;
     keyColumn =
@@ -101,6 +105,23 @@ final class RecordColumns implements RecordDecoder {
   }
 
   @Override
+  public int spelledBytes(RecordCursor record) {
+    return fields.spelledBytes(record);
+  }
+
+  @Override
+  public void addUnread(int partition, RecordCursor record) {
+    if (upserts) {
+      if (keyColumn != null) {
+        var _ = keys.add(record.bytes, 0, -1, false);
+      }
+      partitions.add(partition);
+      offsets.add(record.offset);
+      fields.addUnread(partition, record);
+    }
+  }
+
+  @Override
   public boolean isTruncate(RecordCursor record) {
     return fields.isTruncate(record);
   }
@@ -116,6 +137,7 @@ final class RecordColumns implements RecordDecoder {
     if (problem != null) {
       settle(partition, record, sink);
       sink.rejected(partition, record.offset, problem, record.copyOfValue());
+      addUnread(partition, record);
       return;
     }
     partitions.add(partition);
@@ -150,8 +172,28 @@ final class RecordColumns implements RecordDecoder {
     return problem == null ? null : "the record's key: " + problem;
   }
 
+  /** Returns the record of each row. An upsert's rows name theirs, which may have made two. */
+  private int[] recordsOf(Batch rows) {
+    if (!upserts) {
+      return IntStream.range(0, offsets.size).filter(record -> !rejected.get(record)).toArray();
+    }
+    int first = rows.columns().length - Upserts.RECORD_TYPES.size();
+    long[] rowPartitions = ((LongVector) rows.column(first + Upserts.PARTITION)).values;
+    long[] rowOffsets = ((LongVector) rows.column(first + Upserts.OFFSET)).values;
+    int[] records = new int[rows.size()];
+    int record = 0;
+    for (int row = 0; row < records.length; row++) {
+      while (offsets.values[record] != rowOffsets[row]
+          || partitions.values[record] != rowPartitions[row]) {
+        record++;
+      }
+      records[row] = record;
+    }
+    return records;
+  }
+
   private Batch withParts(Batch rows) {
-    int[] kept = IntStream.range(0, offsets.size).filter(record -> !rejected.get(record)).toArray();
+    int[] kept = recordsOf(rows);
     List<Vector> all = new ArrayList<>(Arrays.asList(rows.columns()));
     parts.forEach((column, part) -> {
       Vector values =

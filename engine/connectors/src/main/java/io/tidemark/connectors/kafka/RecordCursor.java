@@ -3,6 +3,7 @@ package io.tidemark.connectors.kafka;
 import java.util.Arrays;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /** Walks, in place, the records in a piece of a decompressed batch. */
 final class RecordCursor {
@@ -21,6 +22,12 @@ final class RecordCursor {
 
   /** Negative if the record has no value. */
   int valueLength;
+
+  /** Whether the source is known to have accepted the record before. */
+  boolean wasCounted;
+
+  /** See {@link io.tidemark.plan.Upserts#WHOLE_SINCE_MILLIS}. */
+  long wholeSinceMillis = Long.MIN_VALUE;
 
   /** Where the next record begins. */
   int at;
@@ -74,6 +81,25 @@ final class RecordCursor {
     valueStart = at;
     at = recordEnd;
     return true;
+  }
+
+  /** Returns the next record without its value, or null if the piece does not have its key. */
+  @Nullable RecordCursor peekKey() throws UnreadableLog {
+    int start = at;
+    var _ = varint();
+    readHead();
+    long length = varint();
+    RecordCursor head = null;
+    if (length >= 0 && length <= end - at) {
+      head = new RecordCursor();
+      head.bytes = Arrays.copyOfRange(bytes, at, at + (int) length);
+      head.keyLength = (int) length;
+      head.valueLength = -1;
+      head.offset = offset;
+      head.timeMillis = timeMillis;
+    }
+    at = start;
+    return head;
   }
 
   /** Returns the times of a few records after the next one, which has this size. */

@@ -25,6 +25,16 @@ interface RecordDecoder {
     return false;
   }
 
+  /**
+   * Returns how many bytes a record that is ready takes once it is spelled out, if that is more.
+   */
+  default int spelledBytes(RecordCursor record) {
+    return 0;
+  }
+
+  /** Takes note of the key of a record that the caller has rejected. */
+  default void addUnread(int partition, RecordCursor record) {}
+
   /** Adds or rejects the record, at the latest in the next {@link #settle}. */
   void add(int partition, RecordCursor record, SourceReader.Sink sink);
 
@@ -53,7 +63,7 @@ interface RecordDecoder {
       }
       int end = record.valueStart + record.valueLength;
       int start = RegistryHeader.skipBeforeObject(record.bytes, record.valueStart, end);
-      offsets[waiting.add(start, end)] = record.offset;
+      offsets[waiting.add(start, end, record.wasCounted)] = record.offset;
       if (waiting.isFull()) {
         settle(partition, record, sink);
       }

@@ -3,6 +3,7 @@ package io.tidemark.connectors.kafka;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.types.Batch;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -40,6 +41,11 @@ final class RowPositions implements SourceReader.Sink {
   @Override
   public void events(Batch events) {
     requireNonNull(sink).events(events, this::positionOf);
+  }
+
+  @Override
+  public RejectedOffsets.Verdict verdictOn(int partition, long offset) {
+    return requireNonNull(sink).verdictOn(partition, offset);
   }
 
   @Override

@@ -1,9 +1,10 @@
 package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.plan.LogHoles;
+import io.tidemark.plan.RejectedOffsets.Verdict;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
-import java.time.Instant;
 import java.util.Arrays;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -72,8 +73,13 @@ final class Slicer {
   private @Nullable BufferSupplier spareBuffers;
   private int firstByte;
   private int maxBytes;
+  private int weight;
   private int oversizedBytes;
+  private @Nullable RecordCursor oversizedKey;
   private long grantedBytes;
+
+  /** The part of those that the record at the window's start has. */
+  private long grantedToFirst;
 
   Slicer(FetchBudget budget, RecordDecoder decoder) {
     this.budget = budget;
@@ -90,6 +96,7 @@ final class Slicer {
     count = 0;
     bytes = 0;
     oversizedBytes = 0;
+    grantedToFirst = 0;
     resting = null;
     OpenBatch open = budget.resume(order.resting());
     try {
@@ -125,29 +132,39 @@ final class Slicer {
   }
 
   /** Adds the last slice's records to the decoder's rows. */
-  void decode(int partition, SourceReader.Sink sink) throws UnreadableLog {
+  void decode(int partition, LogHoles holes, SourceReader.Sink sink) throws UnreadableLog {
     if (oversizedBytes > 0) {
       String reason = "the record has %d bytes, and the limit is 16 MiB".formatted(oversizedBytes);
       sink.rejected(partition, lastOffset, reason, new byte[0]);
+      if (oversizedKey != null) {
+        decoder.addUnread(partition, oversizedKey);
+      }
     } else if (count > 0) {
       record.at = firstByte;
       for (int i = 0; i < count && record.next(); i++) {
         positions.add(partition, record.offset);
-        decoder.add(partition, record, sink);
+        Verdict verdict = sink.verdictOn(partition, record.offset);
+        record.wasCounted = verdict == Verdict.ACCEPTED;
+        record.wholeSinceMillis = holes.wholeSinceMillis(partition, record.offset);
+        if (verdict == Verdict.REJECTED) {
+          sink.rejected(partition, record.offset, "the source has rejected it before", new byte[0]);
+        } else {
+          decoder.add(partition, record, sink);
+        }
       }
       decoder.settle(partition, record, sink);
     }
     record.bytes = window;
   }
 
-  /** Says that the rows have been handed on, and returns the bytes of the large ones among them. */
-  long release() {
+  /** Says that the rows have been handed on, and returns whether any was large. */
+  boolean release() {
     long granted = grantedBytes;
     grantedBytes = 0;
     if (granted > 0) {
       budget.largeRecords.giveBack(granted);
     }
-    return granted / COPIES_OF_A_RECORD;
+    return granted > 0;
   }
 
   /** Leaves the cursor before the first record that the slice does not have. */
@@ -175,6 +192,10 @@ final class Slicer {
         }
       }
       if (size > LARGEST_RECORD_BYTES) {
+        oversizedKey = record.peekKey();
+        if (oversizedKey != null && !decoder.isReadyFor(oversizedKey)) {
+          return End.WAIT;
+        }
         note(size);
         oversizedBytes = size;
         pass(open, size);
@@ -194,13 +215,12 @@ final class Slicer {
     while (count < most && bytes < maxBytes && record.next()) {
       if (record.offset >= order.limit()
           || (record.timeMillis > order.horizonMillis() && count > 0)
-          || !decoder.isReadyFor(record)
-          || endsAtTruncate()) {
+          || !mayTake(order, start)) {
         record.at = start;
         open.remaining -= count;
         return count > 0;
       }
-      note(record.at - start);
+      note(weight);
       start = record.at;
     }
     if (count == 0) {
@@ -210,15 +230,41 @@ final class Slicer {
     return true;
   }
 
+  /** A record that stays rejected is not decoded, so it does not wait for its schema. */
+  private boolean mayTake(Order order, int start) throws UnreadableLog {
+    weight = record.at - start;
+    return positions.verdictOn(order.partition().index, record.offset) == Verdict.REJECTED
+        || (decoder.isReadyFor(record) && hasRoom() && !endsAtTruncate());
+  }
+
+  /** Weighs the record at hand. One that its decoder makes large needs a slice and a grant. */
+  private boolean hasRoom() {
+    weight = Math.max(weight, decoder.spelledBytes(record));
+    return weight <= WINDOW_BYTES || (count == 0 && grant(weight));
+  }
+
+  /** Raises the first record's grant to what this size needs, or else loses it. */
+  private boolean grant(int size) {
+    long needed = (long) COPIES_OF_A_RECORD * size;
+    if (needed <= grantedToFirst) {
+      return true;
+    }
+    budget.largeRecords.giveBack(grantedToFirst);
+    grantedBytes -= grantedToFirst;
+    grantedToFirst = budget.largeRecords.tryTake(needed) ? needed : 0;
+    grantedBytes += grantedToFirst;
+    return grantedToFirst > 0;
+  }
+
   /** Lets the records before a truncate be read, and then stops the source. */
   private boolean endsAtTruncate() throws UnreadableLog {
     boolean truncates = decoder.isTruncate(record);
     if (truncates && count == 0) {
       throw new UnreadableLog(
           ("the event at offset %d says that the table was truncated, which a source cannot follow:"
-                  + " create the source again with start_at = '%s', or keep its rows with"
-                  + " on_truncate = 'ignore'")
-              .formatted(record.offset, Instant.ofEpochMilli(record.timeMillis + 1)));
+                  + " have Debezium take a new snapshot and create the source again to start just before that,"
+                  + " or keep its rows with on_truncate = 'ignore'")
+              .formatted(record.offset));
     }
     return truncates;
   }
@@ -232,11 +278,9 @@ final class Slicer {
 
   /** Gives one large record an array of its own, if the budget allows that now. */
   private boolean widen(OpenBatch open, int size) throws IOException {
-    long needed = (long) COPIES_OF_A_RECORD * size;
-    if (!budget.largeRecords.tryTake(needed)) {
+    if (!grant(size)) {
       return false;
     }
-    grantedBytes += needed;
     record.bytes = Arrays.copyOf(window, size);
     record.end = open.fill(record.bytes, record.end);
     return true;

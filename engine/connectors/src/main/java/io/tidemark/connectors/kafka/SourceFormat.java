@@ -3,6 +3,7 @@ package io.tidemark.connectors.kafka;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.avro.RegistryMonitor;
+import io.tidemark.connectors.avro.SchemaLookups;
 import io.tidemark.connectors.avro.SchemaRegistry;
 import io.tidemark.connectors.avro.Schemas;
 import io.tidemark.connectors.json.ChangeEvents;
@@ -22,7 +23,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +49,11 @@ final class SourceFormat {
 
   /** Whether keys are read as in 0.1.0, because rows may be stored under the keys that it gave. */
   private final boolean firstKeyVersion;
+
+  /**
+   * Whether an Avro key of bytes may have its length before it, as releases up to 0.2.0 assumed.
+   */
+  private final boolean keysHaveLengths;
 
   /** Whether the key is decoded as Avro for the primary key, and for {@code key_column}. */
   private final boolean avroPrimaryKey;
@@ -75,14 +84,21 @@ final class SourceFormat {
         defaults.put(columns.get(each.column()).name(), text);
       }
     }
-    parser = new ValueParser(timestampUnit(options), defaults, debezium);
+    Set<String> added =
+        columns.stream()
+            .skip(columns.size() - source.addedValues().size())
+            .map(Column::name)
+            .collect(Collectors.toSet());
+    parser = new ValueParser(timestampUnit(options), defaults, debezium, added);
     keyColumnType =
         parts.keySet().stream()
             .filter(column -> parts.get(column) == RecordColumns.Part.KEY)
             .map(column -> columns.get(column).type())
             .findAny()
             .orElse(null);
-    firstKeyVersion = options.choice("key_version", "1", "2").equals("1");
+    String keyVersion = options.choice("key_version", "1", "2", "3");
+    firstKeyVersion = keyVersion.equals("1");
+    keysHaveLengths = !keyVersion.equals("3");
     boolean avroKeys =
         registry != null && options.choice("key_format", "avro", "text").equals("avro");
     avroPrimaryKey = avroKeys && !primaryKey.isEmpty();
@@ -103,20 +119,29 @@ final class SourceFormat {
     return TimeUnit.valueOf(unit.toUpperCase(Locale.ROOT));
   }
 
-  RecordDecoder decoder(WantedColumns wanted, Clock clock) {
+  /** Returns what makes the decoders of one reader. They share the schemas that it has fetched. */
+  Supplier<RecordDecoder> decoders(WantedColumns wanted, Clock clock) {
+    SchemaLookups lookups = registry == null ? null : new SchemaLookups(registry, clock);
+    return () -> decoder(wanted, lookups);
+  }
+
+  private RecordDecoder decoder(WantedColumns wanted, @Nullable SchemaLookups lookups) {
     List<Column> read = fields.stream().map(columns::get).toList();
     RecordDecoder decoder = primaryKey.isEmpty() ? appending(read, wanted) : upserting(read);
     if (avroKeyColumn) {
-      decoder = new RecordColumns(columns, parts, KeyDecoder.Style.SPELLED, parser, decoder);
+      decoder =
+          new RecordColumns(
+              columns, parts, KeyDecoder.Style.SPELLED, parser, !primaryKey.isEmpty(), decoder);
     }
-    if (registry != null) {
+    if (lookups != null) {
       SqlType keyType =
           primaryKey.size() == 1 ? read.get(primaryKey.getFirst()).type() : keyColumnType;
       decoder =
           new AvroDecoder(
-              new Schemas(registry, clock),
+              new Schemas(lookups),
               columns,
               avroPrimaryKey || avroKeyColumn,
+              keysHaveLengths,
               stopsAtTruncate,
               primaryKey.size() > 1 ? null : keyType,
               decoder);
@@ -124,7 +149,7 @@ final class SourceFormat {
     KeyDecoder.Style style = firstKeyVersion ? KeyDecoder.Style.VERBATIM : KeyDecoder.Style.ANY;
     return parts.isEmpty() || avroKeyColumn
         ? decoder
-        : new RecordColumns(columns, parts, style, parser, decoder);
+        : new RecordColumns(columns, parts, style, parser, !primaryKey.isEmpty(), decoder);
   }
 
   private RecordDecoder appending(List<Column> read, WantedColumns wanted) {

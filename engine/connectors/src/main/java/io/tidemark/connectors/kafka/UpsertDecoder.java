@@ -9,6 +9,7 @@ import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.plan.Placeholders;
 import io.tidemark.plan.Upserts;
 import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,7 @@ final class UpsertDecoder implements RecordDecoder {
   /** Null if each value is the row itself. */
   private final @Nullable ChangeEvents changes;
 
-  private final LongVector[] positions = new LongVector[Upserts.RECORD_TYPES.size()];
+  private final Vector[] positions = Batch.vectorsOf(Upserts.RECORD_TYPES);
 
   UpsertDecoder(
       List<Column> columns,
@@ -45,7 +47,6 @@ final class UpsertDecoder implements RecordDecoder {
     all.set(0, columns.size());
     keys = new KeyDecoder(primaryKey.stream().map(columns::get).toList(), true, keyStyle, parser);
     values = new JsonDecoder(columns, all, primaryKey, parser);
-    Arrays.setAll(positions, _ -> new LongVector());
   }
 
   @Override
@@ -59,12 +60,38 @@ final class UpsertDecoder implements RecordDecoder {
     String reason = add(partition, record);
     if (reason != null) {
       sink.rejected(partition, record.offset, reason, record.copyOfValue());
+      addKeyAlone(partition, record);
     }
+  }
+
+  @Override
+  public void addUnread(int partition, RecordCursor record) {
+    values.beginUpsert();
+    addKeyAlone(partition, record);
+  }
+
+  /** The record may have changed values that later updates leave out, so its key is told of it. */
+  private void addKeyAlone(int partition, RecordCursor record) {
+    int row = positions[Upserts.OFFSET].size;
+    if (record.keyLength < 0
+        || RecordColumns.addKey(record, keys) != null
+        || IntStream.range(0, keyColumns.length).anyMatch(key -> keys.column(key).isNull(row))) {
+      keys.keepFirst(row);
+      return;
+    }
+    values.addNulls();
+    for (int position = 0; position < keyColumns.length; position++) {
+      Vector inValue = values.column(keyColumns[position]);
+      inValue.nulls[row] = false;
+      inValue.setFrom(row, keys.column(position), row);
+    }
+    addPosition(partition, record, false, true);
   }
 
   /** Adds the record and returns null, or returns why it cannot be read. */
   @Nullable String add(int partition, RecordCursor record) {
     int row = positions[Upserts.OFFSET].size;
+    values.beginUpsert();
     try {
       check(RecordColumns.addKey(record, keys));
       boolean deletes = addValue(record, row);
@@ -74,11 +101,11 @@ final class UpsertDecoder implements RecordDecoder {
       if (!deletes && record.keyLength < 0) {
         checkKeyIsKept(row);
       }
-      addPosition(partition, record, deletes);
+      addPosition(partition, record, deletes, false);
       if (keys.addFormerReading(record.bytes, record.keyStart, record.keyLength)) {
         values.addNulls();
         var _ = completeKey(0, row + 1, true);
-        addPosition(partition, record, true);
+        addPosition(partition, record, true, false);
       }
       return null;
     } catch (UnreadableEvent e) {
@@ -88,11 +115,23 @@ final class UpsertDecoder implements RecordDecoder {
     }
   }
 
-  private void addPosition(int partition, RecordCursor record, boolean deletes) {
-    positions[Upserts.PARTITION].add(partition);
-    positions[Upserts.TIME_MILLIS].add(record.timeMillis);
-    positions[Upserts.OFFSET].add(record.offset);
-    positions[Upserts.TOMBSTONE].add(deletes ? 1 : 0);
+  private void addPosition(int partition, RecordCursor record, boolean deletes, boolean unread) {
+    addNumber(Upserts.PARTITION, partition);
+    addNumber(Upserts.TIME_MILLIS, record.timeMillis);
+    addNumber(Upserts.OFFSET, record.offset);
+    addNumber(Upserts.TOMBSTONE, deletes ? 1 : 0);
+    addNumber(Upserts.UNREAD, unread ? 1 : 0);
+    if (deletes || values.leftOut().isEmpty()) {
+      positions[Upserts.LEFT_OUT].addNull();
+      positions[Upserts.WHOLE_SINCE_MILLIS].addNull();
+    } else {
+      ((BytesVector) positions[Upserts.LEFT_OUT]).add(values.leftOut().toByteArray());
+      addNumber(Upserts.WHOLE_SINCE_MILLIS, record.wholeSinceMillis);
+    }
+  }
+
+  private void addNumber(int position, long value) {
+    ((LongVector) positions[position]).add(value);
   }
 
   /** Adds the new row, or else adds NULLs and returns true for a delete. */
@@ -104,10 +143,11 @@ final class UpsertDecoder implements RecordDecoder {
         check(problem);
         return false;
       }
+      check(record.keyLength < 0 ? values.addKeyOfDelete(keys) : null);
     } else if (record.valueLength >= 0 && changes != null) {
       if (!changes.open(record.bytes, record.valueStart, end)) {
         check(changes.addAfter(values));
-        check(changes.isUpdate() ? null : unknownValue(row));
+        check(changes.isUpdate() ? null : unknownValue());
         return false;
       } else if (record.keyLength < 0 && changes.hasBefore()) {
         keys.keepFirst(row);
@@ -119,13 +159,9 @@ final class UpsertDecoder implements RecordDecoder {
   }
 
   /** Returns why a new row is incomplete, as it may be after a change of its key, or else null. */
-  private @Nullable String unknownValue(int row) {
-    for (int column = 0; column < columns.size(); column++) {
-      if (Placeholders.standsAt(values.column(column), row)) {
-        return Placeholders.whyIncomplete(columns.get(column).name());
-      }
-    }
-    return null;
+  private @Nullable String unknownValue() {
+    int column = values.leftOut().nextSetBit(0);
+    return column < 0 ? null : Placeholders.whyIncomplete(columns.get(column).name());
   }
 
   /** Debezium sends a change of the key as one update only if the records have no key. */

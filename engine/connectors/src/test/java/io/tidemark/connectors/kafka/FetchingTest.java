@@ -84,7 +84,7 @@ class FetchingTest implements SourceReader.Sink {
     SourceReader reader =
         new KafkaReader(
             new TopicLink(source, surroundings),
-            () -> source.format().decoder(wanted, surroundings.clock()),
+            source.format().decoders(wanted, surroundings.clock()),
             budget,
             surroundings);
     try (SourceMonitor monitor = source.monitor(surroundings)) {

@@ -170,13 +170,8 @@ public sealed interface OperatorNode {
   /** Multiplies each row's weight by one of its columns. Its table stays empty. */
   record Repeating(NodeInput input, int times, TableId table) implements Unary {}
 
-  /**
-   * Keeps the current rows of an upsert source, and when its other keys were deleted.
-   *
-   * @param placeholders whether an event may say that a value is unchanged
-   */
-  record Upserting(NodeInput input, TableId table, TableId tombstones, boolean placeholders)
-      implements Unary {}
+  /** Keeps the current rows of an upsert source, and when its other keys were deleted. */
+  record Upserting(NodeInput input, TableId table, TableId tombstones) implements Unary {}
 
   /**
    * Keeps a view's rows in chunks, if they are never retracted.

@@ -4,7 +4,6 @@ import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.KeptState;
-import io.tidemark.plan.Placeholders;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.Upserts;
@@ -102,8 +101,7 @@ public final class ViewGraphs {
         new OperatorNode.Upserting(
             new NodeInput(List.of(events(source, Upserts.eventTypes(source))), byKey),
             new TableId(source.id(), ViewGraph.STORED_PART, false),
-            new TableId(source.id(), ViewGraph.FIRST_OPERATOR_PART, false),
-            Placeholders.occurIn(source));
+            new TableId(source.id(), ViewGraph.FIRST_OPERATOR_PART, false));
     return new ViewGraph(
         source,
         List.of(node),

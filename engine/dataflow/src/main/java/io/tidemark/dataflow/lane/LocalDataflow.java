@@ -12,12 +12,12 @@ import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
-import io.tidemark.types.BytesVector;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Vector;
@@ -82,13 +82,6 @@ public final class LocalDataflow implements Dataflow {
 
   @Override
   public void ingest(RelationId source, Batch events, Predicate<RelationId> views) {
-    if (source.equals(SystemRelations.REJECTIONS.id())) {
-      for (int row = 0; row < events.size(); row++) {
-        catalog
-            .find(((BytesVector) events.column(0)).text(row))
-            .ifPresent(named -> wiring.errors.countRejection(named.id()));
-      }
-    }
     activeRoutes.tuneIn(schedule.routesFrom(new Edge.Events(source)), views);
     activeRoutes.publish(events);
   }
@@ -102,6 +95,22 @@ public final class LocalDataflow implements Dataflow {
     } finally {
       wiring.errors.nameEventsBy(null);
     }
+  }
+
+  @Override
+  public void reject(RelationId source, Batch rejection) {
+    wiring.errors.countRejection(source);
+    ingest(SystemRelations.REJECTIONS.id(), rejection, _ -> true);
+  }
+
+  @Override
+  public Map<RelationId, RejectedOffsets> storedRejections(ShardWriter state) {
+    StageSchedule.Task task =
+        schedule.tasks().stream()
+            .filter(each -> each.view().equals(SystemRelations.REJECTED_EVENTS.id()))
+            .findFirst()
+            .orElseThrow();
+    return rejectionSweep.list((OperatorNode.Appending) task.node(), state);
   }
 
   @Override

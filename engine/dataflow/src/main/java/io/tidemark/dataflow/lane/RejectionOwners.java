@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -86,7 +87,15 @@ final class RejectionOwners {
 
   /** Returns whether an event with this name in this chunk may be one of the sources'. */
   boolean own(String name, long chunk) {
-    return spansOf(name).anyMatch(span -> span.after < chunk && chunk <= span.last);
+    return of(name, chunk).findAny().isPresent();
+  }
+
+  /** Returns the ids of the sources that such an event may be from. */
+  IntStream of(String name, long chunk) {
+    return spansOf(name)
+        .filter(span -> span.after < chunk && chunk <= span.last)
+        .mapToInt(Span::source)
+        .distinct();
   }
 
   String format() {

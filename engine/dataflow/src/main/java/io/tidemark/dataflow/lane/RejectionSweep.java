@@ -6,12 +6,16 @@ import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.layout.Chunks;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
+import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
 import java.util.List;
@@ -38,6 +42,9 @@ final class RejectionSweep {
   private static final byte[] TRIMMED = "trimmed".getBytes(UTF_8);
 
   private static final int PAGE_CHUNKS = 64;
+
+  /** Marks a list that may lack events. */
+  private static final RejectedOffsets INCOMPLETE = RejectedOffsets.unlisted(new long[1], 0);
 
   private static final byte[] SOURCES = "sources".getBytes(UTF_8);
 
@@ -156,6 +163,48 @@ final class RejectionSweep {
     Counts.append(reached, last);
     state.put(rejections.counter(), vectorOf(TRIMMED), reached);
     return last < lastSurplus;
+  }
+
+  /** Returns the offsets of each source's events in a shard that has been brought in line. */
+  Map<RelationId, RejectedOffsets> list(OperatorNode.Appending rejections, ShardWriter state) {
+    BytesVector stored = new BytesVector();
+    state.get(rejections.counter(), vectorOf(OWNERS, TRIMMED, COUNT), stored);
+    Map<RelationId, RejectedOffsets> lists = new TreeMap<>();
+    if (Counts.read(stored, 2) == 0) {
+      return lists;
+    }
+    RejectionOwners owners =
+        stored.isNull(0)
+            ? RejectionOwners.assumed(sources, _ -> 0)
+            : RejectionOwners.parse(stored.text(0));
+    Map<Integer, RejectedOffsets.Collector> found = new TreeMap<>();
+    Chunks format = new Chunks(rejections.input().types(), rejections.input().key());
+    BytesVector keys = new BytesVector();
+    BytesVector chunk = new BytesVector();
+    byte[] after = null;
+    for (int left = keptChunks;
+        left > 0 && state.scan(rejections.table(), KeyRange.ALL, after, 1, keys, chunk) > 0;
+        left--) {
+      after = keys.bytes(0);
+      Batch events = format.read(keys, chunk);
+      for (int row = 0; row < events.size(); row++) {
+        int partition = (int) ((LongVector) events.column(1)).values[row];
+        long offset = ((LongVector) events.column(2)).values[row];
+        owners
+            .of(((BytesVector) events.column(0)).text(row), Varints.read(after, 0))
+            .forEach(source ->
+                found
+                    .computeIfAbsent(source, _ -> new RejectedOffsets.Collector())
+                    .add(partition, offset));
+      }
+      keys.clear();
+      chunk.clear();
+    }
+    found.forEach((source, offsets) -> lists.put(new RelationId(source), offsets.result()));
+    if (!stored.isNull(1) || Counts.read(stored, 2) > keptChunks) {
+      sources.forEach(source -> lists.merge(source.id(), INCOMPLETE, RejectedOffsets::plus));
+    }
+    return lists;
   }
 
   /** Returns the key to go on after, or null at the end. */

@@ -4,11 +4,10 @@ import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.layout.RowReader;
-import io.tidemark.plan.Placeholders;
-import io.tidemark.plan.Rejections;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
 import io.tidemark.storage.ShardWriter;
@@ -17,8 +16,12 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -26,16 +29,16 @@ import java.util.function.Consumer;
  * its greatest record time, or among equals to the highest, and there the last offset wins. The
  * result does not depend on how the partitions' records interleave, provided that the partition and
  * that time are remembered: they are stored behind each row, and for a deleted key in a table of
- * tombstones.
+ * tombstones. For a key with a row, that table holds its {@link Doubts}, if it has any.
  */
 final class UpsertRunner implements NodeRunner {
   /** Stands for a key's stored record where a row of the batch is expected. */
   private static final int STORED = -1;
 
   private final OperatorNode.Upserting node;
-  private final Relation source;
+  private final PartialUpdates partialUpdates;
   private final RowReader reader;
-  private final Consumer<Batch> rejections;
+
   private final CountedRows events;
   private final RowFormat format;
   private final int width;
@@ -52,8 +55,7 @@ final class UpsertRunner implements NodeRunner {
 
   UpsertRunner(
       OperatorNode.Upserting node, Relation source, RowReader reader, Consumer<Batch> rejections) {
-    this.source = source;
-    this.rejections = rejections;
+    partialUpdates = new PartialUpdates(source, rejections);
     this.node = node;
     this.reader = reader;
     List<SqlType> types = node.input().types();
@@ -74,36 +76,78 @@ final class UpsertRunner implements NodeRunner {
     tombstones.clear();
     turn.state().get(node.table(), keys, before);
     turn.state().get(node.tombstones(), keys, tombstones);
-    BytesVector after = winners(batch, keys);
-    BytesVector deleted = new BytesVector();
-    for (int key = 0; key < keys.size; key++) {
-      boolean isDeleted =
-          latest[key] == STORED
-              ? before.isNull(key)
-              : field(batch.columns(), Upserts.TOMBSTONE, latest[key]) != 0;
-      if (isDeleted) {
-        deleted.addFrom(after, key);
-        after.setNull(key);
-      } else {
-        deleted.addNull();
-      }
-    }
-    storeTombstones(turn.state(), keys, deleted);
-    new ValueChanges(keys, before, after).apply(turn.state(), node.table(), reader, activeRoutes);
-  }
-
-  /** Returns each key's last record, new or stored. */
-  private BytesVector winners(Batch batch, BytesVector keys) {
     BytesVector known = new BytesVector();
     for (int key = 0; key < keys.size; key++) {
       known.addFrom(before.isNull(key) ? tombstones : before, key);
     }
     Vector[] stored = format.decode(keys, known, null, keys.size);
+    Map<Integer, List<Integer>> partial = keysWithPartialUpdates(batch);
+    Map<Integer, PartialUpdates.Outcome> outcomes = new HashMap<>();
+    partial.forEach((key, rows) ->
+        outcomes.put(key, partialUpdates.apply(batch, rows, stored, key, before, tombstones)));
+    BytesVector merged = new BytesVector();
+    // The format lends out one vector for all its encodings, so these are copied first.
+    for (int key = 0; !outcomes.isEmpty() && key < keys.size; key++) {
+      Vector[] record = outcomes.containsKey(key) ? outcomes.get(key).record() : null;
+      merged.addFrom(
+          record == null ? known : format.encodeRests(record, null, 1), record == null ? key : 0);
+    }
+    BytesVector after = winners(batch, stored, known);
+    BytesVector beside = new BytesVector();
+    for (int key = 0; key < keys.size; key++) {
+      PartialUpdates.Outcome outcome = outcomes.isEmpty() ? null : outcomes.get(key);
+      boolean isDeleted;
+      if (outcome == null) {
+        isDeleted =
+            latest[key] == STORED
+                ? before.isNull(key)
+                : field(batch.columns(), Upserts.TOMBSTONE, latest[key]) != 0;
+      } else {
+        isDeleted = outcome.isDeleted();
+        after.nulls[key] = false;
+        after.setFrom(key, merged, key);
+      }
+      if (isDeleted) {
+        beside.addFrom(after, key);
+        after.setNull(key);
+      } else if (outcome == null || outcome.doubts().isEmpty()) {
+        beside.addNull();
+      } else {
+        beside.add(outcome.doubts().toBytes());
+      }
+    }
+    storeTombstones(turn.state(), keys, beside);
+    new ValueChanges(keys, before, after).apply(turn.state(), node.table(), reader, activeRoutes);
+  }
+
+  /** Returns the batch's rows of those keys for which the last record may not tell everything. */
+  private Map<Integer, List<Integer>> keysWithPartialUpdates(Batch batch) {
+    Map<Integer, List<Integer>> rows = new TreeMap<>();
+    for (int row = 0; row < batch.size(); row++) {
+      int key = numbers[row];
+      if (!batch.column(width + Upserts.LEFT_OUT).isNull(row)
+          || field(batch.columns(), Upserts.UNREAD, row) != 0
+          || (!before.isNull(key) && !tombstones.isNull(key))) {
+        rows.putIfAbsent(key, new ArrayList<>());
+      }
+    }
+    for (int row = 0; !rows.isEmpty() && row < batch.size(); row++) {
+      List<Integer> own = rows.get(numbers[row]);
+      if (own != null) {
+        own.add(row);
+      }
+    }
+    return rows;
+  }
+
+  /** Returns each key's last record, new or stored. */
+  private BytesVector winners(Batch batch, Vector[] stored, BytesVector known) {
+    int keyCount = known.size;
     findOwners(batch, stored, known);
 
     Vector[] columns = batch.columns();
-    latest = Scratch.atLeast(latest, keys.size);
-    Arrays.fill(latest, 0, keys.size, STORED);
+    latest = Scratch.atLeast(latest, keyCount);
+    Arrays.fill(latest, 0, keyCount, STORED);
     for (int row = 0; row < batch.size(); row++) {
       int key = numbers[row];
       if (field(columns, Upserts.PARTITION, row) == owners[key]
@@ -115,76 +159,14 @@ final class UpsertRunner implements NodeRunner {
       }
     }
 
-    for (int column = 0; node.placeholders() && column < width; column++) {
-      fillPlaceholders(batch, column, stored[column], keys.size);
-    }
-    for (int key = 0; node.placeholders() && key < keys.size; key++) {
-      if (latest[key] != STORED) {
-        rejectIfIncomplete(batch, latest[key]);
-      }
-    }
-
-    int[] rows = Arrays.stream(latest, 0, keys.size).map(row -> row == STORED ? 0 : row).toArray();
-    BytesVector winners = format.encodeRests(columns, rows, keys.size);
-    for (int key = 0; key < keys.size; key++) {
+    int[] rows = Arrays.stream(latest, 0, keyCount).map(row -> row == STORED ? 0 : row).toArray();
+    BytesVector winners = format.encodeRests(columns, rows, keyCount);
+    for (int key = 0; key < keyCount; key++) {
       if (latest[key] == STORED) {
         winners.setFrom(key, known, key);
       }
     }
     return winners;
-  }
-
-  /**
-   * Gives a key's last record the value that its placeholder stands for: that of the last record
-   * before it that has one, or else the stored one. After a delete there is none.
-   */
-  private void fillPlaceholders(Batch batch, int column, Vector stored, int keyCount) {
-    Vector[] columns = batch.columns();
-    Vector values = columns[column];
-    if (Arrays.stream(latest, 0, keyCount)
-        .noneMatch(row -> row != STORED && Placeholders.standsAt(values, row))) {
-      return;
-    }
-    int[] donors = new int[keyCount];
-    Arrays.fill(donors, STORED);
-    for (int row = 0; row < batch.size(); row++) {
-      int key = numbers[row];
-      if (field(columns, Upserts.PARTITION, row) == owners[key]
-          && !Placeholders.standsAt(values, row)
-          && (donors[key] == STORED
-              || field(columns, Upserts.OFFSET, row)
-                  > field(columns, Upserts.OFFSET, donors[key]))) {
-        donors[key] = row;
-      }
-    }
-    for (int key = 0; key < keyCount; key++) {
-      if (latest[key] == STORED || !Placeholders.standsAt(values, latest[key])) {
-        continue;
-      }
-      if (donors[key] == STORED && !before.isNull(key)) {
-        values.setFrom(latest[key], stored, key);
-      } else if (donors[key] != STORED && field(columns, Upserts.TOMBSTONE, donors[key]) == 0) {
-        values.setFrom(latest[key], values, donors[key]);
-      }
-    }
-  }
-
-  /** Rejects an update whose placeholder found no value. Its key then has no row. */
-  private void rejectIfIncomplete(Batch batch, int row) {
-    Vector[] columns = batch.columns();
-    for (int column = 0; column < width; column++) {
-      if (Placeholders.standsAt(columns[column], row)
-          && field(columns, Upserts.TOMBSTONE, row) == 0) {
-        ((LongVector) columns[width + Upserts.TOMBSTONE]).values[row] = 1;
-        rejections.accept(
-            Rejections.row(
-                source.name(),
-                (int) field(columns, Upserts.PARTITION, row),
-                field(columns, Upserts.OFFSET, row),
-                Placeholders.whyIncomplete(source.columns().get(column).name()),
-                ErrorLog.shortened(ErrorLog.describe(source.types(), batch, row))));
-      }
-    }
   }
 
   private void findOwners(Batch batch, Vector[] stored, BytesVector known) {
@@ -215,7 +197,8 @@ final class UpsertRunner implements NodeRunner {
     BytesVector changedKeys = new BytesVector();
     BytesVector changes = new BytesVector();
     for (int key = 0; key < keys.size; key++) {
-      if (latest[key] != STORED && !(deleted.isNull(key) && tombstones.isNull(key))) {
+      if (!(deleted.isNull(key) && tombstones.isNull(key))
+          && !Slices.equal(deleted, tombstones, key)) {
         changedKeys.addFrom(keys, key);
         changes.addFrom(deleted, key);
       }

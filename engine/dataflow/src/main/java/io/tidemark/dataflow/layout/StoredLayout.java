@@ -40,7 +40,7 @@ public sealed interface StoredLayout
     return switch (graph.nodes().getLast()) {
       case OperatorNode.Grouping grouping ->
           new GroupedLayout(graph.relation(), grouping, graph.output());
-      case OperatorNode.Upserting(NodeInput input, TableId table, _, _) ->
+      case OperatorNode.Upserting(NodeInput input, TableId table, _) ->
           new KeyedLayout(
               graph.relation(),
               table,

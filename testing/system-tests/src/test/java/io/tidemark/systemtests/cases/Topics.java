@@ -28,6 +28,8 @@ final class Topics implements AutoCloseable {
   private static final Pattern HEX = Pattern.compile("<hex ([0-9a-fA-F ]*)>");
   private static final Pattern AVRO = Pattern.compile("<avro (\\d+)>(.*)");
 
+  private static final Pattern FRAMED = Pattern.compile("<schema (\\d+)>(.*)");
+
   private final KafkaBroker kafka;
   private final FakeRegistry registry;
   private final String prefix;
@@ -90,10 +92,14 @@ final class Topics implements AutoCloseable {
     }
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     Matcher avro = AVRO.matcher(text);
+    Matcher framed = FRAMED.matcher(text);
     if (avro.matches()) {
-      String schema = requireNonNull(schemas.get(avro.group(1)), "no such schema");
-      bytes.write(ByteBuffer.allocate(5).putInt(1, registry.register(schema)).array());
-      AvroValues.write(schema, avro.group(2), bytes);
+      bytes.write(header(avro.group(1)));
+      AvroValues.write(schemas.get(avro.group(1)), avro.group(2), bytes);
+      return bytes.toByteArray();
+    } else if (framed.matches()) {
+      bytes.write(header(framed.group(1)));
+      bytes.write(bytesOf(framed.group(2)));
       return bytes.toByteArray();
     }
     int at = 0;
@@ -103,5 +109,10 @@ final class Topics implements AutoCloseable {
     }
     bytes.write(text.substring(at).getBytes(UTF_8));
     return bytes.toByteArray();
+  }
+
+  private byte[] header(String id) {
+    String schema = requireNonNull(schemas.get(id), "no such schema");
+    return ByteBuffer.allocate(5).putInt(1, registry.register(schema)).array();
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.systemtests.operations;
 import static io.tidemark.systemtests.operations.Sql.await;
 import static io.tidemark.systemtests.operations.Sql.run;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -15,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -61,7 +63,13 @@ class RegistryTroubleTest {
     kafka = KafkaBroker.start(dir.resolve("kafka"));
     producer =
         new KafkaProducer<>(
-            Map.of("bootstrap.servers", kafka.address()),
+            Map.of(
+                "bootstrap.servers",
+                kafka.address(),
+                "compression.type",
+                "gzip",
+                "max.request.size",
+                8 << 20),
             new ByteArraySerializer(),
             new ByteArraySerializer());
     cluster = LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL);
@@ -145,6 +153,41 @@ class RegistryTroubleTest {
     run(sql, "ALTER SOURCE waiting SET (unknown_schema = 'reject')");
     run(sql, "SELECT wait_for_offset('waiting', 0, 1)");
     assertThat(rejected("waiting")).containsExactly("schema 12 is not in the registry");
+  }
+
+  @Test
+  void aReplayJudgesEachEventAsItsSourceDid() throws Exception {
+    answers.put("/schemas/ids/20", entry(NUMBERED));
+    create("orders", "n INT");
+    run(sql, "ALTER SOURCE orders SET (unknown_schema = 'reject')");
+    send("orders", 20, 2);
+    send("orders", 21, 4);
+    run(sql, "SELECT wait_for_offset('orders', 0, 1)");
+    answers.put("/schemas/ids/21", entry(NUMBERED));
+    run(sql, "CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM orders");
+    assertThat(Rows.of(sql, "TABLE total")).containsExactly("1");
+
+    answers.remove("/schemas/ids/20");
+    String replace =
+        "CREATE OR REPLACE MATERIALIZED VIEW total %s AS SELECT sum(n), count(*) FROM orders WHERE n > 0";
+    assertThatThrownBy(() -> run(sql, replace.formatted("")))
+        .hasFieldOrPropertyWithValue("SQLState", "55000")
+        .hasMessageContaining("lack events that source orders has accepted");
+    assertThat(Rows.of(sql, "TABLE total")).containsExactly("1");
+    run(sql, replace.formatted("WITH (history = 'discard')"));
+    assertThat(Rows.of(sql, "SELECT count FROM total")).containsExactly("0");
+  }
+
+  @Test
+  void aLargeRecordIsReadAndItsSchemaKept() throws Exception {
+    answers.put("/schemas/ids/30", entry(NUMBERED.replace("int", "string")));
+    create("large", "n TEXT");
+    // The length 3 << 20, and so many letters.
+    byte[] value = Arrays.copyOf(new byte[] {0, 0, 0, 0, 30, -128, -128, -128, 3}, 9 + (3 << 20));
+    Arrays.fill(value, 9, value.length, (byte) 'x');
+    var _ = producer.send(new ProducerRecord<>("large", value));
+    run(sql, "SELECT wait_for_offset('large', 0, 0)");
+    assertThat(Rows.of(sql, "SELECT length(n) FROM all_large")).containsExactly("3145728");
   }
 
   private static Answer entry(String schema, Object... references) {

@@ -102,10 +102,11 @@ final class DefinitionBinder {
     elements.fitToSource();
     Map<String, String> options = new LinkedHashMap<>(Options.of(create.withOptions()));
     if (options.containsKey("key_column")
+        || ("avro".equals(options.get("format")) && !elements.primaryKey().isEmpty())
         || elements.primaryKey().stream()
             .anyMatch(column -> elements.columns().get(column).type().equals(SqlType.BYTEA))) {
       // A stored source that lacks this option has rows whose keys were read by version 1.
-      options.putIfAbsent("key_version", "2");
+      options.putIfAbsent("key_version", "3");
     }
     return new Relation.Source(
             UNASSIGNED,

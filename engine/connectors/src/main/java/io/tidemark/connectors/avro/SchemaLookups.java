@@ -1,0 +1,140 @@
+package io.tidemark.connectors.avro;
+
+import io.tidemark.runtime.Clock;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.apache.avro.NameValidator;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one reader has asked the registry, for the decoders of all lanes. Records wait until the
+ * registry has given their schema. They wait also while it denies having one, since it says the
+ * same to a login that has lost its rights. Safe from any thread.
+ */
+public final class SchemaLookups {
+  static final int MAX_SCHEMAS = 1000;
+  private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A registry's replica may hear of a schema after the first record with it has arrived. */
+  private static final int DENIALS_BELIEVED = 4;
+
+  private static final long DENIAL_LIFE_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** A partition that has moved to another reader does not ask again. */
+  private static final long OBSTACLE_LIFE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final SchemaRegistry registry;
+  private final Clock clock;
+  private final LinkedHashMap<Integer, Entry> byId = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** The last schema that a record waited for in vain, and when. */
+  private @Nullable Entry obstacle;
+
+  private long obstacleNanos;
+
+  public SchemaLookups(SchemaRegistry registry, Clock clock) {
+    this.registry = registry;
+    this.clock = clock;
+  }
+
+  /** Gives a schema, or why its records are rejected. Returns false if they have to wait. */
+  synchronized boolean settle(int id, Consumer<Schema> found, Consumer<String> refused) {
+    Entry entry = byId.computeIfAbsent(id, Entry::new);
+    if (byId.size() > MAX_SCHEMAS) {
+      byId.pollFirstEntry();
+    }
+    boolean settled = entry.isSettled();
+    if (entry.schema != null) {
+      found.accept(entry.schema);
+    } else if (entry.problem != null) {
+      refused.accept(entry.problem);
+    }
+    return settled;
+  }
+
+  synchronized Optional<String> obstacle() {
+    return obstacle != null && clock.nanos() - obstacleNanos < OBSTACLE_LIFE_NANOS
+        ? Optional.ofNullable(obstacle.trouble)
+        : Optional.empty();
+  }
+
+  private final class Entry {
+    private final int id;
+    private @Nullable Schema schema;
+
+    /** Why its records are rejected. */
+    private @Nullable String problem;
+
+    /** Why its records wait. */
+    private @Nullable String trouble;
+
+    private @Nullable CompletableFuture<SchemaRegistry.Texts> answer;
+    private long askAtNanos = clock.nanos();
+    private int denials;
+
+    Entry(int id) {
+      this.id = id;
+    }
+
+    boolean isSettled() {
+      if (schema != null) {
+        return true;
+      }
+      if (answer == null && clock.nanos() - askAtNanos >= 0) {
+        problem = null;
+        answer = registry.schema(id);
+      } else if (answer != null && answer.isDone()) {
+        trouble = null;
+        if (answer.state() == Future.State.SUCCESS) {
+          parse(answer.resultNow());
+        } else {
+          fail(answer.exceptionNow());
+        }
+        answer = null;
+        askAtNanos = clock.nanos() + (problem == null ? RETRY_NANOS : DENIAL_LIFE_NANOS);
+      }
+      if (trouble != null) {
+        obstacle = this;
+        obstacleNanos = clock.nanos();
+      }
+      return schema != null || problem != null;
+    }
+
+    private void fail(Throwable failure) {
+      if (!(failure instanceof SchemaRegistry.NotFound)) {
+        trouble = "it waits for schema %d, and %s".formatted(id, registry.trouble(failure));
+      } else if (!registry.rejectsUnknown()) {
+        trouble =
+            ("it waits for schema %d, which the registry lacks or hides from this login (error 40403); "
+                    + "the option unknown_schema = 'reject' rejects such events instead")
+                .formatted(id);
+      } else if (++denials >= DENIALS_BELIEVED) {
+        problem = "is not in the registry";
+      }
+    }
+
+    private void parse(SchemaRegistry.Texts texts) {
+      if (!texts.format().equals("AVRO")) {
+        problem = "is not an Avro schema, but of the type " + texts.format();
+        return;
+      }
+      Schema.Parser parser =
+          new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
+      try {
+        schema =
+            texts.inOrder().stream()
+                .map(NamedTypes::withPlainReferences)
+                .map(parser::parse)
+                .toList()
+                .getLast();
+      } catch (RuntimeException e) {
+        problem = "is not an Avro schema: " + e.getMessage();
+      }
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.tidemark.connectors.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Knows the values that Debezium sends for a large one that an update has left as it was. They are
+ * found in a field's text, since its column may change or refuse them.
+ */
+final class PlaceholderTexts {
+  private static final String TEXT = "__debezium_unavailable_value";
+  private static final byte[] BYTES = TEXT.getBytes(UTF_8);
+  private static final String BYTEA = "\\x" + HexFormat.of().formatHex(BYTES);
+
+  /** The one element of an unchanged array of UUIDs. */
+  private static final String AS_UUID = UUID.nameUUIDFromBytes(BYTES).toString();
+
+  private static final int MAX_BYTES = 2048;
+  private static final String PUNCTUATION = "[{\"\\ \n\r\t";
+
+  /** How each form begins, after any punctuation. */
+  private static final List<byte[]> STARTS =
+      Stream.of("__deb", "x5f5f", "95", AS_UUID.substring(0, 8))
+          .map(start -> start.getBytes(UTF_8))
+          .toList();
+
+  private PlaceholderTexts() {}
+
+  /** Returns whether a string's content, or a value's JSON, is a placeholder. */
+  static boolean matches(byte[] bytes, int from, int end) {
+    if (end - from < BYTES.length || end - from > MAX_BYTES) {
+      return false;
+    }
+    int at = from;
+    while (at < end && PUNCTUATION.indexOf(bytes[at]) >= 0) {
+      at++;
+    }
+    for (byte[] start : STARTS) {
+      if (Arrays.equals(start, 0, start.length, bytes, at, Math.min(end, at + start.length))) {
+        String text = new String(bytes, from, end - from, UTF_8);
+        return text.equals(TEXT)
+            || text.equals(BYTEA)
+            || matches(new JsonValue(bytes, from, end).tree());
+      }
+    }
+    return false;
+  }
+
+  private static boolean matches(JsonNode value) {
+    if (value.isString()) {
+      byte[] text = value.asString().getBytes(UTF_8);
+      return matches(text, 0, text.length);
+    } else if (value.isObject()) {
+      return value.size() == 1 && value.path(TEXT).asString("").equals(TEXT);
+    } else if (value.size() == 1) {
+      return value.get(0).asString("").equals(AS_UUID) || matches(value.get(0));
+    }
+    return value.size() == BYTES.length
+        && IntStream.range(0, BYTES.length).allMatch(i -> value.get(i).asDouble(0) == BYTES[i]);
+  }
+}

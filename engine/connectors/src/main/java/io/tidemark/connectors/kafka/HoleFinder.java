@@ -1,0 +1,39 @@
+package io.tidemark.connectors.kafka;
+
+import io.tidemark.plan.LogHoles;
+import java.util.List;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+
+/**
+ * Notes the {@link LogHoles} in what a reader fetches, once it is told to. Safe from any thread.
+ */
+final class HoleFinder {
+  private volatile boolean watching;
+  private volatile LogHoles all = LogHoles.NONE;
+
+  synchronized void watch(LogHoles known, long[] committed) {
+    watching = true;
+    all = all.after(committed).plus(known);
+  }
+
+  LogHoles all() {
+    return all;
+  }
+
+  /** Looks through the batches that a fetch from an offset has brought. */
+  synchronized void search(int partition, long offset, FetchedBatches fetched, long logEnd) {
+    if (!watching || !fetched.hasGapFrom(offset)) {
+      return;
+    }
+    long from = offset;
+    long millis = Long.MIN_VALUE;
+    for (DefaultRecordBatch batch : fetched.all()) {
+      millis = Math.max(millis, batch.maxTimestamp());
+      if (FetchedBatches.hasGap(batch, from)) {
+        break;
+      }
+      from = Math.max(from, batch.nextOffset());
+    }
+    all = all.plus(new LogHoles(List.of(new LogHoles.Hole(partition, from, logEnd, millis + 1))));
+  }
+}

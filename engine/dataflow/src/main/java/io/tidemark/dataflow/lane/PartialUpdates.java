@@ -1,0 +1,235 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.expression.Evaluator;
+import io.tidemark.plan.Placeholders;
+import io.tidemark.plan.Rejections;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one key's records in turn, where some leave values out or were rejected. A value that is
+ * left out is taken from the key's row only if no record in between can have changed it. Otherwise
+ * the update is rejected, and the row stays as it was.
+ */
+final class PartialUpdates {
+  /** Stands for the key's stored record where a row of the batch is expected. */
+  private static final int STORED = -1;
+
+  private final Relation source;
+  private final Consumer<Batch> rejections;
+  private final int width;
+  private final List<SqlType> storedTypes;
+
+  /** What the rows hold that are older than each added column. */
+  private final List<Vector> earlierValues;
+
+  /**
+   * What becomes of a key.
+   *
+   * @param record one row of what is to be stored, or null if the stored record stays
+   */
+  record Outcome(Vector @Nullable [] record, boolean isDeleted, Doubts doubts) {}
+
+  /** A row of the batch, with the key's greatest time in its partition up to there. */
+  private record Step(int row, long millis, long partition) {
+    boolean supersedes(long otherPartition, long otherMillis) {
+      return partition == otherPartition
+          || millis > otherMillis
+          || (millis == otherMillis && partition > otherPartition);
+    }
+  }
+
+  PartialUpdates(Relation source, Consumer<Batch> rejections) {
+    this.source = source;
+    this.rejections = rejections;
+    width = source.columns().size();
+    storedTypes = Upserts.eventTypes(source).subList(0, width + Upserts.OFFSET);
+    earlierValues = source.addedValues().stream().map(Evaluator::valueOf).toList();
+  }
+
+  /**
+   * Applies some rows of a batch to their key.
+   *
+   * @param stored by key, the decoded row or else the tombstone
+   */
+  Outcome apply(
+      Batch batch,
+      List<Integer> rows,
+      Vector[] stored,
+      int key,
+      BytesVector storedRows,
+      BytesVector tombstones) {
+    boolean hasRow = !storedRows.isNull(key);
+    KeyState state = new KeyState(batch, stored, key, hasRow);
+    if (hasRow || !tombstones.isNull(key)) {
+      state.owner = field(stored, Upserts.PARTITION, key);
+      state.millis = field(stored, Upserts.TIME_MILLIS, key);
+    }
+    if (hasRow && !tombstones.isNull(key)) {
+      state.doubts = new Doubts(tombstones.bytes(key));
+    }
+    inOrder(batch.columns(), rows).forEach(state::take);
+    return state.outcome();
+  }
+
+  private List<Step> inOrder(Vector[] columns, List<Integer> rows) {
+    rows.sort(
+        Comparator.<Integer>comparingLong(row -> field(columns, Upserts.PARTITION, row))
+            .thenComparingLong(row -> field(columns, Upserts.OFFSET, row)));
+    List<Step> steps = new ArrayList<>();
+    for (int row : rows) {
+      long partition = field(columns, Upserts.PARTITION, row);
+      long millis = field(columns, Upserts.TIME_MILLIS, row);
+      boolean follows = !steps.isEmpty() && steps.getLast().partition == partition;
+      steps.add(
+          new Step(row, follows ? Math.max(millis, steps.getLast().millis) : millis, partition));
+    }
+    steps.sort(Comparator.comparingLong(Step::millis));
+    return steps;
+  }
+
+  private long field(Vector[] columns, int position, int row) {
+    return ((LongVector) columns[width + position]).values[row];
+  }
+
+  private final class KeyState {
+    private final Batch batch;
+    private final Vector[] columns;
+    private final Vector[] stored;
+    private final int key;
+
+    /** For each column, the row that has its value. */
+    private final int[] givers = new int[width];
+
+    private boolean hasRow;
+    private boolean changed;
+    private long owner = -1;
+    private long millis = Long.MIN_VALUE;
+    private Doubts doubts = new Doubts();
+
+    KeyState(Batch batch, Vector[] stored, int key, boolean hasRow) {
+      this.batch = batch;
+      this.stored = stored;
+      this.key = key;
+      this.hasRow = hasRow;
+      columns = batch.columns();
+      Arrays.fill(givers, STORED);
+    }
+
+    void take(Step step) {
+      BytesVector bits = (BytesVector) columns[width + Upserts.LEFT_OUT];
+      BitSet leftOut = bits.isNull(step.row) ? new BitSet() : BitSet.valueOf(bits.bytes(step.row));
+      BitSet given = new BitSet();
+      given.set(0, width);
+      given.andNot(leftOut);
+      if (!step.supersedes(owner, millis)) {
+        lend(step, given);
+      } else if (field(columns, Upserts.UNREAD, step.row) != 0 || !isComplete(step.row, leftOut)) {
+        doubts.outdated.or(given);
+      } else {
+        if (step.partition != owner) {
+          doubts.borrowed.or(leftOut);
+          doubts.lender = owner;
+          doubts.lenderMillis = millis;
+        }
+        doubts.borrowed.and(leftOut);
+        doubts.outdated.clear();
+        give(step.row, given);
+        hasRow = field(columns, Upserts.TOMBSTONE, step.row) == 0;
+        owner = step.partition;
+        millis = Math.max(millis, step.millis);
+      }
+    }
+
+    /** Takes a record that comes after its successor, which may have left its values out. */
+    private void lend(Step step, BitSet given) {
+      given.and(doubts.borrowed);
+      if (given.isEmpty() || !step.supersedes(doubts.lender, doubts.lenderMillis)) {
+        return;
+      }
+      if (field(columns, Upserts.UNREAD, step.row) != 0
+          || field(columns, Upserts.TOMBSTONE, step.row) != 0) {
+        doubts.outdated.or(given);
+      } else {
+        give(step.row, given);
+        doubts.outdated.andNot(given);
+        doubts.lender = step.partition;
+        doubts.lenderMillis = Math.max(doubts.lenderMillis, step.millis);
+      }
+    }
+
+    private void give(int row, BitSet given) {
+      given.stream().forEach(column -> givers[column] = row);
+      changed = true;
+    }
+
+    /** Rejects an update unless the row has each value that it leaves out. */
+    private boolean isComplete(int row, BitSet leftOut) {
+      if (!leftOut.isEmpty() && millis < field(columns, Upserts.WHOLE_SINCE_MILLIS, row)) {
+        doubts.outdated.set(0, width);
+      }
+      int unknown =
+          leftOut.stream()
+              .filter(column -> !hasRow || doubts.outdated.get(column) || mayBeFilledIn(column))
+              .findFirst()
+              .orElse(-1);
+      if (unknown >= 0) {
+        rejections.accept(
+            Rejections.row(
+                source.name(),
+                (int) field(columns, Upserts.PARTITION, row),
+                field(columns, Upserts.OFFSET, row),
+                Placeholders.whyIncomplete(source.columns().get(unknown).name()),
+                ErrorLog.shortened(ErrorLog.describe(source.types(), batch, row))));
+      }
+      return unknown < 0;
+    }
+
+    /** Returns whether the row has what ADD COLUMN gave it, which may never have been read. */
+    private boolean mayBeFilledIn(int column) {
+      int added = column - (width - earlierValues.size());
+      if (added < 0) {
+        return false;
+      }
+      SqlType type = storedTypes.get(column);
+      return Objects.equals(
+          TextFormat.format(type, earlierValues.get(added), 0),
+          TextFormat.format(type, vectorOf(column), rowOf(column)));
+    }
+
+    private Vector vectorOf(int column) {
+      return givers[column] == STORED ? stored[column] : columns[column];
+    }
+
+    private int rowOf(int column) {
+      return givers[column] == STORED ? key : givers[column];
+    }
+
+    Outcome outcome() {
+      if (!changed) {
+        return new Outcome(null, !hasRow, doubts);
+      }
+      Vector[] record = Batch.vectorsOf(storedTypes);
+      for (int column = 0; column < width; column++) {
+        record[column].addFrom(vectorOf(column), rowOf(column));
+      }
+      ((LongVector) record[width + Upserts.PARTITION]).add(owner);
+      ((LongVector) record[width + Upserts.TIME_MILLIS]).add(millis);
+      return new Outcome(record, !hasRow, doubts);
+    }
+  }
+}
