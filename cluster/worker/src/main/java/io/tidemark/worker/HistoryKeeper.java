@@ -7,7 +7,7 @@ import io.tidemark.protocol.Lineage;
 import io.tidemark.protocol.Placement;
 import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Loop;
-import io.tidemark.runtime.codec.NoteFile;
+import io.tidemark.runtime.NoteFile;
 import io.tidemark.runtime.codec.Stored;
 import io.tidemark.storage.Shard;
 import io.tidemark.storage.Store;

@@ -2,7 +2,7 @@ package io.tidemark.consensus.restart;
 
 import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Loop;
-import io.tidemark.runtime.codec.NoteFile;
+import io.tidemark.runtime.NoteFile;
 import io.tidemark.runtime.codec.Stored;
 import io.tidemark.types.NodeId;
 import java.util.Set;

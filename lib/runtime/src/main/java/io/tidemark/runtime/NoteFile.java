@@ -1,6 +1,7 @@
-package io.tidemark.runtime.codec;
+package io.tidemark.runtime;
 
-import io.tidemark.runtime.Disk;
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.runtime.codec.Stored;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
