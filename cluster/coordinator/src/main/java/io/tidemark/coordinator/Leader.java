@@ -244,7 +244,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       considerRivals();
       supervise();
       expirePins();
-      writeTimers.lapsed(state, gateways::isHeard).forEach(this::append);
+      writeTimers.lapsed(state, gateways.heard()).forEach(this::append);
       resumptions.step();
       unapplied.forgetApplied(state);
     }

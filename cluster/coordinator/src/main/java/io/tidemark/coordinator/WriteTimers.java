@@ -6,18 +6,20 @@ import io.tidemark.plan.Build;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;
+import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Gives up transactions with DDL whose writes do not come, since they are in others' way. */
 final class WriteTimers {
@@ -36,6 +38,9 @@ final class WriteTimers {
   private final Map<RelationId, Long> sinceNanos = new HashMap<>();
   private final Map<Asker, Long> askedNanos = new HashMap<>();
 
+  /** The processes of each waiting transaction's gateway, of which one has its writes. */
+  private final Map<RelationId, Set<Long>> owners = new HashMap<>();
+
   private record Asker(long client, long sequence) {
     Asker(RequestId id) {
       this(id.client(), id.sequence());
@@ -52,27 +57,37 @@ final class WriteTimers {
   }
 
   /** Returns the records that abandon the transactions whose time is up. */
-  List<CommitLogRecord> lapsed(ClusterState state, Predicate<NodeId> isHeard) {
+  List<CommitLogRecord> lapsed(ClusterState state, List<GatewayStatus> heard) {
     List<Build> waiting =
         state.history().newestCatalog().builds().stream().filter(Build::awaitsWrites).toList();
     sinceNanos.keySet().retainAll(waiting.stream().map(Build::id).toList());
+    owners.keySet().retainAll(sinceNanos.keySet());
     // It may be the transaction's own write, or one that this has to wait for.
     boolean writing = state.history().latest().errors().stream().anyMatch(ViewError::isLargeWrite);
     List<CommitLogRecord> records = orphaned(state);
     for (Build build : waiting) {
-      if (writing && isHeard.test(state.requestOf(build).gateway())) {
+      boolean isHeard = isOwnerAmong(heard, build, state.requestOf(build).gateway());
+      if (writing && isHeard) {
         sinceNanos.remove(build.id());
       }
       long waitedNanos = clock.nanos() - sinceNanos.computeIfAbsent(build.id(), _ -> clock.nanos());
-      if (waitedNanos
-          > (isHeard.test(state.requestOf(build).gateway())
-              ? PATIENCE_NANOS
-              : PATIENCE_IN_SILENCE_NANOS)) {
+      if (waitedNanos > (isHeard ? PATIENCE_NANOS : PATIENCE_IN_SILENCE_NANOS)) {
         sinceNanos.remove(build.id());
         records.add(new CommitLogRecord.FinishBuild(build.id(), LATE));
       }
     }
     return records;
+  }
+
+  /** A gateway that has restarted is heard again, but has lost the writes. */
+  private boolean isOwnerAmong(List<GatewayStatus> heard, Build build, NodeId gateway) {
+    Set<Long> processes =
+        heard.stream()
+            .filter(status -> status.gateway().equals(gateway))
+            .map(GatewayStatus::incarnation)
+            .collect(Collectors.toSet());
+    return !processes.isEmpty()
+        && !Collections.disjoint(processes, owners.computeIfAbsent(build.id(), _ -> processes));
   }
 
   /** Ends the backfills of transactions whose writes have died with their gateway. */

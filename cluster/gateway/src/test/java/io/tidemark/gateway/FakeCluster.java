@@ -142,7 +142,8 @@ final class FakeCluster implements Cluster {
   public CompletableFuture<Void> commit(
       Statement.Steps steps,
       Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> request,
-      CompletableFuture<?> cancel) {
+      CompletableFuture<?> cancel,
+      Duration lockTimeout) {
     return execute(steps, cancel)
         .thenCompose(_ -> request.apply(Map.of()))
         .thenCompose(this::write)
@@ -150,7 +151,8 @@ final class FakeCluster implements Cluster {
   }
 
   @Override
-  public CompletableFuture<byte[]> write(byte[] request, CompletableFuture<?> cancel) {
+  public CompletableFuture<byte[]> write(
+      byte[] request, CompletableFuture<?> cancel, Duration lockTimeout) {
     withdrawals.add(cancel);
     writes.add(request);
     return changeOutcome.thenApply(

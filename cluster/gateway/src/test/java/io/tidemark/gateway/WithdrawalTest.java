@@ -2,15 +2,17 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.ViewError;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A write that is on its way when its client gives up. */
+/** A write that waits or is on its way when its client gives up. */
 class WithdrawalTest extends GatewayFixture {
   private static final String INSERT = "INSERT INTO notes VALUES (1, 'a')";
 
@@ -40,6 +42,15 @@ class WithdrawalTest extends GatewayFixture {
     outcome.completeExceptionally(new SqlException(SqlState.SERIALIZATION_FAILURE, "conflict"));
     assertThat(client.untilReady()).containsExactly("ERROR 57014", "ready I");
     assertThat(cluster.writes).hasSize(1);
+  }
+
+  @Test
+  void lockTimeoutEndsTheWaitForALargeWrite() throws Exception {
+    cluster.errors = List.of(ViewError.largeWrites(FakeCluster.NOTES.id(), 1));
+    client.query("SET lock_timeout = 1; SET statement_timeout = '20s'");
+    assertThat(client.query(INSERT)).containsExactly("ERROR 55P03", "ready I");
+    assertThat(client.query("SELECT * FROM notes WHERE n = 1")).startsWith("ERROR 55P03");
+    assertThat(cluster.writes).isEmpty();
   }
 
   private void send(String sql) throws Exception {

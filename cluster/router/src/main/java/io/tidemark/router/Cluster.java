@@ -6,6 +6,7 @@ import io.tidemark.plan.Statement;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -95,19 +96,22 @@ public interface Cluster {
   CompletableFuture<Void> commit(
       Statement.Steps ddl,
       Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> writes,
-      CompletableFuture<?> cancel);
+      CompletableFuture<?> cancel,
+      Duration lockTimeout);
 
   /**
    * Runs a request through {@code ShardRequests.write} exactly once, and completes with its result
    * once its epoch is committed and later queries see it.
    *
    * @param cancel complete it to withdraw the request. The result still tells what became of it.
+   * @param lockTimeout how long it may wait for a locked table, or zero for ever
    */
-  CompletableFuture<byte[]> write(byte[] request, CompletableFuture<?> cancel);
+  CompletableFuture<byte[]> write(
+      byte[] request, CompletableFuture<?> cancel, Duration lockTimeout);
 
   /** Runs a request that nobody withdraws. */
   default CompletableFuture<byte[]> write(byte[] request) {
-    return write(request, new CompletableFuture<>());
+    return write(request, new CompletableFuture<>(), Duration.ZERO);
   }
 
   /**

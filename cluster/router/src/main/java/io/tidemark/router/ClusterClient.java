@@ -192,8 +192,9 @@ public final class ClusterClient implements Cluster {
   public CompletableFuture<Void> commit(
       Statement.Steps ddl,
       Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> request,
-      CompletableFuture<?> cancel) {
-    return definitions.commit(ddl, request, cancel);
+      CompletableFuture<?> cancel,
+      Duration lockTimeout) {
+    return definitions.commit(ddl, request, cancel, lockTimeout);
   }
 
   @Override
@@ -203,8 +204,9 @@ public final class ClusterClient implements Cluster {
   }
 
   @Override
-  public CompletableFuture<byte[]> write(byte[] request, CompletableFuture<?> cancel) {
-    return writes.write(request, null, cancel);
+  public CompletableFuture<byte[]> write(
+      byte[] request, CompletableFuture<?> cancel, Duration lockTimeout) {
+    return writes.write(request, null, cancel, lockTimeout);
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.tidemark.runtime.Loop;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +69,8 @@ final class DefinitionChanges {
   CompletableFuture<Void> commit(
       Statement.Steps ddl,
       Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> request,
-      CompletableFuture<?> cancel) {
+      CompletableFuture<?> cancel,
+      Duration lockTimeout) {
     CompletableFuture<Boolean> abandon = new CompletableFuture<>();
     return apply(ddl, CompletableFuture.anyOf(cancel, abandon), GIVEN_UP)
         .exceptionally(failure -> {
@@ -81,7 +83,7 @@ final class DefinitionChanges {
           Build build = buildOf(ddl, cluster.newest()).orElseThrow(GIVEN_UP::toException);
           return request
               .apply(requireNonNull(build.transaction()).ids())
-              .thenCompose(bytes -> writes.write(bytes, build.id(), cancel));
+              .thenCompose(bytes -> writes.write(bytes, build.id(), cancel, lockTimeout));
         })
         .exceptionallyCompose(failure -> {
           abandon.complete(true);

@@ -51,7 +51,10 @@ final class UserWrites {
   }
 
   CompletableFuture<byte[]> write(
-      byte[] request, @Nullable RelationId build, CompletableFuture<?> cancel) {
+      byte[] request,
+      @Nullable RelationId build,
+      CompletableFuture<?> cancel,
+      Duration lockTimeout) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     if (writeBytesInFlight.getAndAdd(request.length) > MAX_WRITE_BYTES_IN_FLIGHT) {
       result.completeExceptionally(
@@ -66,7 +69,14 @@ final class UserWrites {
                   (_, failure) -> {
                     if (failure == null) {
                       new WriteCall(
-                              loop, platform.clock(), this::submit, request, build, cancel, result)
+                              loop,
+                              platform.clock(),
+                              this::submit,
+                              request,
+                              build,
+                              cancel,
+                              lockTimeout,
+                              result)
                           .offer();
                     } else {
                       result.completeExceptionally(failure);

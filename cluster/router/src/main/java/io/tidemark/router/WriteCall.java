@@ -7,6 +7,7 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,8 @@ final class WriteCall {
   private final byte[] request;
   private final @Nullable RelationId build;
   private final CompletableFuture<?> cancel;
+  private final Duration lockTimeout;
+  private OptionalLong lockedNanos = OptionalLong.empty();
   private Duration validity = FIRST_VALIDITY;
   private long waitingSinceNanos;
 
@@ -47,6 +50,7 @@ final class WriteCall {
       byte[] request,
       @Nullable RelationId build,
       CompletableFuture<?> cancel,
+      Duration lockTimeout,
       CompletableFuture<byte[]> result) {
     this.loop = loop;
     this.clock = clock;
@@ -54,6 +58,7 @@ final class WriteCall {
     this.request = request;
     this.build = build;
     this.cancel = cancel;
+    this.lockTimeout = lockTimeout;
     this.result = result;
     waitingSinceNanos = clock.nanos();
   }
@@ -91,16 +96,24 @@ final class WriteCall {
             });
   }
 
+  /** Every large write ends, so this waits as it would for a lock in PostgreSQL. */
+  private void awaitLock() {
+    waitingSinceNanos = clock.nanos();
+    lockedNanos = OptionalLong.of(lockedNanos.orElse(waitingSinceNanos));
+    try {
+      LockTimeouts.check(lockTimeout, waitingSinceNanos - lockedNanos.getAsLong());
+      loop.schedule(PAUSE, this::offer);
+    } catch (SqlException e) {
+      result.completeExceptionally(e);
+    }
+  }
+
   private void receive(byte[] answer) {
     WriteResult reached = WriteResult.of(answer);
     switch (reached.kind()) {
       case DONE, NEEDS_SCAN -> result.complete(answer);
       case RUNNING -> loop.schedule(PAUSE, () -> inquire(reached));
-      case LOCKED -> {
-        // Every large write ends, so this waits as it would for a lock in PostgreSQL.
-        waitingSinceNanos = clock.nanos();
-        loop.schedule(PAUSE, this::offer);
-      }
+      case LOCKED -> awaitLock();
       case BUSY, LATE -> {
         if (reached.kind() == WriteResult.Kind.LATE && !validity.equals(LONGEST_VALIDITY)) {
           validity = validity.multipliedBy(2);

@@ -135,7 +135,8 @@ final class FixedCluster implements Cluster, Snapshot {
   public CompletableFuture<Void> commit(
       Statement.Steps steps,
       Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> request,
-      CompletableFuture<?> cancel) {
+      CompletableFuture<?> cancel,
+      Duration lockTimeout) {
     return execute(steps, cancel)
         .thenCompose(_ -> request.apply(Map.of()))
         .thenCompose(this::write)
@@ -143,7 +144,8 @@ final class FixedCluster implements Cluster, Snapshot {
   }
 
   @Override
-  public CompletableFuture<byte[]> write(byte[] request, CompletableFuture<?> cancel) {
+  public CompletableFuture<byte[]> write(
+      byte[] request, CompletableFuture<?> cancel, Duration lockTimeout) {
     return CompletableFuture.supplyAsync(
         () -> Requests.create().write(request, catalog, new HeapShard(), 1, (_, _) -> {}),
         Runnable::run);

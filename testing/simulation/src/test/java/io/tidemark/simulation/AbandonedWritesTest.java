@@ -3,6 +3,7 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNetwork.Envelope;
+import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.ShardRequest;
@@ -40,7 +41,7 @@ class AbandonedWritesTest {
   void aCancelledWriteIsNotSentAgain() {
     loseWrites();
     CompletableFuture<Boolean> cancel = new CompletableFuture<>();
-    CompletableFuture<byte[]> write = session.cluster().write(insert(), cancel);
+    CompletableFuture<byte[]> write = session.cluster().write(insert(), cancel, Duration.ZERO);
     simulation.await("its sending", Duration.ofSeconds(5), () -> !writes.isEmpty());
     cancel.complete(true);
     simulation.network().heal();
@@ -68,6 +69,25 @@ class AbandonedWritesTest {
     simulation.network().heal();
     simulation.runFor(Duration.ofMinutes(1));
     assertThat(prices()).isEmpty();
+  }
+
+  @Test
+  void aGatewaysNewProcessDoesNotKeepTheOldOnesTransactionAlive() {
+    SimulatedNode gateway = simulation.nodes().get(1);
+    loseWrites();
+    var _ =
+        session.commit(
+            await(session.latest()),
+            1,
+            List.of("CREATE TABLE applied (n int)"),
+            List.of("INSERT INTO applied VALUES (1)"),
+            new CompletableFuture<>());
+    simulation.await("its sending", Duration.ofSeconds(5), () -> !writes.isEmpty());
+    simulation.runFor(Duration.ofSeconds(1));
+    gateway.kill();
+    gateway.start();
+    simulation.runFor(Duration.ofSeconds(12));
+    assertThat(await(cluster.sessionOn(gateway).latest()).catalog().builds()).isEmpty();
   }
 
   private void loseWrites() {

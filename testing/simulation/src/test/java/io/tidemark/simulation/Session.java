@@ -21,6 +21,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -114,7 +115,8 @@ final class Session {
                   writes.retarget(ids);
                   return CompletableFuture.completedFuture(writes.request());
                 },
-                cancel));
+                cancel,
+                Duration.ZERO));
   }
 
   CompletableFuture<Long> write(String sql, long parameter) {

@@ -5,6 +5,7 @@ import io.tidemark.plan.Statement;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -12,13 +13,15 @@ import org.jspecify.annotations.Nullable;
 /** Sends a session's writes and DDL to the cluster, and knows whether one is on its way. */
 public final class ChangeSender {
   private final Services services;
+  private final Variables variables;
   private final Principal user;
   private @Nullable CompletableFuture<?> latest;
   private @Nullable CompletableFuture<Boolean> cancel;
   private boolean hasWrites;
   private boolean partlyCommitted;
 
-  ChangeSender(Services services, Principal user) {
+  ChangeSender(Services services, Principal user, Variables variables) {
+    this.variables = variables;
     this.user = user;
     this.services = services;
   }
@@ -72,16 +75,17 @@ public final class ChangeSender {
   }
 
   public CompletableFuture<byte[]> write(byte[] request) {
-    return track(services.cluster().write(request, start(true)));
+    return track(services.cluster().write(request, start(true), lockTimeout()));
   }
 
   public CompletableFuture<?> commit(Transaction writes) {
     CompletableFuture<?> stop = start(true);
+    Duration lockTimeout = lockTimeout();
     return track(
         DdlCommit.mayCommit(services, user, List.of(), true)
             .thenComposeAsync(_ -> writes.prepare(), services.background())
             .thenApplyAsync(_ -> writes.request(), services.background())
-            .thenCompose(request -> services.cluster().write(request, stop)));
+            .thenCompose(request -> services.cluster().write(request, stop, lockTimeout)));
   }
 
   /** Applies DDL that is a transaction of its own. */
@@ -92,7 +96,7 @@ public final class ChangeSender {
   CompletableFuture<?> commit(PendingDdl ddl, @Nullable Transaction writes) {
     return track(
         new DdlCommit(services, user, start(writes != null && !writes.isEmpty()))
-            .commit(ddl, writes));
+            .commit(ddl, writes, lockTimeout()));
   }
 
   /** Returns what the client must be told of an error, given what may have taken effect. */
@@ -110,6 +114,10 @@ public final class ChangeSender {
             SqlState.STATEMENT_COMPLETION_UNKNOWN,
             "%s (%s); changes that came before this error may have taken effect"
                 .formatted(error.getMessage(), error.state().code()));
+  }
+
+  private Duration lockTimeout() {
+    return variables.current().lockTimeout();
   }
 
   /** Returns what cancels a new change. */

@@ -8,6 +8,7 @@ import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.types.RelationId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,8 @@ record DdlCommit(Services services, Principal author, CompletableFuture<?> cance
     return validate(ddl).thenCompose(_ -> services.cluster().execute(signed(ddl), cancel));
   }
 
-  CompletableFuture<?> commit(PendingDdl pending, @Nullable Transaction writes) {
+  CompletableFuture<?> commit(
+      PendingDdl pending, @Nullable Transaction writes, Duration lockTimeout) {
     long token = ThreadLocalRandom.current().nextLong();
     if (writes == null || writes.isEmpty()) {
       Statement.Ddl ddl = pending.withoutWrites(token);
@@ -30,7 +32,8 @@ record DdlCommit(Services services, Principal author, CompletableFuture<?> cance
     Statement.Steps steps = signed(pending.asTransaction(token, true));
     return validate(steps)
         .thenComposeAsync(_ -> writes.prepare(), services.background())
-        .thenCompose(_ -> services.cluster().commit(steps, ids -> request(writes, ids), cancel));
+        .thenCompose(_ ->
+            services.cluster().commit(steps, ids -> request(writes, ids), cancel, lockTimeout));
   }
 
   /** Fails unless a user still has the rights that a transaction's statements were checked for. */

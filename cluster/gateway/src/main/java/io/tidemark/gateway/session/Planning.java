@@ -7,12 +7,14 @@ import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.planning.Template;
 import io.tidemark.plan.Catalog;
+import io.tidemark.router.LockTimeouts;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.Zone;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,10 @@ public final class Planning implements AutoCloseable {
   private Snapshot.@Nullable Hold hold;
   private boolean scanning;
   private int polls;
+
+  /** When it first met the lock that it waits for. */
+  private OptionalLong lockedNanos = OptionalLong.empty();
+
   private @Nullable CompletableFuture<?> turn;
   private @Nullable CompletableFuture<?> earlyCommit;
 
@@ -74,6 +80,7 @@ public final class Planning implements AutoCloseable {
       awaitLaterEpoch();
       return false;
     }
+    lockedNanos = OptionalLong.empty();
     List<String> lifted = text.constants();
     return lifted == null || readConstants(lifted) || advanceAsWritten();
   }
@@ -94,6 +101,11 @@ public final class Planning implements AutoCloseable {
   }
 
   private void awaitLaterEpoch() {
+    if (TableWaits.isLocked(plan(), snapshot())) {
+      lockedNanos = OptionalLong.of(lockedNanos.orElseGet(System::nanoTime));
+      LockTimeouts.check(
+          session.variables().current().lockTimeout(), System.nanoTime() - lockedNanos.getAsLong());
+    }
     startAgain();
     polls++;
     session.waiter().pause(TableWaits.POLL);

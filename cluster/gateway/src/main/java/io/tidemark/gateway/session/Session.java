@@ -57,8 +57,8 @@ public final class Session implements AutoCloseable {
     this.services = services;
     this.waiter = waiter;
     confirmations = new Confirmations(services.rounds(), waiter);
-    changes = new ChangeSender(services, principal);
     variables = new Variables(settings);
+    changes = new ChangeSender(services, principal, variables);
     statements = new PreparedStatements(services.capacity());
     transaction = new OpenTransaction(services);
     texts = services.capacity().newAccount();

@@ -99,7 +99,6 @@ public enum Setting {
         require(value.matches("\\d{0,18}"), value);
         yield value;
       }
-      // No statement ever waits for a lock.
       case MAX_STALENESS, STATEMENT_TIMEOUT, LOCK_TIMEOUT, IDLE_IN_TRANSACTION_SESSION_TIMEOUT -> {
         require(DURATION.matcher(value).matches(), value);
         yield value;

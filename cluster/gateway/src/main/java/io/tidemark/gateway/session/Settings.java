@@ -13,6 +13,7 @@ public final class Settings {
   private final OptionalLong readEpoch;
   private final Duration maxStaleness;
   private final Duration statementTimeout;
+  private final Duration lockTimeout;
   private final Duration idleInTransactionTimeout;
   private final Zone zone;
   private final boolean zoneIsChosen;
@@ -24,6 +25,7 @@ public final class Settings {
     readEpoch = epoch.isEmpty() ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(epoch));
     maxStaleness = Setting.duration(get(Setting.MAX_STALENESS));
     statementTimeout = Setting.duration(get(Setting.STATEMENT_TIMEOUT));
+    lockTimeout = Setting.duration(get(Setting.LOCK_TIMEOUT));
     idleInTransactionTimeout = Setting.duration(get(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT));
     zone = Zone.named(get(Setting.TIME_ZONE));
   }
@@ -68,6 +70,11 @@ public final class Settings {
   /** Returns zero for no limit. */
   public Duration statementTimeout() {
     return statementTimeout;
+  }
+
+  /** Returns zero for no limit. */
+  public Duration lockTimeout() {
+    return lockTimeout;
   }
 
   /** Returns zero for no limit. */
