@@ -14,4 +14,8 @@ reads stop when it ends.
 
 **Test.** `ChangesTest`.
 
+**Tried in vain.** With only that, the stream still stalled at five million rows. A cold scan read memory until it found a row
+that its epoch sees, so for an old epoch each page walked through all of memory. An empty page now yields its last key. That
+changes only time, and was checked on real processes.
+
 **Cost.** Such a replica keeps an undo log of up to an eighth of its rows' memory while an epoch is held.

@@ -112,6 +112,11 @@ public final class RecordWriter {
     return i;
   }
 
+  /** Writes a record that says nothing of its key, and sends every epoch to the older segments. */
+  public void writeOlder(byte[] key) {
+    out.bytes(key).number(OLDER);
+  }
+
   /** Adds a version, unless newer ones have served all the epochs from {@code since} on. */
   public void add(long since, long row) {
     int length = Row.valueLength(row);

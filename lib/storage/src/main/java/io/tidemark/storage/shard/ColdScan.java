@@ -23,7 +23,8 @@ final class ColdScan {
   private final TableId id;
   private final EpochState epoch;
   private final ScanPosition start;
-  private final Scan scan;
+  private final ScanPosition inMemory;
+ private final Scan scan;
   private final Output page = new Output();
   private final RecordWriter records;
   private int pageRows;
@@ -35,7 +36,8 @@ final class ColdScan {
     this.id = id;
     this.epoch = epoch;
     this.start = start;
-    this.scan = new Scan(start.copy(), epoch, tables);
+    this.inMemory = start.copy();
+ this.scan = new Scan(inMemory, epoch, tables);
     this.records = new RecordWriter(page, epoch.number() - 1, List.of(epoch.stamp), () -> {});
   }
 
@@ -78,6 +80,11 @@ final class ColdScan {
       page.clear();
       for (int i = 0; i < rows.size(); i++) {
         records.write(rows.row(i));
+      }
+      // The merge reads on until it has a key. An old epoch may see no row in memory at all, and
+      // each page of its scan would then walk through them all.
+      if (rows.size() == 0 && !scan.isFinished()) {
+        records.writeOlder(requireNonNull(inMemory.lastKey()));
       }
       return page.read();
     } finally {

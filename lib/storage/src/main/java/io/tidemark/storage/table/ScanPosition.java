@@ -15,6 +15,11 @@ public final class ScanPosition {
     this.after = after != null && Arrays.compareUnsigned(after, range.from()) >= 0 ? after : null;
   }
 
+  /** Returns the last key that it has passed, if any. */
+  public byte @Nullable [] lastKey() {
+    return after;
+  }
+
   public ScanPosition copy() {
     return new ScanPosition(range, after);
   }
