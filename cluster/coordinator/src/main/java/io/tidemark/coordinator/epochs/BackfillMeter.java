@@ -16,7 +16,9 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Works out how far builds have come, and from their recent pace how long they will take. */
 public final class BackfillMeter {
@@ -67,14 +69,23 @@ public final class BackfillMeter {
         });
   }
 
-  /** Describes each view and index that is building. */
+  /** Describes each view and index that is building, or is built but not yet served. */
   public List<ClusterReport.BuildReport> report() {
-    Catalog catalog = state.history().newestCatalog();
+    Catalog newest = state.history().newestCatalog();
+    Catalog served = state.history().catalogOf(state.history().served());
+    return Stream.concat(
+            report(
+                served, view -> newest.find(view.id()).filter(now -> !now.building()).isPresent()),
+            report(newest, _ -> true))
+        .toList();
+  }
+
+  private Stream<ClusterReport.BuildReport> report(Catalog catalog, Predicate<Relation> isListed) {
     return catalog
         .views()
         .filter(Relation.View::building)
-        .map(view -> report(view, catalog.get(catalog.buildOf(view.id()).orElseThrow().id())))
-        .toList();
+        .filter(isListed)
+        .map(view -> report(view, catalog.get(catalog.buildOf(view.id()).orElseThrow().id())));
   }
 
   private ClusterReport.BuildReport report(Relation.View view, Relation root) {

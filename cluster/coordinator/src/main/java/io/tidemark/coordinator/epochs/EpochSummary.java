@@ -210,7 +210,8 @@ final class EpochSummary {
     LogEnds.Reached earlier =
         before == null
             ? LogEnds.Reached.NEVER
-            : new LogEnds.Reached(before.completeMillis(), before.currentMillis());
+            : new LogEnds.Reached(before.completeMillis(), before.currentMillis())
+                .afterClockFell(previous.wallMillis() - wallMillis);
     LogEnds ends = watch.ends(feed.source());
     return ends == null || previous.stoppedSources().containsKey(feed.source())
         ? earlier

@@ -18,6 +18,7 @@ final class LogEnds {
   private static final int MOST_SAMPLES = 512;
   private static final int LEAST_SAMPLES = 8;
   private static final int MOST_OFFSETS = 16_384;
+  private static final long LONGEST_EPOCH_MILLIS = 5000;
 
   private final Deque<Sample> readable = new ArrayDeque<>();
   private final Deque<Sample> written = new ArrayDeque<>();
@@ -32,6 +33,22 @@ final class LogEnds {
   /** The two moments, as {@link io.tidemark.protocol.SourceProgress} defines them. */
   record Reached(long completeMillis, long currentMillis) {
     static final Reached NEVER = new Reached(Backlog.UNKNOWN, Backlog.UNKNOWN);
+
+    /**
+     * Restates the moments if the clock has fallen between two commits, or they would seem recent
+     * for that long. It has also fallen by the time between the commits, which is not known.
+     */
+    Reached afterClockFell(long millis) {
+      if (millis <= 0) {
+        return this;
+      }
+      long by = millis + LONGEST_EPOCH_MILLIS;
+      return new Reached(earlier(completeMillis, by), earlier(currentMillis, by));
+    }
+
+    private static long earlier(long moment, long byMillis) {
+      return moment == Backlog.UNKNOWN ? moment : moment - byMillis;
+    }
   }
 
   /**
@@ -65,6 +82,9 @@ final class LogEnds {
     if (readSince == null || readSince.millis > nowMillis) {
       readSince = new Sample(identity, offsets, nowMillis, true);
     }
+    // These were taken by a clock that was ahead.
+    readable.removeIf(sample -> sample.millis > nowMillis);
+    written.removeIf(sample -> sample.millis > nowMillis);
     return new Reached(
         reach(readable, identity, offsets).orElse(earlier.completeMillis),
         reach(written, identity, offsets).orElse(earlier.currentMillis));

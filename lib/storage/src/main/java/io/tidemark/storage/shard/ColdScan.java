@@ -24,7 +24,7 @@ final class ColdScan {
   private final EpochState epoch;
   private final ScanPosition start;
   private final ScanPosition inMemory;
- private final Scan scan;
+  private final Scan scan;
   private final Output page = new Output();
   private final RecordWriter records;
   private int pageRows;
@@ -37,7 +37,7 @@ final class ColdScan {
     this.epoch = epoch;
     this.start = start;
     this.inMemory = start.copy();
- this.scan = new Scan(inMemory, epoch, tables);
+    this.scan = new Scan(inMemory, epoch, tables);
     this.records = new RecordWriter(page, epoch.number() - 1, List.of(epoch.stamp), () -> {});
   }
 

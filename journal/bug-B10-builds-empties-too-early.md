@@ -1,0 +1,12 @@
+# B10: `tidemark.builds` emptied an epoch before the view could be read
+
+**Found by** the review of 14958fd2.
+
+**How it showed.** A client that waited for the table to empty still read the old version, or none.
+
+**Cause.** The table followed the newest catalog, which queries get only with the next commit.
+
+**Fix.** A published view stays listed until the served epoch has it. B12 has the part of this row about `release_epoch`. Its
+other two parts, the epoch numbers of a restored cluster and rejected events that evict another source's, were not reached.
+
+**Test.** `BuildsTableTest`.

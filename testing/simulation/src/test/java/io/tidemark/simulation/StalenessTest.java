@@ -1,0 +1,45 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.fakes.Simulation;
+import io.tidemark.router.Snapshot;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StalenessTest {
+  private final Simulation simulation = new Simulation(1);
+  private final Bank bank = new Bank();
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 3600})
+  void aProofFromWhenTheClocksWereAheadDoesNotOutlastTheirRepair(int secondsAhead) {
+    SimulatedCluster cluster = new SimulatedCluster(simulation, 3, bank.logs);
+    simulation.runFor(Duration.ofSeconds(2));
+    Session session = cluster.sessionOn(simulation.nodes().getFirst());
+    await(session.define(Bank.SCHEMA.getFirst()));
+    await(session.define("CREATE MATERIALIZED VIEW seen AS SELECT count(*) FROM wires"));
+
+    simulation.nodes().forEach(node -> node.jumpWallClock(Duration.ofSeconds(secondsAhead)));
+    simulation.runFor(Duration.ofSeconds(3));
+    await(session.define("ALTER SOURCE wires PAUSE"));
+    simulation.runFor(Duration.ofMillis(500));
+    bank.logs.get("wires").append(simulation.random(), 0);
+    simulation.runFor(Duration.ofMillis(500));
+    simulation.nodes().forEach(node -> node.jumpWallClock(Duration.ofSeconds(-secondsAhead)));
+
+    for (int i = 0; i < 40; i++) {
+      simulation.runFor(Duration.ofMillis(250));
+      Snapshot epoch = await(session.latest());
+      Duration staleness = epoch.staleness(epoch.catalog().find("seen").orElseThrow().id());
+      assertThat(staleness).isGreaterThanOrEqualTo(Duration.ofMillis(250L * i));
+    }
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    simulation.await("a statement", Duration.ofMinutes(1), future::isDone);
+    return future.join();
+  }
+}
