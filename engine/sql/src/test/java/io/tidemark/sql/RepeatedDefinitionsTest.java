@@ -91,8 +91,8 @@ class RepeatedDefinitionsTest {
   }
 
   private boolean discards(String sql, Zone zone) {
-    Statement.Replace replace = replacement(sql, zone);
-    return replace.discards() && !replace.repeats();
+    // A repetition is carried out too if the view is suspended.
+    return replacement(sql, zone).discards();
   }
 
   private Statement.Replace replacement(String sql, Zone zone) {

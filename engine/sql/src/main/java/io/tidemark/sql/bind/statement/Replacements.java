@@ -77,8 +77,7 @@ final class Replacements {
     return new Statement.Replace(
         List.copyOf(all.subList(all.size() - replaced.size(), all.size())),
         replaced,
-        // A repetition is carried out only for a view that has stopped.
-        discards && (repeats || !hasDiscarded),
+        discards && !hasDiscarded,
         repeats);
   }
 

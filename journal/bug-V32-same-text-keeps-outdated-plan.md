@@ -1,4 +1,4 @@
-# The same text did not repair a view that an earlier release had planned wrongly
+# V32: the same text did not repair a view that an earlier release had planned wrongly
 
 **Found by.** A tester of the fixes.
 

@@ -1,0 +1,15 @@
+# L28: a script with `history = 'discard'` discarded again if its view was suspended
+
+**Found by.** A tester of the fixes.
+
+**How it showed.** The script was run again while its view was suspended, and revenue fell from 1050 to 50, although `RESUME`
+would have kept it.
+
+**Cause.** The fix of L23 let a repeated statement discard if the view had stopped, which cost nothing while a suspension threw
+all state away.
+
+**Fix.** A query that has discarded never does so again. For a suspended view the statement is a `RESUME`.
+
+**Test.** `RepeatedDefinitionsTest.oneQueryDiscardsHistoryOnlyOnce`.
+
+**Cost.** If such a view cannot be resumed for want of history, it has to be dropped and created again, as the error says.
