@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.testkit.Commands;
 import java.sql.SQLException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -54,8 +56,14 @@ class FailingViewsTest extends SmallClusterTest {
     small.run("CREATE TABLE documents (id int, body text)");
     small.run("CREATE TABLE readers (id int, document int)");
     small.run("INSERT INTO documents VALUES (1, repeat('a', 4000000))");
+    // A join can pause after any pair, so even one must be too large.
+    String bodies =
+        IntStream.range(0, 40)
+            .mapToObj(i -> "d.body || r.id + %d AS body%d".formatted(i, i))
+            .collect(Collectors.joining(", "));
     small.run(
-        "CREATE MATERIALIZED VIEW copies AS SELECT r.id, d.body || r.id AS body FROM readers r JOIN documents d ON d.id = r.document");
+        "CREATE MATERIALIZED VIEW copies AS SELECT r.id, %s FROM readers r JOIN documents d ON d.id = r.document"
+            .formatted(bodies));
     small.run("INSERT INTO readers SELECT n, 1 FROM generate_series(1, 5000) n");
     assertThat(small.run("SELECT count(*) FROM readers")).isEqualTo("5000");
     small.assertFails("SELECT id FROM copies", "55000", "has no room for");
