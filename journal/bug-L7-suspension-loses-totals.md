@@ -13,7 +13,8 @@ view and in the views over it. All others go on, and `RESUME` or a replacement k
 formulas is charged to that version. Not fixed: the failed operator itself and those that it feeds are built again, and so need
 their history. Wide changes now reach an
 operator in passes of 4 MB. Two loads still suspend a view on nodes of 1 GiB: a ranking that shows 160 MB of rows of 500 kB, whose
-summaries hold whole rows, and deletes of as many such upserts in one epoch, whose retractions nothing paces.
+summaries hold whole rows, and deletes of as many such upserts in one epoch, whose retractions nothing paces. The
+second can also stop the source.
 
 **Test.** `SuspensionTest` and `WideRowsTest`.
 
