@@ -12,5 +12,4 @@ same write. A long statement starts again if one of its keys was vacated since i
 **Test.** `WritesTest.aLongUpdateDoesNotTakeAnotherRowForTheOneThatHadItsKey` and
 `aLongUpdateFollowsARowThatATransactionHasUpdated`.
 
-**Cost.** All keys of a transaction that deletes or moves any row of a table count as vacated, and so do those of a large
-transaction. That can only make a long statement start again.
+**Tried in vain.** One flag for all keys of a table was too coarse: see [B24](bug-B24-long-update-starves.md).

@@ -8,6 +8,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.Transactions;
 import io.tidemark.types.RelationId;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -123,6 +124,18 @@ class ConflictTest extends GatewayFixture {
     assertThat(whileUnderWay(SAVE.formatted(1, "b"), () -> cluster.catalog = wider))
         .startsWith("INSERT 0 1");
     assertThat(client.value("SELECT label || more FROM notes WHERE n = 1")).isEqualTo("bx");
+  }
+
+  @Test
+  void aStatementThatRunsAgainChecksTheStalenessAgain() throws Exception {
+    client.query("SET max_staleness = '1s'");
+    String copy = "INSERT INTO notes SELECT n + 1, label FROM notes WHERE n = 1";
+    Callable<?> event =
+        () -> {
+          cluster.staleness = Duration.ofMinutes(1);
+          return rotate();
+        };
+    assertThat(whileUnderWay(copy, event)).startsWith("ERROR 57P03");
   }
 
   private Catalog rotate() {

@@ -168,6 +168,23 @@ class StagedWritesTest {
   }
 
   @Test
+  void aLongUpdateFollowsTheRowsThatALargeTransactionHasUpdated() {
+    commit(client.request(upload(), LOAD.formatted("keyed", 1, 60_000)));
+    byte[] update = client.scan(upload(), "UPDATE keyed SET n = n + 1 WHERE id <= 10");
+    byte[] late = client.scan(upload(), "UPDATE keyed SET n = n + 1 WHERE id = 60000");
+    Transaction transaction = Transaction.begin(_ -> {}, upload(), new TablesRead());
+    client.write(transaction, "UPDATE keyed SET n = 1");
+    client.write(transaction, "DELETE FROM keyed WHERE id = 60000");
+    client.write(transaction, "INSERT INTO keyed VALUES (60000, 1)");
+    transaction.prepare().join();
+    commit(transaction.request());
+
+    assertThat(commit(update).number()).isEqualTo(10);
+    assertThat(failureOf(() -> commit(late))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertHolds("keyed", "60000|60010");
+  }
+
+  @Test
   void aLargeUpsertMergesPieceByPiece() {
     commit(client.request(upload(), LOAD.formatted("keyed", 1, 60_000)));
     String upsert =

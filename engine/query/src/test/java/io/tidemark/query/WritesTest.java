@@ -211,8 +211,12 @@ class WritesTest {
   @Test
   void aLongUpdateFollowsARowThatATransactionHasUpdated() {
     byte[] scanned = client.scan(Upload.none(), "UPDATE stock SET n = n - 1");
+    client.write("INSERT INTO stock VALUES (3, 0), (4, 0)");
     client.write(transaction, "UPDATE stock SET id = 1, n = 20 WHERE id = 1");
+    client.write(transaction, "DELETE FROM stock WHERE id = 3");
     database.commit(transaction.request());
+    client.write("UPDATE stock SET id = id + id / 4");
+    client.write("DELETE FROM stock WHERE id = 5");
     assertThat(database.commit(scanned)).isEqualTo(2);
     assertThat(stock()).containsExactly("1|19", "2|-1");
   }

@@ -60,6 +60,8 @@ final class LoneWrite implements Execution {
   public boolean isReady() {
     if (attempt == null && planning.advance()) {
       Privileges.check(session.services().cluster(), session.principal(), planning.plan());
+      Reads.checkStaleness(
+          session, (Statement.Write) planning.plan().statement(), planning.snapshot());
       attempt = start(valuesForNewPlan());
     }
     return attempt != null;

@@ -92,6 +92,8 @@ public final class EditRequests {
 
   private byte[] takeRequest(WireWriter out) {
     found.writeTo(withStatement(out, write, context));
+    // The shard works these out itself.
+    var _ = edit.takeVacatedKeys();
     found.removed().discard();
     found.added().discard();
     return out.toBytes();

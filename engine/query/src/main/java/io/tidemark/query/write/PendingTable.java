@@ -26,6 +26,7 @@ import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
@@ -72,7 +73,8 @@ final class PendingTable {
   /** The epoch at which its statements have looked at stored rows, if any has. */
   private long seenEpoch = Long.MAX_VALUE;
 
-  private boolean vacatesKeys;
+  /** The keys of the rows that it has deleted or given another, statement by statement. */
+  private final List<long[]> vacatedKeys = new ArrayList<>();
 
   private final Upload upload;
 
@@ -126,8 +128,7 @@ final class PendingTable {
         committedName,
         sinceEpoch,
         sinceEpoch != Long.MAX_VALUE && !truncates,
-        givenUp || (reading != null && truncates),
-        vacatesKeys);
+        givenUp || (reading != null && truncates));
   }
 
   void sendAheadIfLarge() {
@@ -148,6 +149,7 @@ final class PendingTable {
     unchecked.discard();
     removedRows.clear();
     freedKeys.clear();
+    vacatedKeys.clear();
     deferred.clear();
     own = new HeapShard();
     budget.giveBackAll();
@@ -310,11 +312,19 @@ final class PendingTable {
     QueryContext noValues = new Bindings(new Vector[0], 0, 0).contextOn(new OneShard(own));
     LocalQuery.run(table, WriteCandidates.all(table), noValues, own, added::add);
     added.addAll(unchecked);
-    return new TableWrites(mode, deferred, new TableChange(target, removed, added));
+    return new TableWrites(
+        mode,
+        deferred,
+        new TableChange(target, removed, added),
+        WrittenKeys.sorted(vacatedKeys.stream().flatMapToLong(Arrays::stream)));
   }
 
   private long record(RowEdit edit, TableChange ofOwn, TableChange ofEpoch) {
-    vacatesKeys |= edit.vacatesKeys();
+    long[] vacated = edit.takeVacatedKeys();
+    if (vacated.length > 0) {
+      budget.take(0, Long.BYTES * vacated.length);
+      vacatedKeys.add(vacated);
+    }
     long count = ofOwn.rowCount() + ofEpoch.rowCount();
     ofOwn.removed().batches().forEach(this::removeOwn);
     ofEpoch.removed().batches().forEach(this::hide);

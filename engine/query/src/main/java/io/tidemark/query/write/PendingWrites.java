@@ -134,7 +134,7 @@ public final class PendingWrites implements Transaction {
           // A table that was read under its new name has been set aside, to be dropped later.
           if (table != null
               && (defined.find(id).isEmpty() || !reading.name().equals(table.name()))) {
-            givenUp.put(id, new Terms.Term(id, table.name(), reading.epoch(), false, true, false));
+            givenUp.put(id, new Terms.Term(id, table.name(), reading.epoch(), false, true));
           }
         });
   }

@@ -55,7 +55,8 @@ record Resolver(
           new Bindings(new Vector[0], 0, 0).contextOn(new OneShard(shard)),
           shard,
           all::add);
-      return new Resolved(new TableChange(table, all, writes.change().added()), true);
+      return new Resolved(
+          new TableChange(table, all, writes.change().added()), WrittenKeys.hashes(table, all));
     }
     Part part = partOf(writes, 0);
     if (part.mergedRows < writes.proposedRows()) {
@@ -71,7 +72,7 @@ record Resolver(
     Terms.Term term = terms.of(table.id());
     WriteHistory history = new WriteHistory(target, table.id());
     Constraints constraints = new Constraints(table);
-    Resolved plain = new Resolved(change, term.vacatesKeys());
+    Resolved plain = new Resolved(change, writes.vacatedKeys());
     requireNo(history.mayBeChanged(plain.keys().removed(), term.sinceEpoch()));
     constraints.checkUnchanged(change.removed(), target.shard());
     if (writes.mode() == TableWrites.Mode.MERGED
@@ -115,7 +116,7 @@ record Resolver(
     RowEdit edit = readEdit(in, shard, STATEMENT_TIME);
     TableChange change = new TableChange(edit.table(), editBudget());
     edit.applyTo(shard, change);
-    return new Resolved(change, edit.vacatesKeys());
+    return new Resolved(change, edit.takeVacatedKeys());
   }
 
   /** Reads the rows that a long statement has found, and brings them up to date. */
@@ -129,7 +130,7 @@ record Resolver(
             .mayBeVacated(
                 WrittenKeys.hashes(edit.table(), scanned.removed()), terms.of(table).sinceEpoch()));
     try {
-      return new Resolved(edit.bringUpToDate(scanned, target.shard()), edit.vacatesKeys());
+      return new Resolved(edit.bringUpToDate(scanned, target.shard()), edit.takeVacatedKeys());
     } catch (MeteredReader.TooLong _) {
       throw Constraints.conflict();
     }

@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
@@ -18,11 +19,13 @@ import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.codec.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,7 @@ final class RowEdit {
   private final @Nullable Formula newRow;
   private final Pace pace;
   private final Constraints constraints;
+  private final StoredLayout layout;
   private final RowBuffer run;
   private final RowBuffer matches;
 
@@ -44,7 +48,7 @@ final class RowEdit {
   private long gatheredBytes;
 
   private final boolean setsKey;
-  private boolean vacatesKeys;
+  private LongStream.Builder vacatedKeys = LongStream.builder();
 
   RowEdit(Statement.Write write, Relation.Table table, QueryContext context, Pace pace) {
     List<Expr> expressions = expressionsOf(write);
@@ -60,6 +64,7 @@ final class RowEdit {
             : null;
     this.pace = pace;
     constraints = new Constraints(table);
+    layout = StoredLayout.of(table);
     Shape shape = Shape.whole(table.types());
     run = new RowBuffer(shape);
     matches = new RowBuffer(shape);
@@ -90,9 +95,11 @@ final class RowEdit {
     return table;
   }
 
-  /** Returns whether it has deleted a row so far, or given one another key. */
-  boolean vacatesKeys() {
-    return vacatesKeys;
+  /** Returns the keys of the rows that it has deleted or given another, since the last call. */
+  long[] takeVacatedKeys() {
+    long[] keys = WrittenKeys.sorted(vacatedKeys.build());
+    vacatedKeys = LongStream.builder();
+    return keys;
   }
 
   /** Returns the plan of the rows that match. */
@@ -186,7 +193,9 @@ final class RowEdit {
       added.addAll(updated);
       bytes += variableBytes(updated);
     }
-    vacatesKeys = vacatesKeys || updated == null || (setsKey && !haveSameKeys(old, updated));
+    if (!table.primaryKey().isEmpty() && (updated == null || setsKey)) {
+      noteVacatedKeys(old, updated);
+    }
     if (bytes > Upload.PIECE_BYTES) {
       pace.slowDown();
     }
@@ -204,11 +213,12 @@ final class RowEdit {
     gatheredBytes = 0;
   }
 
-  private boolean haveSameKeys(Batch some, Batch others) {
-    BytesVector keys = constraints.keysOf(some);
-    BytesVector otherKeys = constraints.keysOf(others);
-    return IntStream.range(0, keys.size)
-        .allMatch(row -> Arrays.equals(keys.bytes(row), otherKeys.bytes(row)));
+  private void noteVacatedKeys(Batch old, @Nullable Batch updated) {
+    BytesVector keys = layout.keysOf(old);
+    BytesVector newKeys = updated == null ? null : layout.keysOf(updated);
+    IntStream.range(0, keys.size)
+        .filter(row -> newKeys == null || !Arrays.equals(keys.bytes(row), newKeys.bytes(row)))
+        .forEach(row -> vacatedKeys.add(Hashing.hash(keys, row)));
   }
 
   private static long variableBytes(Batch rows) {

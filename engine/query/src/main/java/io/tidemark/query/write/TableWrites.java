@@ -8,16 +8,23 @@ import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * What a transaction asks of one table, as it travels to the shard.
  *
  * @param proposals run first, on the rows that the table has at the commit
+ * @param vacatedKeys as {@link WrittenKeys#of} takes them
  */
-record TableWrites(Mode mode, List<Proposals> proposals, TableChange change) {
+record TableWrites(Mode mode, List<Proposals> proposals, TableChange change, long[] vacatedKeys) {
+  private TableWrites(Mode mode, List<Proposals> proposals, TableChange change) {
+    this(mode, proposals, change, WrittenKeys.NONE);
+  }
+
   /** How the shard treats them. */
   enum Mode {
     PLAIN,
@@ -33,13 +40,19 @@ record TableWrites(Mode mode, List<Proposals> proposals, TableChange change) {
     Mode mode = Mode.valueOf(new String(in.readBytes(), UTF_8));
     List<Proposals> proposals =
         Stream.generate(() -> Proposals.readFrom(in)).limit(in.readInt()).toList();
-    return new TableWrites(mode, proposals, TableChange.readFrom(in, tables));
+    TableChange change = TableChange.readFrom(in, tables);
+    // A piece that an earlier release has stored ends here.
+    int vacated = in.hasMore() ? in.readInt() : 0;
+    return new TableWrites(
+        mode, proposals, change, LongStream.generate(in::readLong).limit(vacated).toArray());
   }
 
   void writeTo(WireWriter out) {
     out.writeBytes(mode.name().getBytes(UTF_8)).writeLong(proposals.size());
     proposals.forEach(each -> each.writeTo(out));
     change.writeTo(out);
+    out.writeLong(vacatedKeys.length);
+    Arrays.stream(vacatedKeys).forEach(out::writeLong);
   }
 
   /** Returns requests of bounded size that have the same effect, one after the other. */
@@ -61,7 +74,9 @@ record TableWrites(Mode mode, List<Proposals> proposals, TableChange change) {
       }
     }
     for (RowLog part : change.removed().inPieces()) {
-      pieces.add(new TableWrites(rest, List.of(), new TableChange(table, part, none.added())));
+      long[] vacated = WrittenKeys.those(WrittenKeys.hashes(table, part), vacatedKeys, true);
+      pieces.add(
+          new TableWrites(rest, List.of(), new TableChange(table, part, none.added()), vacated));
     }
     for (RowLog part : change.added().inPieces()) {
       pieces.add(new TableWrites(rest, List.of(), new TableChange(table, none.removed(), part)));

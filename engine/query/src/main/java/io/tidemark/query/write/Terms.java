@@ -28,19 +28,16 @@ record Terms(List<Term> all) {
    * @param sinceEpoch the first at which the transaction has seen its rows
    * @param upsertsFollowReads whether upserts, too, conflict with what was written since
    * @param unchanged whether any write since is a conflict, since all of its rows are given up
-   * @param vacatesKeys whether a row that the transaction adds may have the key of another that it
-   *     removes, and is not that row's new version
    */
   record Term(
       RelationId table,
       @Nullable String name,
       long sinceEpoch,
       boolean upsertsFollowReads,
-      boolean unchanged,
-      boolean vacatesKeys) {
+      boolean unchanged) {
     /** Asks no more than that the table has its name, and that the rows seen are still there. */
     static Term of(RelationId table, @Nullable String name, long sinceEpoch) {
-      return new Term(table, name, sinceEpoch, false, false, false);
+      return new Term(table, name, sinceEpoch, false, false);
     }
   }
 
@@ -75,7 +72,6 @@ record Terms(List<Term> all) {
               name == null ? null : new String(name, UTF_8),
               in.readLong(),
               in.readBoolean(),
-              in.readBoolean(),
               in.readBoolean()));
     }
     return new Terms(terms);
@@ -88,8 +84,7 @@ record Terms(List<Term> all) {
           .writeBytes(term.name == null ? null : term.name.getBytes(UTF_8))
           .writeLong(term.sinceEpoch)
           .writeBoolean(term.upsertsFollowReads)
-          .writeBoolean(term.unchanged)
-          .writeBoolean(term.vacatesKeys);
+          .writeBoolean(term.unchanged);
     }
   }
 

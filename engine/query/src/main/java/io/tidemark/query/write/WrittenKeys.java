@@ -18,16 +18,14 @@ import java.util.stream.LongStream;
 record WrittenKeys(long[] vacated, long[] rewritten, long[] added) {
   static final long[] NONE = {};
 
-  /** Takes whether a key that is both removed and added may have passed to another row. */
-  static WrittenKeys of(TableChange change, boolean vacatesKeys) {
+  /** Takes the sorted keys whose rows have left them, even if other rows have them now. */
+  static WrittenKeys of(TableChange change, long[] vacatedKeys) {
     long[] removed = hashes(change.table(), change.removed());
-    long[] added = hashes(change.table(), change.added());
-    return vacatesKeys || change.table().primaryKey().isEmpty()
-        ? new WrittenKeys(removed, NONE, added)
-        : new WrittenKeys(
-            those(removed, added, false),
-            those(removed, added, true),
-            those(added, removed, false));
+    long[] vacated =
+        change.table().primaryKey().isEmpty() ? removed : those(removed, vacatedKeys, true);
+    long[] rewritten = those(removed, vacated, false);
+    return new WrittenKeys(
+        vacated, rewritten, those(hashes(change.table(), change.added()), rewritten, false));
   }
 
   static long[] hashes(Relation.Table table, RowLog rows) {
@@ -63,7 +61,8 @@ record WrittenKeys(long[] vacated, long[] rewritten, long[] added) {
     return sorted(LongStream.concat(Arrays.stream(some), Arrays.stream(others)));
   }
 
-  private static long[] those(long[] keys, long[] others, boolean among) {
+  /** Returns the keys that are, or are not, among some sorted others. */
+  static long[] those(long[] keys, long[] others, boolean among) {
     return Arrays.stream(keys)
         .filter(key -> (Arrays.binarySearch(others, key) >= 0) == among)
         .toArray();
