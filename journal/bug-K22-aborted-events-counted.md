@@ -7,9 +7,12 @@
 **Cause.** A bug in the broker: a follower that appends several transactions at once indexes them wrongly, so a short fetch gets an
 incomplete list of aborted ones. Kafka's own consumer is misled alike.
 
-**Fix.** A later fetch does list the transaction. The reader then fails, which stops the source or fails the backfill.
+**Fix.** The marker counts, whatever the list says. Events whose abort is in the same fetch are left out. If it comes in a later one, the
+reader fails, which stops the source or fails the backfill.
 
 **Test.** `PartitionBufferTest`.
 
-**What is left.** A live source has committed those events by then, and a reader that is opened between the events and their marker notices
-nothing. Preventing it means holding each transaction until its marker is read, which takes unbounded memory or a second pass.
+**Tried in vain.** My first version waited for a later fetch to list the transaction. The reproduction still counted 6,201.
+
+**What is left.** A live source may have committed those events by then, and a reader that is opened between the events and their marker
+notices nothing. Preventing it means holding each transaction until its marker is read, which takes unbounded memory or a second pass.

@@ -3,8 +3,10 @@ package io.tidemark.connectors.kafka;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -24,14 +26,10 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
  *
  * @param committed the batches that hold events, without markers and aborted transactions
  * @param all the whole batches of any kind
- * @param aborted the transactions that the broker has listed for them
  * @param heapBytes the memory that the committed batches keep
  */
 record FetchedBatches(
-    List<DefaultRecordBatch> committed,
-    List<DefaultRecordBatch> all,
-    List<AbortedTransaction> aborted,
-    long heapBytes) {
+    List<DefaultRecordBatch> committed, List<DefaultRecordBatch> all, long heapBytes) {
   /** The objects that stand for a batch, which may be larger than its bytes. */
   private static final int BYTES_PER_BATCH = 128;
 
@@ -54,10 +52,9 @@ record FetchedBatches(
 
     Queue<AbortedTransaction> upcoming =
         new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
-    List<AbortedTransaction> aborted =
-        Objects.requireNonNullElse(data.abortedTransactions(), List.of());
-    upcoming.addAll(aborted);
+    upcoming.addAll(Objects.requireNonNullElse(data.abortedTransactions(), List.of()));
     Set<Long> abortingProducers = new HashSet<>();
+    Map<Long, Long> lastMarkers = new HashMap<>();
     List<DefaultRecordBatch> committed = new ArrayList<>();
     List<DefaultRecordBatch> all = new ArrayList<>();
     for (RecordBatch any : MemoryRecords.readableRecords(own).batches()) {
@@ -69,8 +66,14 @@ record FetchedBatches(
         abortingProducers.add(upcoming.remove().producerId());
       }
       if (batch.isControlBatch()) {
-        if (isAbortMarker(batch)) {
-          abortingProducers.remove(batch.producerId());
+        long since = lastMarkers.getOrDefault(batch.producerId(), -1L);
+        lastMarkers.put(batch.producerId(), batch.baseOffset());
+        if (isAbortMarker(batch) && !abortingProducers.remove(batch.producerId())) {
+          // The broker's list may be incomplete, and the marker is what counts.
+          committed.removeIf(taken ->
+              taken.isTransactional()
+                  && taken.producerId() == batch.producerId()
+                  && taken.baseOffset() > since);
         }
       } else if (batch.countOrNull() > 0
           && !(batch.isTransactional() && abortingProducers.contains(batch.producerId()))) {
@@ -78,7 +81,7 @@ record FetchedBatches(
       }
       all.add(batch);
     }
-    return new FetchedBatches(committed, all, aborted, committed.isEmpty() ? 0 : heapBytes);
+    return new FetchedBatches(committed, all, committed.isEmpty() ? 0 : heapBytes);
   }
 
   /** Returns whether compaction has removed a record at or after the offset. */
@@ -119,7 +122,7 @@ record FetchedBatches(
     return count;
   }
 
-  private static boolean isAbortMarker(DefaultRecordBatch batch) {
+  static boolean isAbortMarker(DefaultRecordBatch batch) {
     var records = batch.iterator();
     return records.hasNext()
         && ControlRecordType.parse(records.next().key()) == ControlRecordType.ABORT;

@@ -77,6 +77,9 @@ final class SourceFormat {
     this.primaryKey = primaryKey.stream().map(fields::indexOf).toList();
     registry = format.equals("avro") ? new SchemaRegistry(options) : null;
     debezium = options.optionalText("envelope").orElse("").equals("debezium");
+    // Ignoring keeps the source running; no other gain was measured. It is off because the
+    // truncated rows then stay.
+    // Turn it on if they are meant to. See journal/wrapped-events.md.
     stopsAtTruncate = debezium && options.choice("on_truncate", "stop", "ignore").equals("stop");
     Map<String, String> defaults = new HashMap<>();
     for (ColumnDefault each : source.defaults()) {

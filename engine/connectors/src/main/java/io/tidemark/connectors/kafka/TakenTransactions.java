@@ -2,13 +2,11 @@ package io.tidemark.connectors.kafka;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /**
  * The transactions of one partition whose events were taken as committed before their markers came.
- * A replica that was copied in bulk can leave an aborted one out of a fetch's list, and name it
- * only in a later one.
+ * A replica that was copied in bulk can leave an aborted one out of a fetch's list.
  */
 final class TakenTransactions {
   /** By producer, the offset of its last such batch. */
@@ -16,24 +14,22 @@ final class TakenTransactions {
 
   /** Takes the next fetch, and throws if it shows that aborted events were taken earlier. */
   void follow(FetchedBatches fetched) throws UnreadableLog {
-    for (AbortedTransaction aborted : fetched.aborted()) {
-      Long taken = open.get(aborted.producerId());
-      if (taken != null && taken >= aborted.firstOffset()) {
-        throw new UnreadableLog(
-            "the broker served the events at offset %d as committed, and now says that their transaction was aborted"
-                .formatted(taken));
-      }
-    }
+
     int next = 0;
     for (DefaultRecordBatch batch : fetched.all()) {
       boolean committed =
           next < fetched.committed().size()
               && fetched.committed().get(next).baseOffset() == batch.baseOffset();
       next += committed ? 1 : 0;
-      if (batch.isControlBatch()) {
-        open.remove(batch.producerId());
-      } else if (committed && batch.isTransactional()) {
+      if (committed && batch.isTransactional()) {
         open.put(batch.producerId(), batch.baseOffset());
+      } else if (batch.isControlBatch()) {
+        Long taken = open.remove(batch.producerId());
+        if (taken != null && FetchedBatches.isAbortMarker(batch)) {
+          throw new UnreadableLog(
+              "the broker served the events at offset %d as committed, and now says that their transaction was aborted"
+                  .formatted(taken));
+        }
       }
     }
   }

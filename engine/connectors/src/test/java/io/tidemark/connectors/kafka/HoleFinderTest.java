@@ -26,7 +26,7 @@ class HoleFinderTest {
                         .iterator()
                         .next())
             .toList();
-    finder.search(0, from, new FetchedBatches(batches, batches, List.of(), 0), logEnd);
+    finder.search(0, from, new FetchedBatches(batches, batches, 0), logEnd);
   }
 
   @Test

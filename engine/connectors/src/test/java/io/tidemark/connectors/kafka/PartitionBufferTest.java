@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.connectors.SourceReader;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -30,12 +32,28 @@ class PartitionBufferTest {
   }
 
   @Test
-  void aTransactionThatIsListedAsAbortedOnlyAfterItsEventsWereTakenStopsTheReader()
-      throws UnreadableLog {
+  void aTransactionThatTurnsOutAbortedAfterItsEventsWereTakenStopsTheReader() throws UnreadableLog {
     fetch(event(0), 2);
 
-    assertThatThrownBy(() -> fetch(marker(1, ControlRecordType.ABORT), 2, abortedFrom(0)))
+    assertThatThrownBy(() -> fetch(marker(1, ControlRecordType.ABORT), 2))
         .hasMessageContaining("offset 0 as committed");
+  }
+
+  @Test
+  void anUnlistedTransactionWhoseMarkerIsInTheSameFetchIsLeftOut() throws UnreadableLog {
+    ByteBuffer bytes = ByteBuffer.allocate(1000);
+    Stream.of(
+            event(0),
+            marker(1, ControlRecordType.COMMIT),
+            event(2),
+            marker(3, ControlRecordType.ABORT))
+        .forEach(records -> bytes.put(records.buffer()));
+
+    FetchedBatches fetched =
+        FetchedBatches.of(
+            new PartitionData().setRecords(MemoryRecords.readableRecords(bytes.flip())), 0);
+
+    assertThat(fetched.committed()).extracting(batch -> batch.baseOffset()).containsExactly(0L);
   }
 
   @Test
