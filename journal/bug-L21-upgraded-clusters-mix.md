@@ -7,7 +7,7 @@
 **Cause.** All folders of 0.1.0 count as one creation.
 
 **Fix.** Coordinators ignore a worker that has replicas, no [generation id](bug-L5-mixed-histories.md), and no place in their placement.
-Such a worker serves no replica until it has been given a placement. From its first generation under this release on, the ids tell the two
+They do not answer its gateway, and it serves no replica until it has been given a placement. From its first generation under this release on, the ids tell the two
 clusters apart.
 
 **Test.** `OldDisksTest.aWorkerOfAnotherClusterWhoseFolderDoesNotSaySoIsLeftOut`.

@@ -34,12 +34,12 @@ import io.tidemark.runtime.Ticker;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,7 +71,10 @@ public final class Coordinator {
   private final ClusterReporter reporter;
   private final HistoryCheck historyCheck;
   private final Origins origins;
-  private final Set<NodeId> strangers = new HashSet<>();
+
+  /** The nodes of another cluster, whose gateways are not answered either. Safe from any thread. */
+  private final Set<NodeId> strangers = ConcurrentHashMap.newKeySet();
+
   private @Nullable ReplicatedLog log;
   private @Nullable NodeRegistry register;
   private ClusterState state = ClusterState.empty();
@@ -139,7 +142,7 @@ public final class Coordinator {
         Channel.CONFIRM,
         ToCoordinator.class,
         Runnable::run,
-        (from, message) -> witness.answer(from, (ToCoordinator.Confirm) message));
+        (from, message) -> confirm(from, (ToCoordinator.Confirm) message));
     heartbeatNanos = platform.clock().nanos();
     ticker.within(TICK);
   }
@@ -315,7 +318,13 @@ public final class Coordinator {
         }
       }
       case ToCoordinator.Submit(RequestId id, Command command) -> submit(from, id, command);
-      case ToCoordinator.Confirm confirm -> witness.answer(from, confirm);
+      case ToCoordinator.Confirm confirm -> confirm(from, confirm);
+    }
+  }
+
+  private void confirm(NodeId gateway, ToCoordinator.Confirm request) {
+    if (!strangers.contains(gateway)) {
+      witness.answer(gateway, request);
     }
   }
 
@@ -329,6 +338,9 @@ public final class Coordinator {
             worker);
       }
       return;
+    }
+    if (status.history() != null) {
+      strangers.remove(worker);
     }
     if (!historyCheck.isVouchedFor()) {
       announce();

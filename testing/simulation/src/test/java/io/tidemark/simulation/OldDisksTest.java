@@ -84,7 +84,8 @@ class OldDisksTest {
     four.simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(four.nodesWhere("copies_in_sync > 0")).containsExactly(0, 1, 2);
-    assertThat(four.count(3)).contains(0);
+    assertThat(four.count(0)).contains(0);
+    assertThat(four.count(3)).isEmpty();
   }
 
   @Test
