@@ -259,7 +259,10 @@ class TimeZonesTest {
             at time zone 'Europe/Berlin'
           """,
           "insert into orders values ('2024-03-01 08:00'), ('2024-02-29 23:00')");
-      run(denver, "create or replace materialized view placed as select placed, 1 n from orders");
+      run(
+          denver,
+          "set time zone 'America/Denver'",
+          "create or replace materialized view placed as select placed, 1 n from orders");
     }
     servers.cluster().down();
     servers.cluster().restart();
