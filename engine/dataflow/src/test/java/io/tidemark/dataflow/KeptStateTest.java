@@ -66,6 +66,21 @@ class KeptStateTest {
     assertThat(engine.read("v")).containsExactly("1,2,5");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, Relation.View.LAYOUT_VERSION})
+  void anAggregateWithAFilterKeepsItsStateAndFailsNoRowThatItLeavesOut(int layout) {
+    String total = "sum(10 / q) FILTER (WHERE q <> 0)";
+    create("v AS SELECT k, " + total + " FROM e GROUP BY k");
+    Relation.View old = view("v");
+    engine.adopt(engine.catalog().updating(old.inheriting(old.plan(), layout, null)));
+    engine.insert("e", "1,5").commit();
+
+    replace("v AS SELECT k, " + total + " + 1 AS more FROM e GROUP BY k");
+
+    assertThat(replayed("v")).isEmpty();
+    assertThat(engine.insert("e", "1,0", "1,2").commit().read("v")).containsExactly("1,8");
+  }
+
   @Test
   void aNewConditionOnAnAddedColumnNeedsHistory() {
     String query = "v AS SELECT k, count(*) FROM e %s GROUP BY k";

@@ -42,6 +42,9 @@ final class LiteralLifter {
    */
   private boolean matchesRowFunction;
 
+  /** Whether the token before the cursor is a dot, after which no word is a keyword. */
+  private boolean isQualified;
+
   private int depth;
 
   /** The depth of parentheses at which one of the fixed clauses is open. */
@@ -78,7 +81,9 @@ final class LiteralLifter {
   }
 
   private void step() {
-    if (isConstant()) {
+    if (isQualified) {
+      advance();
+    } else if (isConstant()) {
       String value = lexer.value();
       if (fixedDepth == NONE && !LEAST_INTEGERS.contains(value)) {
         found.add(new Literal(lexer.start(), lexer.end(), value, typeOf(value), null, false));
@@ -119,6 +124,7 @@ final class LiteralLifter {
     } else if (depth < fixedDepth || (depth == fixedDepth && isWordAmong(OTHER_CLAUSES))) {
       fixedDepth = NONE;
     }
+    isQualified = lexer.is(".");
     lexer.next();
   }
 
@@ -207,7 +213,7 @@ final class LiteralLifter {
   }
 
   private boolean isWordAmong(List<String> words) {
-    for (int i = 0; lexer.kind() == Lexer.Kind.WORD && i < words.size(); i++) {
+    for (int i = 0; lexer.kind() == Lexer.Kind.WORD && !isQualified && i < words.size(); i++) {
       if (lexer.is(words.get(i))) {
         return true;
       }

@@ -65,6 +65,12 @@ class FingerprintTest {
   }
 
   @Test
+  void aColumnThatIsNamedLikeAClauseOpensNone() {
+    String sql = "select a, b from t group by t.having, 1 order by t.from, t . select, 2";
+    assertThat(Literals.of(sql).orElseThrow().liftAll().values()).isEmpty();
+  }
+
+  @Test
   void anythingButOnePlainSelectHasNone() {
     assertThat(
             List.of(

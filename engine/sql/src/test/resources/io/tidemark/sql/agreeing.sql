@@ -291,3 +291,12 @@ select at at time zone 'Mars/Olympus' from item
 select age(x, timestamp '2024-01-31 12:00'), age(timestamp '2023-03-30 01:02:03.5', x) from (select timestamp '2023-01-01' + g * interval '13 days 5 hours' x from generate_series(0, 60) g) y
 select regexp_replace(x, '[0-9]+', '<\&>'), regexp_replace(x, 'a|ab', '-', 'gi'), regexp_replace(x, '(\w)(\d)?', '\2\1\\\7\q', 'g'), regexp_replace(x, 'b*', '.', 'g'), regexp_replace(x, '^\s+|\s+$', '', 'g') from (values ('ab12 Abb3'), (''), (' x ')) s (x)
 select split_part(x, y, g), btrim(x, y), strpos(x, y), replace(x, y, 'é'), left(x, g), right(x, g), substr(x, g, 3), length(x), upper(x), x like '%' || y || '_%', concat_ws(y, x, null, g) from (values ('ééa,é,,`z{ long enough é,'), ('')) s (x), (values (','), ('é'), (''), ('é,')) t (y), generate_series(-6, 6) g where g <> 0
+select b = f, b in (f, 0), f in (b, b + 2), f not in (b, 1, 2), f in (b, 16777217, 3), b in (f::float8, b + 1, null) from (values (16777217::bigint, 16777216::real), (9007199254740992, 0.1)) s (b, f)
+select to_date(x, 'YYYY-MM-DD B.C.'), to_date(x, 'YYYY-MM-DD a.d.'), to_timestamp(x, 'YYYY-MM-DD A.D.') < '0001-01-01' from (values ('0044-03-15 B.C.'), ('0044-03-15 a.d.')) s (x)
+select x, p, x ~* p, x !~* p, x ~ ('(?i)' || p), regexp_replace(x, p, '-', 'gi') from (values ('É'), ('é'), ('aÉb'), (E'\u212a'), ('K'), ('Z]'), ('s-1')) s (x), (values ('é'), ('k'), ('[à-ü]'), ('[^a-k]'), ('[]z]+'), ('A.B|\x53'), ('[[:lower:]]\W'), ('(?:S)[-x]\d{1,2}'), ('[^^k]')) t (p)
+select regexp_replace(x, '\s*', '-', 'g'), regexp_replace(x, '', '-', 'g'), regexp_replace(x, '^|a', '-', 'g') from (values ('a😀'), ('😀😀 b')) s (x)
+select j #- '{a}', jsonb_set(j, '{a}', '1', false) from (values ('[]'::jsonb), ('{}'), ('{"a": 2}')) s (j)
+select * from jsonb_to_record('{"p": [null, 1], "q": [null, "null"]}') r (p jsonb[], q json[])
+select '0'::bigint as k, count(*), (select max(a) from v) from t group by 1
+select k, sum(distinct x), avg(distinct x), sum(distinct x) filter (where n > 1), sum(x), count(*), count(distinct n) from (values (1, 1, interval '1 year'), (1, 2, '1 month'), (1, 3, '1 month'), (1, 3, '25 hours'), (2, 1, null), (null, 2, '2 mons 1 day')) s (k, n, x) group by k
+select sum(distinct a * interval '1 month'), count(*) from nothing

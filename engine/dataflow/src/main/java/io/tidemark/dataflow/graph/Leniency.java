@@ -2,6 +2,7 @@ package io.tidemark.dataflow.graph;
 
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.time.TimeCondition;
+import io.tidemark.expression.function.FilterGuards;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -37,7 +38,7 @@ final class Leniency {
     List<Expr> drops = conditions.stream().map(Leniency::surelyDrops).toList();
     Expr dropped =
         drops.size() == 1 ? drops.getFirst() : new Expr.Call("or", drops, SqlType.BOOLEAN);
-    return new Expr.Case(List.of(dropped), List.of(valueOrNull(expr)), expr, expr.type());
+    return FilterGuards.lenientIf(dropped, expr);
   }
 
   private static Expr surelyDrops(Expr condition) {

@@ -6,6 +6,7 @@ import io.tidemark.dataflow.join.BoundFilter;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.time.TimeCondition;
+import io.tidemark.expression.function.FilterGuards;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.KeptState;
 import io.tidemark.plan.Rel;
@@ -98,7 +99,10 @@ final class ViewCompiler {
   }
 
   private ViewGraph build() {
-    List<Edge> rows = edges(view.plan());
+    // A stored view takes back each row as it got it, and layout 0 does not know if any has failed.
+    boolean guards = view.layoutVersion() > 0 && !view.isOfEarlierRelease();
+    List<Edge> rows =
+        edges(guards ? FilterGuards.apply(view.plan(), Leniency::canFail) : view.plan());
     if (view.isIndex()) {
       return stored(new NodeInput(rows, ShardKeys.ofIndex(view, rows.getFirst()), view.indexKey()));
     }

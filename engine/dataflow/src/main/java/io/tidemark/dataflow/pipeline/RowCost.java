@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.pipeline;
 
+import io.tidemark.expression.function.Revisions;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
@@ -129,7 +130,7 @@ public record RowCost(long fixedBytes, long copies) {
   }
 
   private static boolean takesAnyPattern(Expr.Call call) {
-    String name = call.function();
+    String name = Revisions.plainName(call.function());
     return (name.endsWith("like") || name.startsWith("regexp_") || name.contains("~"))
         && call.arguments().size() > 1
         && !(call.arguments().get(1) instanceof Expr.Literal);
@@ -137,7 +138,7 @@ public record RowCost(long fixedBytes, long copies) {
 
   private static RowCost ofCall(Expr.Call call, RowCost all) {
     List<Expr> arguments = call.arguments();
-    return switch (call.function()) {
+    return switch (Revisions.plainName(call.function())) {
       case "power", "pow", "^" -> LONGEST_NUMBER;
       case "round", "trunc" ->
           arguments.size() < 2

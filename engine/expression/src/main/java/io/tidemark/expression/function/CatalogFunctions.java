@@ -2,6 +2,7 @@ package io.tidemark.expression.function;
 
 import static io.tidemark.types.SqlType.INTEGER;
 import static io.tidemark.types.SqlType.TEXT;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
@@ -34,8 +35,8 @@ final class CatalogFunctions {
     registry.add("(look up)", List.of(TEXT, TEXTS, TEXTS), TEXT, CatalogFunctions::lookUp);
     registry.add("(fail)", List.of(TEXT, TEXT), INTEGER, CatalogFunctions::fail);
     registry.add(
-        "(join arrays)",
-        Overload.byRow(List.of(TEXTS, TEXTS), TEXTS, CatalogFunctions::join).seeingNulls());
+        "(look up each)", List.of(TEXTS, TEXTS, TEXTS), TEXTS, CatalogFunctions::lookUpEach);
+    ObjectNames.register(registry);
     registry.addGeneric("(sort key)", CatalogFunctions::sortKey);
   }
 
@@ -49,7 +50,24 @@ final class CatalogFunctions {
 
   /** Takes a key, all keys and their values. */
   private static @Nullable String lookUp(Arguments a) {
-    byte[] key = a.bytes(0);
+    return lookUp(a.bytes(0), a);
+  }
+
+  /** Takes an array in place of the key. An element that is no key stays as it is. */
+  private static Vector lookUpEach(Arguments a) {
+    BytesVector given = (BytesVector) a.array(0);
+    BytesVector found = new BytesVector();
+    for (int i = 0; i < given.size; i++) {
+      if (given.isNull(i)) {
+        found.addNull();
+      } else {
+        found.add(requireNonNullElse(lookUp(given.bytes(i), a), given.text(i)));
+      }
+    }
+    return found;
+  }
+
+  private static @Nullable String lookUp(byte[] key, Arguments a) {
     BytesVector keys = (BytesVector) a.array(1);
     for (int i = 0; i < keys.size; i++) {
       int start = keys.starts[i];
@@ -62,16 +80,6 @@ final class CatalogFunctions {
 
   private static Object fail(Arguments a) {
     throw new SqlException(SqlState.valueOf(a.text(0)), a.text(1));
-  }
-
-  private static @Nullable Vector join(Arguments a) {
-    Vector joined = new BytesVector();
-    for (int side = 0; side < 2; side++) {
-      for (int i = 0; !a.isNull(side) && i < a.array(side).size; i++) {
-        joined.addFrom(a.array(side), i);
-      }
-    }
-    return a.isNull(0) && a.isNull(1) ? null : joined;
   }
 
   /** Takes a value, whether it descends and whether NULLs come first, and gives hex digits. */

@@ -57,6 +57,7 @@ final class JsonAccess {
       addRows(registry, "(json elements)", type, JsonAccess::elements);
       addRows(registry, "(json names)", type, json -> members(json, Json.Member::name));
       addRows(registry, "(json values)", type, json -> members(json, Json.Member::value));
+      addArray(registry, "(json record elements)", type, type, true, JsonAccess::elements);
       addFinder(registry, "(json record field)", List.of(type, TEXT), JsonAccess::recordField);
     }
     registry.add("[]", List.of(JSONB, TEXT), JSONB, a -> follow(a, path(Stream.of(a.bytes(1)))));
@@ -77,25 +78,35 @@ final class JsonAccess {
   /** Adds a function that gives an array of parts, and one that gives their texts. */
   private static void addRows(
       FunctionRegistry registry, String name, SqlType type, Function<Json, List<Json>> parts) {
-    for (SqlType element : List.of(type, TEXT)) {
-      registry.add(
-          element.equals(TEXT) ? name + " as text" : name,
-          List.of(type),
-          SqlType.arrayOf(element),
-          a -> {
-            Vector array = Vector.of(element);
-            for (Json part : parts.apply(a.json(0))) {
-              if (!element.equals(TEXT)) {
-                JsonValues.add(part, array);
-              } else if (part.type() == Json.Type.NULL) {
-                array.addNull();
-              } else {
-                ((BytesVector) array).add(part.text());
-              }
+    addArray(registry, name, type, type, false, parts);
+    addArray(registry, name + " as text", type, TEXT, true, parts);
+  }
+
+  /** With {@code nulls}, JSON's null becomes SQL's. */
+  private static void addArray(
+      FunctionRegistry registry,
+      String name,
+      SqlType type,
+      SqlType element,
+      boolean nulls,
+      Function<Json, List<Json>> parts) {
+    registry.add(
+        name,
+        List.of(type),
+        SqlType.arrayOf(element),
+        a -> {
+          Vector array = Vector.of(element);
+          for (Json part : parts.apply(a.json(0))) {
+            if (nulls && part.type() == Json.Type.NULL) {
+              array.addNull();
+            } else if (!element.equals(TEXT)) {
+              JsonValues.add(part, array);
+            } else {
+              ((BytesVector) array).add(part.text());
             }
-            return array;
-          });
-    }
+          }
+          return array;
+        });
   }
 
   private static @Nullable Json field(Arguments a) {

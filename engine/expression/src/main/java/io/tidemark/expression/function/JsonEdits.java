@@ -41,6 +41,13 @@ final class JsonEdits {
         List.of(JSONB, TEXTS, JSONB, BOOLEAN),
         JSONB,
         a -> setPath(a, a.json(2), a.integer(3) != 0));
+    registry.add(
+        Revisions.name("#-", true), List.of(JSONB, TEXTS), JSONB, a -> editPath(a, null, false));
+    registry.add(
+        Revisions.name("jsonb_set", true),
+        List.of(JSONB, TEXTS, JSONB, BOOLEAN),
+        JSONB,
+        a -> editPath(a, a.json(2), a.integer(3) != 0));
     registry.add("jsonb_strip_nulls", List.of(JSONB), JSONB, a -> withoutNulls(a.json(0)));
   }
 
@@ -77,6 +84,14 @@ final class JsonEdits {
       throw JsonAccess.invalid("only an array has an element to delete by its index");
     }
     return set(a.json(0), List.of(Long.toString(a.integer(1)).getBytes(UTF_8)), null, false);
+  }
+
+  /** An empty document has nothing to replace or remove, whatever the path is. */
+  private static Json editPath(Arguments a, @Nullable Json value, boolean creates) {
+    Json json = a.json(0);
+    return !creates && !json.isScalar() && json.elements().isEmpty() && json.members().isEmpty()
+        ? json
+        : setPath(a, value, creates);
   }
 
   private static Json setPath(Arguments a, @Nullable Json value, boolean creates) {

@@ -86,32 +86,46 @@ final class RegularExpressions {
   }
 
   static void register(FunctionRegistry registry) {
-    for (String operator : List.of("~", "!~", "~*", "!~*")) {
-      registry.add(
-          operator,
-          new Overload(
-              List.of(SqlType.TEXT, SqlType.TEXT),
-              SqlType.BOOLEAN,
-              true,
-              () -> Arguments.kernel(new Match(operator))));
+    for (boolean revised : List.of(false, true)) {
+      for (String operator : List.of("~", "!~", "~*", "!~*")) {
+        registry.add(
+            Revisions.name(operator, revised),
+            new Overload(
+                List.of(SqlType.TEXT, SqlType.TEXT),
+                SqlType.BOOLEAN,
+                true,
+                () -> Arguments.kernel(new Match(operator, revised))));
+      }
+      for (int count = 3; count <= 4; count++) {
+        registry.add(
+            Revisions.name("regexp_replace", revised),
+            new Overload(
+                Collections.nCopies(count, SqlType.TEXT),
+                SqlType.TEXT,
+                true,
+                () -> Arguments.kernel(new Replacement(revised))));
+      }
     }
-    for (int count = 3; count <= 4; count++) {
-      registry.add(
-          "regexp_replace",
-          new Overload(
-              Collections.nCopies(count, SqlType.TEXT),
-              SqlType.TEXT,
-              true,
-              () -> Arguments.kernel(new Replacement())));
+  }
+
+  /** Returns whether a pattern can have an empty match. It then has one in the empty text. */
+  static boolean mayMatchNothing(String source) {
+    try {
+      return compile(source, 0).matcher("").find();
+    } catch (SqlException _) {
+      return false;
     }
   }
 
   private static final class Match implements Arguments.Formula {
     private final boolean negated;
+    private final boolean revised;
     private final int flags;
+    private String lastSource = "";
     private Pattern last = Pattern.compile("");
 
-    Match(String operator) {
+    Match(String operator, boolean revised) {
+      this.revised = revised;
       negated = operator.startsWith("!");
       flags = Pattern.DOTALL | (operator.endsWith("*") ? Pattern.CASE_INSENSITIVE : 0);
     }
@@ -119,8 +133,9 @@ final class RegularExpressions {
     @Override
     public Boolean apply(Arguments arguments) {
       String source = arguments.text(1);
-      if (!source.equals(last.pattern())) {
-        last = compile(source, flags);
+      if (!source.equals(lastSource)) {
+        last = revised ? compileForAscii(source, flags) : compile(source, flags);
+        lastSource = source;
       }
       return last.matcher(new MeteredText(arguments, last).readAtMost(1)).find() != negated;
     }
@@ -146,7 +161,14 @@ final class RegularExpressions {
   }
 
   private static final class Replacement implements Arguments.Formula {
+    private final boolean revised;
+    private String lastSource = "";
+    private int lastFlags;
     private Pattern last = Pattern.compile("");
+
+    Replacement(boolean revised) {
+      this.revised = revised;
+    }
 
     @Override
     public String apply(Arguments arguments) {
@@ -159,11 +181,13 @@ final class RegularExpressions {
       if (!options.replace("g", "").replace("i", "").isEmpty()) {
         throw SqlException.unsupported("a flag of regexp_replace other than g and i");
       }
-      if (!source.equals(last.pattern()) || flags != last.flags()) {
+      if (!source.equals(lastSource) || flags != lastFlags) {
         if (NOT_GREEDY.matcher(source).find()) {
           throw SqlException.unsupported("a quantifier that is not greedy, in regexp_replace,");
         }
-        last = compile(source, flags);
+        last = revised ? compileForAscii(source, flags) : compile(source, flags);
+        lastSource = source;
+        lastFlags = flags;
       }
       MeteredText metered = new MeteredText(arguments, last);
       String text = metered.toString();
@@ -173,16 +197,25 @@ final class RegularExpressions {
       StringBuilder result = new StringBuilder();
       int copied = 0;
       long steps = arguments.limits().steps((long) text.length() + template.length());
-      for (boolean more = true; more && match.find(); more = options.contains("g")) {
+      int from = 0;
+      for (boolean more = true;
+          more && match.find(from);
+          more = options.contains("g") && from <= text.length()) {
         steps -= template.length();
         if (steps < 0) {
           throw RowLimits.tooManySteps();
         }
         expand(template, match, result.append(text, copied, match.start()), arguments);
         copied = match.end();
+        from = match.start() < copied ? copied : after(text, copied);
         arguments.checkLength(result.length());
       }
       return result.append(text, copied, text.length()).toString();
+    }
+
+    /** Returns where the search goes on after an empty match. */
+    private int after(String text, int at) {
+      return revised && at < text.length() ? text.offsetByCodePoints(at, 1) : at + 1;
     }
 
     private void expand(String template, Matcher match, StringBuilder result, Arguments row) {
@@ -192,7 +225,7 @@ final class RegularExpressions {
                 ? template.charAt(at + 1)
                 : ' ';
         int group = "&123456789".indexOf(next);
-        if (group > 0 && last.pattern().contains("|")) {
+        if (group > 0 && lastSource.contains("|")) {
           throw SqlException.unsupported("a group of a pattern with |, in regexp_replace,");
         }
         if (group < 0) {
@@ -214,6 +247,14 @@ final class RegularExpressions {
           Long.parseLong(count.group(2)) * (count.group(1).isEmpty() ? 1 : count.start());
     }
     return instructions;
+  }
+
+  /** As {@link #compile}, but only ASCII letters have a case. */
+  private static Pattern compileForAscii(String source, int flags) {
+    Pattern checked = compile(source, flags & ~Pattern.CASE_INSENSITIVE);
+    return checked.flags() == flags && !AsciiCase.isAskedFor(source)
+        ? checked
+        : Pattern.compile(AsciiCase.ignoredIn(source), checked.flags());
   }
 
   private static Pattern compile(String source, int flags) {

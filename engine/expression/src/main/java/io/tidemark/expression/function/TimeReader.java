@@ -25,12 +25,16 @@ import java.util.regex.Pattern;
  * about spaces and separators. It keeps the fields of the last format.
  */
 final class TimeReader {
-  private static final Pattern FIELD =
-      Pattern.compile(
-          "(?s)(?<fm>FM|fm)?(?:(?<refused>(?i:SSSSS?|IDDD|IYY?(?!Y)|Y,YYY|CC|FF[1-6]|FX|OF|RM|TM|TZ(?![HM])|[AP]\\.M\\.|WW|I(?![DWY])|[JW]))"
-              + "|(?<name>MONTH|Month|month|MON|Mon|mon|DAY|Day|day|DY|Dy|dy|AM|PM|am|pm|AD|BC|ad|bc)"
-              + "|(?<number>(?i:IYYY|Y{1,4}|HH24|HH12|HH|DDD|DD|MM|MI|SS|MS|US|IW|ID|TZH|TZM|[DQ]))(?<th>TH|th)?)"
-              + "|\"(?<quoted>[^\"]*)\"?|.");
+  static final String ERAS_WITH_POINTS = "A\\.D\\.|B\\.C\\.|a\\.d\\.|b\\.c\\.";
+
+  private static final String FIELDS =
+      "(?s)(?<fm>FM|fm)?(?:(?<refused>(?i:SSSSS?|IDDD|IYY?(?!Y)|Y,YYY|CC|FF[1-6]|FX|OF|RM|TM|TZ(?![HM])|[AP]\\.M\\.|WW|I(?![DWY])|[JW]))"
+          + "|(?<name>MONTH|Month|month|MON|Mon|mon|DAY|Day|day|DY|Dy|dy|AM|PM|am|pm|AD|BC|ad|bc)"
+          + "|(?<number>(?i:IYYY|Y{1,4}|HH24|HH12|HH|DDD|DD|MM|MI|SS|MS|US|IW|ID|TZH|TZM|[DQ]))(?<th>TH|th)?)"
+          + "|\"(?<quoted>[^\"]*)\"?|.";
+  private static final Pattern FIELD = Pattern.compile(FIELDS);
+  private static final Pattern REVISED_FIELD =
+      Pattern.compile(FIELDS.replace("|AD|", "|" + ERAS_WITH_POINTS + "|AD|"));
 
   private static final List<String> MONTHS = Arrays.stream(Month.values()).map(Enum::name).toList();
   private static final List<String> DAYS =
@@ -47,6 +51,7 @@ final class TimeReader {
   /** A piece of a format. An unpadded number takes all the digits that there are. */
   private record Field(Kind kind, String keyword, boolean unpadded, boolean ordinal) {}
 
+  private final Pattern syntax;
   private String format = "";
   private List<Field> fields = List.of();
   private String text = "";
@@ -55,23 +60,31 @@ final class TimeReader {
   /** How many more spaces and separators the text has had than the format, since the last field. */
   private int surplus;
 
-  static void register(FunctionRegistry registry) {
-    List<SqlType> texts = List.of(TEXT, TEXT);
-    registry.add("to_timestamp", new Overload(texts, TIMESTAMPTZ, true, () -> inZone(Zone.UTC)));
-    registry.add(
-        "to_date",
-        new Overload(
-            texts,
-            DATE,
-            true,
-            () -> {
-              TimeReader reader = new TimeReader();
-              return Arguments.longKernel(a -> Timestamps.date(reader.read(a).day()));
-            }));
+  private TimeReader(boolean revised) {
+    syntax = revised ? REVISED_FIELD : FIELD;
   }
 
-  static Kernel inZone(Zone zone) {
-    TimeReader reader = new TimeReader();
+  static void register(FunctionRegistry registry) {
+    List<SqlType> texts = List.of(TEXT, TEXT);
+    for (boolean revised : List.of(false, true)) {
+      registry.add(
+          Revisions.name("to_timestamp", revised),
+          new Overload(texts, TIMESTAMPTZ, true, () -> inZone(Zone.UTC, revised)));
+      registry.add(
+          Revisions.name("to_date", revised),
+          new Overload(
+              texts,
+              DATE,
+              true,
+              () -> {
+                TimeReader reader = new TimeReader(revised);
+                return Arguments.longKernel(a -> Timestamps.date(reader.read(a).day()));
+              }));
+    }
+  }
+
+  static Kernel inZone(Zone zone, boolean revised) {
+    TimeReader reader = new TimeReader(revised);
     return Arguments.longKernel(a -> reader.read(a).instant(zone));
   }
 
@@ -114,9 +127,9 @@ final class TimeReader {
     return parts;
   }
 
-  private static List<Field> parse(String format) {
+  private List<Field> parse(String format) {
     List<Field> fields = new ArrayList<>();
-    for (Matcher field = FIELD.matcher(format); field.find(); ) {
+    for (Matcher field = syntax.matcher(format); field.find(); ) {
       String keyword = field.group(field.group("name") != null ? "name" : "number");
       if (field.group("refused") != null || field.group().matches("[\\\\0-9]")) {
         throw SqlException.unsupported("the field \"%s\" in a format".formatted(field.group()));
@@ -155,6 +168,7 @@ final class TimeReader {
         parts.set(Part.AFTERNOON, find(keyword, List.of("AM", "PM")));
         parts.set(Part.TWELVE_HOURS, 1);
       }
+      case "A.D.", "B.C." -> parts.set(Part.BEFORE_CHRIST, find(keyword, List.of("A.D.", "B.C.")));
       default -> parts.set(Part.BEFORE_CHRIST, find(keyword, List.of("AD", "BC")));
     }
   }

@@ -60,13 +60,15 @@ final class ZoneFunctions {
         2,
         TIMESTAMPTZ,
         zone -> Arguments.longKernel(a -> TimeArithmetic.shift(a.integer(0), a.interval(1), zone)));
-    add(
-        registry,
-        "to_timestamp" + Zoning.IN_ZONE,
-        List.of(TEXT, TEXT, TEXT),
-        2,
-        TIMESTAMPTZ,
-        TimeReader::inZone);
+    for (boolean revised : List.of(false, true)) {
+      add(
+          registry,
+          Revisions.name("to_timestamp" + Zoning.IN_ZONE, revised),
+          List.of(TEXT, TEXT, TEXT),
+          2,
+          TIMESTAMPTZ,
+          zone -> TimeReader.inZone(zone, revised));
+    }
     add(
         registry,
         Sequences.SERIES + Zoning.IN_ZONE,

@@ -7,12 +7,14 @@ import static io.tidemark.sql.bind.Terms.integer;
 import static io.tidemark.sql.bind.Terms.lookUp;
 import static io.tidemark.sql.bind.Terms.text;
 import static io.tidemark.sql.bind.Terms.texts;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Suppliers;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogSchema;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
+import io.tidemark.sql.bind.catalog.SetFunctions;
 import io.tidemark.sql.grammar.SqlParser.NamedTableContext;
 import io.tidemark.sql.grammar.SqlParser.TypeContext;
 import io.tidemark.sql.logical.Exprs;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.Trees;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +35,11 @@ import org.jspecify.annotations.Nullable;
 /** Binds the catalog's functions, and the casts between its objects' ids and their names. */
 public final class CatalogTerms {
   private static final SqlType TEXTS = SqlType.arrayOf(SqlType.TEXT);
-  private static final Set<String> TEXT_TYPES = Set.of("name", "char", "json", "jsonb");
+  private static final Set<String> TEXT_TYPES = Set.of("name", "char");
+  private static final Set<String> WRITE_TEXT =
+      Set.of("concat", "concat_ws", "format", "quote_literal", "quote_nullable");
+  private static final Pattern WRITE_ELEMENTS =
+      Pattern.compile("array_to_(string|json)|to_jsonb?|jsonb?_build_(array|object)");
 
   private final Binding binding;
   private final ParserRuleContext statement;
@@ -82,6 +89,9 @@ public final class CatalogTerms {
     if (isText(type)) {
       return binding.typing().cast(shown(value), type);
     }
+    if (type.element() != null && isText(type.element())) {
+      return binding.typing().cast(named(value), type);
+    }
     Optional<CatalogType> named = withNames(type);
     if (named.isEmpty() || !isText(value.type())) {
       return binding.typing().cast(value, type);
@@ -102,11 +112,29 @@ public final class CatalogTerms {
 
   /** Returns a value as clients see it: an object's id as its name, and an int2vector as text. */
   public Expr shown(Expr value) {
-    if (!CatalogType.occursIn(value.type())) {
-      return value;
-    }
-    if (value.type().equals(CatalogType.INT2VECTOR.type())) {
-      return call("array_to_string", value, text(" "));
+    return value.type().equals(CatalogType.INT2VECTOR.type())
+        ? call("array_to_string", value, text(" "))
+        : named(value);
+  }
+
+  /** Returns a value for a column, with names in place of ids if that holds text. */
+  public Expr storedAs(Expr value, SqlType type) {
+    return isText(requireNonNullElse(type.element(), type)) ? named(value) : value;
+  }
+
+  /** Returns an object's id as its name, also in an array. */
+  public Expr named(Expr value) {
+    SqlType element = value.type().element();
+    if (element != null) {
+      return withNames(element)
+          .map(type -> descriptions.get().names(type))
+          .map(names ->
+              call(
+                  "(look up each)",
+                  Terms.cast(value, TEXTS),
+                  texts(names.keySet()),
+                  texts(names.values())))
+          .orElse(value);
     }
     return withNames(value.type())
         .map(type ->
@@ -124,10 +152,7 @@ public final class CatalogTerms {
     return switch (operator) {
       case "~~" -> typing.call("like", left, right);
       case "!~~" -> Exprs.not(typing.call("like", left, right));
-      case "||" ->
-          left.type().equals(TEXTS) && right.type().equals(TEXTS) && isCatalogQuery()
-              ? call("(join arrays)", left, right)
-              : typing.call(operator, shown(left), shown(right));
+      case "||" -> typing.call(operator, shown(left), shown(right));
       default -> typing.call(operator, left, right);
     };
   }
@@ -141,8 +166,14 @@ public final class CatalogTerms {
     if (privilege != null) {
       return Optional.of(privilege);
     }
-    if (name.equals("format")) {
+    if (WRITE_TEXT.contains(name)) {
       return Optional.of(binding.typing().call(name, Expr.map(arguments, this::shown)));
+    }
+    if (WRITE_ELEMENTS.matcher(name).matches()) {
+      return Optional.of(binding.typing().call(name, Expr.map(arguments, this::named)));
+    }
+    if (name.equals("array_lower") || name.equals("array_upper")) {
+      return Optional.of(SetFunctions.bound(name, arguments, binding.typing()));
     }
     Expr result = arguments.isEmpty() ? constant(name) : describing(name, arguments);
     if (result != null) {
@@ -218,23 +249,8 @@ public final class CatalogTerms {
           "pg_get_function_result",
           "pg_get_function_arguments" ->
           Exprs.nullOf(SqlType.TEXT);
-      default -> isCatalogQuery() ? formatting(name, arguments) : null;
-    };
-  }
-
-  /** These only ever see the names and options that the catalog has, or nothing at all. */
-  private @Nullable Expr formatting(String name, List<Expr> arguments) {
-    return switch (name) {
-      case "json_build_object" -> refusedIfReached(name, arguments.getLast());
       default -> null;
     };
-  }
-
-  /** Clients apply some functions only to what is never there. Each fails for any actual row. */
-  private Expr refusedIfReached(String name, Expr argument) {
-    Expr message =
-        binding.typing().call("concat", text(name + " is not supported, as for "), argument);
-    return Terms.cast(failure(SqlState.FEATURE_NOT_SUPPORTED, message), SqlType.TEXT);
   }
 
   private Expr id(Expr value) {
@@ -243,10 +259,8 @@ public final class CatalogTerms {
 
   private Expr idOf(Expr name, CatalogType type) {
     Map<String, Integer> ids = descriptions.get().ids(type);
-    Expr folded =
-        choose(
-            call("like", name, text("%\"%")), Terms.cast(name, SqlType.TEXT), call("lower", name));
-    return Terms.cast(lookUp(folded, ids), SqlType.INTEGER);
+    Expr usual = call(type == CatalogType.REGTYPE ? "(type name)" : "(object name)", name);
+    return Terms.cast(lookUp(usual, ids), SqlType.INTEGER);
   }
 
   private static Optional<CatalogType> withNames(SqlType type) {

@@ -40,7 +40,7 @@ final class Descriptions {
     return names;
   }
 
-  /** Returns each way to write the values of such a type, the usual one first. */
+  /** Returns the catalog's names for the values of such a type, the usual one first. */
   Map<String, Integer> ids(CatalogType type) {
     Map<String, Integer> ids = new LinkedHashMap<>();
     switch (type) {
@@ -49,7 +49,7 @@ final class Descriptions {
       case REGTYPE ->
           CatalogRows.types()
               .forEach((name, known) ->
-                  Stream.of(TypeNames.of(known), name, "pg_catalog." + name)
+                  Stream.of(TypeNames.of(known), name)
                       .forEach(spelling -> ids.put(spelling, WireType.oidOf(known))));
       case REGNAMESPACE -> ids.putAll(ClassEntry.SCHEMAS);
       case REGPROC ->
@@ -122,18 +122,12 @@ final class Descriptions {
   }
 
   private static Stream<String> spellings(ClassEntry entry) {
-    return Stream.of(entry.schema() + ".", inQuotes(entry.schema()) + ".", "")
-        .filter(schema -> !schema.isEmpty() || entry.isVisible())
-        .flatMap(
-            schema -> Stream.of(schema + quoted(entry.name()), schema + inQuotes(entry.name())))
-        .flatMap(name -> Stream.of(name, name.matches("\"[a-z_]+\"") ? entry.name() : name));
+    String name = quoted(entry.name());
+    String qualified = quoted(entry.schema()) + "." + name;
+    return entry.isVisible() ? Stream.of(name, qualified) : Stream.of(qualified);
   }
 
   private static String quoted(String name) {
     return Quoting.name(name);
-  }
-
-  private static String inQuotes(String name) {
-    return '"' + name.replace("\"", "\"\"") + '"';
   }
 }

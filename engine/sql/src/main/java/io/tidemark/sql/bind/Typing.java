@@ -3,6 +3,7 @@ package io.tidemark.sql.bind;
 import com.google.common.collect.Streams;
 import io.tidemark.expression.function.CastContext;
 import io.tidemark.expression.function.Functions;
+import io.tidemark.expression.function.Revisions;
 import io.tidemark.expression.function.Signature;
 import io.tidemark.expression.function.Zoning;
 import io.tidemark.plan.Expr;
@@ -64,7 +65,8 @@ public final class Typing {
                 signature.parameters().stream(),
                 (value, type) -> convert(value, type, CastContext.ASSIGNMENT))
             .toList();
-    return Zoning.call(new Expr.Call(name, converted, signature.result()), inputs.zone());
+    return Revisions.latest(
+        Zoning.call(new Expr.Call(name, converted, signature.result()), inputs.zone()));
   }
 
   /** Returns the function of each call so far that {@linkplain SessionFunctions#hasEffect acts}. */

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Turns column ids into positions, picks join keys, and leaves out what nothing reads. */
 final class Lowering {
@@ -125,25 +124,21 @@ final class Lowering {
     if (calls.isEmpty() && aggregate.keys().isEmpty()) {
       return atLeast(LogicalNodes.ONE_ROW, needed);
     }
+    List<Expr> columns = Exprs.concat(aggregate.keys(), calls.keySet());
+    if (calls.values().stream().anyMatch(DistinctIntervals::areSummedBy)) {
+      return new PlanLayout(
+          DistinctIntervals.plan(
+              aggregate.keys(), calls, values -> narrowed(aggregate.input(), values)),
+          columns);
+    }
     Stream<Expr> arguments = calls.values().stream().flatMap(LogicalNode.Aggregation::expressions);
     PlanLayout input =
         narrowed(aggregate.input(), Stream.concat(aggregate.keys().stream(), arguments));
     List<AggregateCall> lowered = new ArrayList<>();
-    calls.forEach((column, call) ->
-        lowered.add(
-            new AggregateCall(
-                call.function(),
-                positionOrNone(input, call.argument()),
-                call.distinct(),
-                positionOrNone(input, call.filter()),
-                column.type())));
+    calls.forEach((column, call) -> lowered.add(input.lower(call, column.type())));
     return new PlanLayout(
         new Rel.Aggregate(input.rel(), input.positionsOf(aggregate.keys()), List.copyOf(lowered)),
-        Exprs.concat(aggregate.keys(), calls.keySet()));
-  }
-
-  private static int positionOrNone(PlanLayout input, @Nullable Expr value) {
-    return value == null ? AggregateCall.NONE : input.positionOf(value);
+        columns);
   }
 
   private static PlanLayout union(LogicalNode.Union union, Set<ColumnRef> needed) {

@@ -1,8 +1,10 @@
 package io.tidemark.sql.optimize;
 
+import io.tidemark.expression.function.FilterGuards;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.sql.logical.ColumnIds;
+import io.tidemark.sql.logical.Failures;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.LogicalNodes;
 import java.util.List;
@@ -13,10 +15,15 @@ public final class Optimizer {
 
   /** Returns a plan that yields the given values for each row of the node. */
   public static Rel optimize(LogicalNode node, List<Expr> outputs) {
-    return Lowering.lower(pushed(node), Expr.map(outputs, ConstantFolding::fold));
+    return FilterGuards.apply(
+        Lowering.lower(pushed(node), Expr.map(outputs, ConstantFolding::fold)),
+        Failures::arePossible);
   }
 
-  /** As {@link #optimize}, for a plan that is kept up to date. */
+  /**
+   * As {@link #optimize}, for a plan that is kept up to date. It gets its {@link FilterGuards} when
+   * it is compiled, since they depend on the release that made the view.
+   */
   public static Rel optimizeView(LogicalNode node, List<Expr> outputs, ColumnIds ids) {
     return Lowering.lower(
         SharedRankings.bound(pushed(node), ids), Expr.map(outputs, ConstantFolding::fold));

@@ -2,11 +2,14 @@ package io.tidemark.sql.optimize;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel;
 import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.SqlType;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,15 @@ record PlanLayout(Rel rel, List<Expr> values) {
 
   List<Integer> positionsOf(List<? extends Expr> wanted) {
     return wanted.stream().map(this::positionOf).toList();
+  }
+
+  AggregateCall lower(LogicalNode.Aggregation call, SqlType type) {
+    return new AggregateCall(
+        call.function(),
+        call.argument() == null ? AggregateCall.NONE : positionOf(call.argument()),
+        call.distinct(),
+        call.filter() == null ? AggregateCall.NONE : positionOf(call.filter()),
+        type);
   }
 
   /** Rewrites column ids as positions. */

@@ -1,7 +1,5 @@
 package io.tidemark.sql.subquery;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.logical.ColumnIds;
@@ -16,8 +14,8 @@ import java.util.List;
 
 /**
  * The subqueries of a statement's expressions. Until the rows that one belongs to are known, a
- * placeholder stands for it. Its arguments are its number, the operand of ANY if it has one, and
- * its outer columns, so that rules about columns see those like any others.
+ * placeholder stands for it. Its name ends with its number. Its arguments are the operand of ANY if
+ * it has one, and its outer columns, so that rules about columns see those like any others.
  */
 public final class Subqueries {
   private static final String PLACEHOLDER = "(subquery)";
@@ -73,24 +71,22 @@ public final class Subqueries {
   }
 
   static boolean isPlaceholder(Expr expr) {
-    return expr instanceof Expr.Call call && call.function().equals(PLACEHOLDER);
+    return expr instanceof Expr.Call call && call.function().startsWith(PLACEHOLDER);
   }
 
   Subquery get(Expr placeholder) {
-    Expr.Literal number = (Expr.Literal) placeholder.children().getFirst();
-    return all.get(Integer.parseInt(requireNonNull(number.text())));
+    return all.get(
+        Integer.parseInt(((Expr.Call) placeholder).function().substring(PLACEHOLDER.length())));
   }
 
   static Expr operandOf(Expr placeholder) {
-    return placeholder.children().get(1);
+    return placeholder.children().getFirst();
   }
 
   private Expr placeholder(Subquery subquery, List<Expr> operands, SqlType type) {
-    List<Expr> arguments = new ArrayList<>();
-    arguments.add(Exprs.bigint(all.size()));
-    arguments.addAll(operands);
+    List<Expr> arguments = new ArrayList<>(operands);
     arguments.addAll(LogicalNodes.correlations(subquery.rows()));
     all.add(subquery);
-    return new Expr.Call(PLACEHOLDER, arguments, type);
+    return new Expr.Call(PLACEHOLDER + (all.size() - 1), arguments, type);
   }
 }

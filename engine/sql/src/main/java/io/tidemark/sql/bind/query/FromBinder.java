@@ -70,15 +70,7 @@ final class FromBinder {
   }
 
   Bound bind(SelectContext select) {
-    Bound from = bind(select.from());
-    SetFunctions.Expanded expanded =
-        SetFunctions.expand(
-            new SetFunctions.Expanded(from.node(), from.names()),
-            select,
-            queries.expressions(scope.nest(from.names()), Clause.plain("set-returning calls"))
-                ::bind,
-            binding);
-    return new Bound(expanded.node(), expanded.names());
+    return bind(select.from());
   }
 
   private Bound bind(List<FromContext> items) {

@@ -9,6 +9,8 @@ import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Typing;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.Failures;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -113,6 +115,15 @@ public final class Aggregates {
     Typing typing = binding.typing();
     Expr bit = typing.cast(typing.cast(given, SqlType.BOOLEAN), SqlType.INTEGER);
     return typing.cast(call.of(function, bit), SqlType.BOOLEAN);
+  }
+
+  /** Joins conditions so that none that can fail is computed unless the first one is true. */
+  static Expr inTurn(List<Expr> terms) {
+    List<Expr> rest = terms.subList(1, terms.size());
+    return Exprs.and(
+        rest.stream().anyMatch(Failures::arePossible)
+            ? Exprs.concat(List.of(Exprs.test("is true", terms.getFirst())), rest)
+            : terms);
   }
 
   static SqlException undefined(String name, List<Expr> arguments) {

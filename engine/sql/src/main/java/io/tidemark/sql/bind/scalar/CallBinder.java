@@ -8,7 +8,6 @@ import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Typing;
-import io.tidemark.sql.bind.catalog.SetFunctions;
 import io.tidemark.sql.grammar.SqlParser.CallContext;
 import io.tidemark.sql.grammar.SqlParser.ExtractContext;
 import io.tidemark.sql.grammar.SqlParser.FunctionNameContext;
@@ -127,11 +126,10 @@ final class CallBinder {
   private Expr function(String name, List<Expr> arguments) {
     Optional<SqlType> type = TypeNames.find(name);
     if (type.isPresent() && arguments.size() == 1) {
-      return typing.cast(arguments.getFirst(), type.get());
+      return expressions.binding().catalogTerms().cast(arguments.getFirst(), type.get());
     }
     Expr call =
-        SetFunctions.inSelectList(name, arguments, expressions.scope().names())
-            .or(() -> RowFunctions.inSelectList(name, arguments, expressions.clause(), typing))
+        RowFunctions.inSelectList(name, arguments, expressions.clause(), expressions.binding())
             .or(() -> expressions.binding().catalogTerms().function(name, arguments))
             .orElseGet(() -> typing.call(name, arguments));
     if (expressions.binding().definesView()

@@ -53,6 +53,11 @@ final class Collecting {
       boolean distinct,
       @Nullable Expr filter,
       Aggregates into) {
+    if (distinct && !SortItem.values(order).stream().allMatch(arguments::contains)) {
+      throw Errors.of(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    }
     if (name.startsWith("json")) {
       return json(name, arguments, order, distinct, filter, into);
     }
@@ -64,15 +69,7 @@ final class Collecting {
         joins
             ? typing.implicit(arguments.getFirst(), SqlType.TEXT)
             : typing.settle(arguments.getFirst());
-    if (distinct && !SortItem.values(order).stream().allMatch(arguments::contains)) {
-      throw Errors.of(
-          SqlState.INVALID_COLUMN_REFERENCE,
-          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
-    }
-    Expr item =
-        item(
-            value,
-            distinct && order.isEmpty() ? List.of(new SortItem(value, false, false)) : order);
+    Expr item = item(value, distinct ? telling(List.of(value), order) : order);
     if (!joins) {
       Expr texts =
           into.add(
@@ -84,7 +81,7 @@ final class Collecting {
       throw SqlException.unsupported("string_agg with a delimiter that varies");
     }
     Expr present =
-        Exprs.and(
+        Aggregates.inTurn(
             Exprs.concat(Stream.ofNullable(filter).toList(), List.of(Exprs.isNotNull(value))));
     return typing.call(
         "array_to_string",
@@ -106,19 +103,27 @@ final class Collecting {
     if (arguments.size() != (object ? 2 : 1)) {
       throw Aggregates.undefined(name, arguments);
     }
-    Expr part = typing.call(object ? "json_build_object" : "to_json", arguments);
-    List<SortItem> sorted =
-        distinct && order.isEmpty()
-            ? arguments.stream()
-                .map(value -> new SortItem(typing.settle(value), false, false))
-                .toList()
-            : order;
+    Expr part =
+        typing.call(
+            object ? "json_build_object" : "to_json",
+            Expr.map(arguments, binding.catalogTerms()::named));
+    List<SortItem> sorted = distinct ? telling(arguments, order) : order;
     Expr texts =
         into.add(
             new LogicalNode.Aggregation(
                 AggregateCall.Function.COLLECT, item(part, sorted), distinct, filter),
             TEXTS);
     return typing.call("(" + name + ")", typing.cast(texts, SqlType.arrayOf(SqlType.JSON)));
+  }
+
+  /** Completes an order, since DISTINCT keeps only one of the rows that it cannot tell apart. */
+  private List<SortItem> telling(List<Expr> arguments, List<SortItem> order) {
+    Stream<SortItem> rest =
+        arguments.stream()
+            .map(typing::settle)
+            .filter(value -> !SortItem.values(order).contains(value))
+            .map(value -> new SortItem(value, false, false));
+    return Stream.concat(order.stream(), rest).toList();
   }
 
   Expr array(BoundQuery query) {

@@ -19,9 +19,11 @@ import io.tidemark.sql.grammar.SqlParser.PredicateContext;
 import io.tidemark.sql.grammar.SqlParser.QuantifiedContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.logical.Exprs;
+import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +112,33 @@ final class PredicateBinder {
       return anyRow(operand, "=", in.query());
     }
     List<Expr> items = expressions.bind(in.expressions());
+    if (items.stream().allMatch(Exprs::isConstant) || !mayRound(operand, items)) {
+      return among(operand, items);
+    }
+    // As in PostgreSQL, only the constants are converted to one type.
+    List<Expr> others = new ArrayList<>(items);
+    List<Expr> constants = Exprs.take(others, Exprs::isConstant);
+    binding.countCopies(operand, others.size());
+    others.replaceAll(item -> typing.call("=", operand, item));
+    if (!constants.isEmpty()) {
+      others.addFirst(among(operand, constants));
+    }
+    return Exprs.or(others);
+  }
+
+  /** Returns whether one type for all could be a float that not each comparison would use. */
+  private static boolean mayRound(Expr operand, List<Expr> items) {
+    List<SqlType.Kind> kinds =
+        Stream.concat(Stream.of(operand), items.stream())
+            .map(value -> value.type().kind())
+            .distinct()
+            .toList();
+    return kinds.size() > 1
+        && kinds.getFirst() != SqlType.Kind.DOUBLE
+        && (kinds.contains(SqlType.Kind.REAL) || kinds.contains(SqlType.Kind.DOUBLE));
+  }
+
+  private Expr among(Expr operand, List<Expr> items) {
     if (items.size() == 1) {
       return typing.call("=", operand, items.getFirst());
     }

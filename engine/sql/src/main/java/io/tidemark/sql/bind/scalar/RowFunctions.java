@@ -8,7 +8,9 @@ import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.OutputColumn;
+import io.tidemark.sql.bind.Terms;
 import io.tidemark.sql.bind.Typing;
+import io.tidemark.sql.bind.catalog.SetFunctions;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.LogicalNode;
@@ -40,6 +42,9 @@ public final class RowFunctions {
   private static final Pattern OF_JSON =
       Pattern.compile("(jsonb?)_((?:array_elements|each)(?:_text)?|object_keys|to_record(?:set)?)");
 
+  private static final List<String> OF_THE_CATALOG =
+      List.of("generate_subscripts", "_pg_expandarray");
+
   /** The name of a column that is called as its function or its alias is. */
   private static final String UNNAMED = "";
 
@@ -48,6 +53,7 @@ public final class RowFunctions {
   /** Returns whether a function returns rows. */
   public static boolean returnsRows(String name) {
     return name.equals("unnest")
+        || OF_THE_CATALOG.contains(name)
         || name.equals("generate_series")
         || OF_JSON.matcher(name).matches();
   }
@@ -147,7 +153,7 @@ public final class RowFunctions {
           case ARRAY ->
               typing.call(
                   isJson(requireNonNull(field.type().element()))
-                      ? "(json elements)"
+                      ? "(json record elements)"
                       : "(json elements) as text",
                   json);
           default -> typing.call("(json record field)>", object, name);
@@ -163,8 +169,11 @@ public final class RowFunctions {
 
   /** Binds a call in an expression, if it is of such a function. {@link Expansion} finishes it. */
   public static Optional<Expr> inSelectList(
-      String name, List<Expr> arguments, Clause clause, Typing typing) {
-    List<OutputColumn> arrays = arraysOf(name, arguments, typing);
+      String name, List<Expr> arguments, Clause clause, Binding binding) {
+    if (OF_THE_CATALOG.contains(name) && binding.catalogTerms().isCatalogQuery()) {
+      return ofTheCatalog(name, arguments, clause, binding);
+    }
+    List<OutputColumn> arrays = arraysOf(name, arguments, binding.typing());
     if (arrays.isEmpty()) {
       return Optional.empty();
     } else if (!List.of("SELECT", "GROUP BY").contains(clause.name())) {
@@ -175,6 +184,29 @@ public final class RowFunctions {
     Expr array = arrays.getFirst().value();
     return Optional.of(
         new Expr.Call(PLACEHOLDER, List.of(array), requireNonNull(array.type().element())));
+  }
+
+  /**
+   * An element and its position, as {@code _pg_expandarray} gives them, are an array of the two.
+   */
+  private static Optional<Expr> ofTheCatalog(
+      String name, List<Expr> arguments, Clause clause, Binding binding) {
+    Typing typing = binding.typing();
+    boolean expands = name.equals("_pg_expandarray");
+    if (arguments.size() != (expands ? 1 : 2) || arguments.getFirst().type().element() == null) {
+      throw undefined(name, arguments);
+    }
+    List<Expr> bounds =
+        expands
+            ? List.of(Terms.integer(1), typing.call("cardinality", arguments))
+            : List.of(
+                SetFunctions.bound("array_lower", arguments, typing),
+                SetFunctions.bound("array_upper", arguments, typing));
+    Optional<Expr> position = inSelectList("generate_series", bounds, clause, binding);
+    return expands
+        ? inSelectList("unnest", arguments, clause, binding)
+            .map(element -> typing.call("array", element, position.orElseThrow()))
+        : position;
   }
 
   private static SqlException undefined(String name, List<Expr> arguments) {

@@ -55,7 +55,10 @@ final class Statistics {
     if (given.size() == 2) {
       arguments.forEach(value -> conditions.add(Exprs.isNotNull(value)));
     }
-    filter = conditions.isEmpty() ? null : Exprs.and(conditions);
+    filter =
+        conditions.isEmpty()
+            ? null
+            : written == null ? Exprs.and(conditions) : Aggregates.inTurn(conditions);
   }
 
   private static boolean converts(Expr value, SqlType type) {

@@ -103,7 +103,7 @@ final class WindowBinder {
     if (value.type().element() != null || (joins && !Exprs.isConstant(arguments.getLast()))) {
       throw SqlException.unsupported(name + " of arrays, or with a delimiter that varies,");
     }
-    Expr counts = joins ? Exprs.and(List.of(filter, Exprs.isNotNull(value))) : filter;
+    Expr counts = joins ? Aggregates.inTurn(List.of(filter, Exprs.isNotNull(value))) : filter;
     Expr array =
         windows.add(
             window,

@@ -140,7 +140,11 @@ final class WriteBinder {
   private Expr assigned(Expr value, Relation.Table table, int column) {
     return value.equals(DEFAULT)
         ? ColumnDefault.of(table, column, binding.inputs().zone())
-        : binding.typing().assign(value, table.columns().get(column));
+        : binding
+            .typing()
+            .assign(
+                binding.catalogTerms().storedAs(value, table.columns().get(column).type()),
+                table.columns().get(column));
   }
 
   private Statement update(UpdateContext update) {

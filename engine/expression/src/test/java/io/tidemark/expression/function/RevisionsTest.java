@@ -1,0 +1,42 @@
+package io.tidemark.expression.function;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.expression.Evaluator;
+import io.tidemark.plan.Expr;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.text.TextFormat;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A stored plan computes what it did, so that it takes back each row as it got it. */
+class RevisionsTest {
+  @Test
+  void onlyNewPlansGetAFunctionsNewMeaning() {
+    assertMeanings(call("~*", "É", "é"), "t", "f");
+    assertMeanings(call("regexp_replace", "a😀", "\\s*", "-", "g"), "-a-?-?-", "-a-😀-");
+    assertMeanings(call("to_date", "0044 B.C.", "YYYY B.C."), "0044-01-01", "0044-01-01 BC");
+  }
+
+  @Test
+  void aCallThatMeansTheSameStaysTheSame() {
+    assertThat(
+            Stream.of(
+                call("~", "a", "b*"),
+                call("regexp_replace", "a", "\\s+", "-", "g"),
+                call("to_date", "0044 BC", "YYYY BC")))
+        .allSatisfy(call -> assertThat(Revisions.latest(call)).isEqualTo(call));
+  }
+
+  private static void assertMeanings(Expr.Call call, String stored, String latest) {
+    assertThat(Stream.of(call, Revisions.latest(call)))
+        .map(each -> TextFormat.format(each.type(), Evaluator.valueOf(each), 0))
+        .containsExactly(stored, latest);
+  }
+
+  private static Expr.Call call(String function, String... texts) {
+    return (Expr.Call)
+        Functions.call(
+            function, Stream.of(texts).<Expr>map(t -> new Expr.Literal(t, SqlType.TEXT)).toList());
+  }
+}
