@@ -108,6 +108,15 @@ class ConflictTest extends GatewayFixture {
     assertThat(client.value("SELECT count(*) FROM old WHERE n IN (1, 2)")).isEqualTo("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO notes VALUES (2, 'b')", "DELETE FROM notes"})
+  void aLoneStatementFindsThatItsTableWasDropped(String write) throws Exception {
+    other.query("DROP TABLE notes CASCADE");
+    Catalog without = Transactions.applyAtOnce(cluster.catalog, cluster.ddl.getLast(), List.of());
+    assertThat(whileUnderWay(write, () -> cluster.catalog = without))
+        .containsExactly("ERROR 42P01", "ready I");
+  }
+
   @Test
   void aLoneUpsertThatReadsItsTableRunsAgain() throws Exception {
     String append =

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each promise about Kafka, on a real broker. */
 @Tag("slow")
@@ -120,9 +121,10 @@ class KafkaRulesTest {
     assertThat(topic.reader.position(1)).isEqualTo(3);
   }
 
-  @Test
-  void abortedTransactionsAreLeftOutAndThePositionPassesTheLastMarker() {
-    TestTopic topic = create("aborted", 1, Map.of());
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abortedTransactionsAreLeftOutAndThePositionPassesTheLastMarker(boolean needsAll) {
+    TestTopic topic = create("aborted-" + needsAll, 1, Map.of());
     var first = topic.transactionalProducer("first");
     var second = topic.transactionalProducer("second");
     first.beginTransaction();
@@ -136,7 +138,9 @@ class KafkaRulesTest {
     topic.write(first, 0, 5);
     first.commitTransaction();
 
-    topic.reader.needsAllBefore(new long[] {8});
+    if (needsAll) {
+      topic.reader.needsAllBefore(new long[] {8});
+    }
     topic.seek(0, 0);
     topic.readTo(0, 8);
     assertThat(topic.numbers()).containsExactly(3, 5);

@@ -52,6 +52,19 @@ class FailingViewsTest extends SmallClusterTest {
   }
 
   @Test
+  void aJoinWhosePairsTogetherWouldExhaustTheHeapIsWorkedOffAsABurst() throws SQLException {
+    small.run("CREATE TABLE letters (id int, body text)");
+    small.run("CREATE TABLE recipients (id int, letter int)");
+    small.run("INSERT INTO letters VALUES (1, repeat('a', 4000000))");
+    small.run(
+        "CREATE MATERIALIZED VIEW mailed AS SELECT r.id, l.body || r.id AS body FROM recipients r JOIN letters l ON l.id = r.letter");
+    small.run("INSERT INTO recipients SELECT n, 1 FROM generate_series(1, 5000) n");
+    assertThat(small.run("SELECT count(*) FROM recipients")).isEqualTo("5000");
+    small.assertFails("SELECT id FROM mailed", "57P03", "burst");
+    small.run("DROP MATERIALIZED VIEW mailed");
+  }
+
+  @Test
   void aViewThatWouldExhaustTheHeapIsSuspended() throws SQLException {
     small.run("CREATE TABLE documents (id int, body text)");
     small.run("CREATE TABLE readers (id int, document int)");

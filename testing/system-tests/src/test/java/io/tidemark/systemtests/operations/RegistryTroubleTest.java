@@ -61,17 +61,7 @@ class RegistryTroubleTest {
             RegistryTroubleTest::serve);
     registry.start();
     kafka = KafkaBroker.start(dir.resolve("kafka"));
-    producer =
-        new KafkaProducer<>(
-            Map.of(
-                "bootstrap.servers",
-                kafka.address(),
-                "compression.type",
-                "gzip",
-                "max.request.size",
-                8 << 20),
-            new ByteArraySerializer(),
-            new ByteArraySerializer());
+    producer = producer("none");
     cluster = LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL);
     sql = cluster.connect(0);
     run(sql, "SET statement_timeout = '60s'");
@@ -185,9 +175,18 @@ class RegistryTroubleTest {
     // The length 3 << 20, and so many letters.
     byte[] value = Arrays.copyOf(new byte[] {0, 0, 0, 0, 30, -128, -128, -128, 3}, 9 + (3 << 20));
     Arrays.fill(value, 9, value.length, (byte) 'x');
-    var _ = producer.send(new ProducerRecord<>("large", value));
+    try (var compressing = producer("gzip")) {
+      compressing.send(new ProducerRecord<>("large", value)).get();
+    }
     run(sql, "SELECT wait_for_offset('large', 0, 0)");
     assertThat(Rows.of(sql, "SELECT length(n) FROM all_large")).containsExactly("3145728");
+  }
+
+  private static KafkaProducer<byte[], byte[]> producer(String compression) {
+    return new KafkaProducer<>(
+        Map.of("bootstrap.servers", kafka.address(), "compression.type", compression, "max.request.size", 8 << 20),
+        new ByteArraySerializer(),
+        new ByteArraySerializer());
   }
 
   private static Answer entry(String schema, Object... references) {
