@@ -184,7 +184,13 @@ class RegistryTroubleTest {
 
   private static KafkaProducer<byte[], byte[]> producer(String compression) {
     return new KafkaProducer<>(
-        Map.of("bootstrap.servers", kafka.address(), "compression.type", compression, "max.request.size", 8 << 20),
+        Map.of(
+            "bootstrap.servers",
+            kafka.address(),
+            "compression.type",
+            compression,
+            "max.request.size",
+            8 << 20),
         new ByteArraySerializer(),
         new ByteArraySerializer());
   }
