@@ -123,12 +123,17 @@ function showState() {
     : [session.error ?? [], session.troubles].flat());
 }
 
+/** Swaps a field for an empty one. Setting its value would leave what was typed to undo and redo. */
+function renew(id) {
+  byId(id).replaceWith(Object.assign(byId(id).cloneNode(), {value: ''}));
+}
+
 /** Ends the session, and takes all that its user typed or saw off the page. */
 function logOut(reason) {
   session?.ended.abort();
   session = null;
   [...FIGURES, ...TABLES, 'graph', 'results', 'who'].forEach(id => byId(id).replaceChildren());
-  byId('sql').value = '';
+  renew('sql');
   showRunning(false);
   showLogin(true);
   showTroubles([reason]);
@@ -152,6 +157,10 @@ async function logIn(user, password) {
     if (LOGIN_STATES.includes(sqlstate)) {
       return logOut(password ? error : '');
     }
+    // Whoever typed the password may be gone by the time that a later try succeeds.
+    if (password && !mine.accepted && error && sqlstate !== '42501') {
+      return logOut(error);
+    }
     mine.error = error;
     // A user who may not read the system tables still gets the query box.
     if (!error || sqlstate === '42501') {
@@ -159,6 +168,7 @@ async function logIn(user, password) {
         showOverview(results.filter(result => result.columns));
       }
       byId('who').textContent = `${user} on ${node}`;
+      mine.accepted = true;
       showLogin(false);
     }
     showState();
@@ -182,7 +192,7 @@ function describeResult(result) {
 byId('login').addEventListener('submit', event => {
   event.preventDefault();
   logIn(byId('user').value, byId('password').value);
-  byId('password').value = '';
+  renew('password');
 });
 
 byId('logout').addEventListener('click', () => logOut(''));
@@ -208,7 +218,7 @@ byId('query').addEventListener('submit', async event => {
 
 byId('cancel').addEventListener('click', () => session.statement.abort());
 
-byId('sql').addEventListener('keydown', event => {
+byId('query').addEventListener('keydown', event => {
   if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) {
     byId('run').click();
   }

@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.operations;
 
+import org.openqa.selenium.Keys;
 import static io.tidemark.systemtests.operations.Sql.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -106,6 +107,25 @@ class ConsoleTest {
     page.query("TABLE tidemark.rejected_events");
     page.awaitText("results", "42501");
     assertThat(page.element("nodes").getText()).doesNotContain("node3");
+  }
+
+  @Test
+  void undoBringsNothingBackAfterALogout() throws Exception {
+    open("reader", "pässword");
+    page.awaitText("who", "reader");
+    page.query("SELECT 'private'");
+    page.awaitText("results", "private");
+    page.element("logout").click();
+    page.awaitText("login", "Password");
+
+    page.element("password").click();
+    for (String key : List.of("z", "y")) {
+      for (int press = 0; press < 12; press++) {
+        page.browser().switchTo().activeElement().sendKeys(Keys.chord(Keys.CONTROL, key));
+        assertThat(page.element("password").getDomProperty("value")).isEmpty();
+        assertThat(page.contents()).doesNotContain("private");
+      }
+    }
   }
 
   @Test
