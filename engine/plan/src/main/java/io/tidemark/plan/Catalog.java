@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param granted see {@link Grants}
  * @param failedOperators for each suspended view that is not stopped as a whole, the positions of
  *     the operators that have failed, counted from 1. Those that do not depend on them go on.
+ * @param earlierVersions for each relation that has replaced another, the ids of its earlier
+ *     versions, the latest first
  */
 public record Catalog(
     long version,
@@ -37,9 +39,13 @@ public record Catalog(
     List<User> users,
     SortedMap<RelationId, String> suspended,
     SortedMap<String, List<RelationId>> granted,
-    SortedMap<RelationId, List<Integer>> failedOperators) {
+    SortedMap<RelationId, List<Integer>> failedOperators,
+    SortedMap<RelationId, List<RelationId>> earlierVersions) {
   public static final int FIRST_USER_ID = 1000;
   public static final Catalog EMPTY = new Catalog(0, FIRST_USER_ID, List.of());
+
+  /** Far more than a relation has within the life of a pin. */
+  private static final int MAX_EARLIER_VERSIONS = 1000;
 
   public Catalog {
     userRelations = RelationList.of(userRelations);
@@ -55,6 +61,7 @@ public record Catalog(
         userRelations,
         List.of(),
         List.of(),
+        Collections.emptySortedMap(),
         Collections.emptySortedMap(),
         Collections.emptySortedMap(),
         Collections.emptySortedMap());
@@ -163,7 +170,7 @@ public record Catalog(
             users,
             suspended,
             granted,
-            failedOperators);
+            failedOperators, earlierVersions);
     return relations.stream().anyMatch(Relation.View.class::isInstance)
         ? added
         : added.publishing(build);
@@ -183,7 +190,8 @@ public record Catalog(
         users,
         suspendedExcept(build.replaces()),
         grants().after(build.replaces(), successors(build)).byUser(),
-        failedOperators);
+        failedOperators ,
+        earlierVersionsAfter(build.replaces(), successors(build)));
   }
 
   /** Returns the catalog with other relations and builds, and another id for the next relation. */
@@ -196,7 +204,7 @@ public record Catalog(
         users,
         suspended,
         granted,
-        failedOperators);
+        failedOperators, earlierVersions);
   }
 
   /** Returns the catalog with only the first so many of the users' relations. */
@@ -207,7 +215,7 @@ public record Catalog(
   /** Returns the same definitions under another version. */
   public Catalog asVersion(long other) {
     return new Catalog(
-        other, nextId, userRelations, builds, users, suspended, granted, failedOperators);
+        other, nextId, userRelations, builds, users, suspended, granted, failedOperators, earlierVersions);
   }
 
   /** Returns the catalog without some relations, and without all that they are built with. */
@@ -221,7 +229,8 @@ public record Catalog(
         users,
         suspendedExcept(gone),
         grants().after(gone, Map.of()).byUser(),
-        failedOperators);
+        failedOperators ,
+        earlierVersionsAfter(gone, Map.of()));
   }
 
   /** Returns some relations, and all that is added by the builds that add or replace them. */
@@ -245,7 +254,7 @@ public record Catalog(
         users,
         suspended,
         granted,
-        failedOperators);
+        failedOperators, earlierVersions);
   }
 
   /** Returns the catalog in which a view, and every view over it, is no longer kept up to date. */
@@ -271,7 +280,7 @@ public record Catalog(
     failed.computeIfPresent(
         view,
         (_, earlier) -> Stream.concat(earlier.stream(), Stream.of(operator)).distinct().toList());
-    return new Catalog(version + 1, nextId, userRelations, builds, users, all, granted, failed);
+    return new Catalog(version + 1, nextId, userRelations, builds, users, all, granted, failed, earlierVersions);
   }
 
   /** Returns false for a view that is suspended with all its operators. */
@@ -294,6 +303,30 @@ public record Catalog(
     return successors;
   }
 
+  private SortedMap<RelationId, List<RelationId>> earlierVersionsAfter(
+      Collection<RelationId> gone, Map<RelationId, RelationId> successors) {
+    if (successors.isEmpty() && gone.stream().noneMatch(earlierVersions::containsKey)) {
+      return earlierVersions;
+    }
+    SortedMap<RelationId, List<RelationId>> all = new TreeMap<>(earlierVersions);
+    successors.forEach((old, next) ->
+        all.put(
+            next,
+            Stream.concat(Stream.of(old), earlierVersions.getOrDefault(old, List.of()).stream())
+                .limit(MAX_EARLIER_VERSIONS)
+                .toList()));
+    gone.forEach(all::remove);
+    return all;
+  }
+
+  /** Finds the relation that has replaced another, in one step or several, whatever its name. */
+  public Optional<RelationId> successorOf(RelationId old) {
+    return earlierVersions.entrySet().stream()
+        .filter(entry -> entry.getValue().contains(old))
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
   public Grants grants() {
     return new Grants(granted);
   }
@@ -307,7 +340,7 @@ public record Catalog(
         users,
         suspended,
         grants.byUser(),
-        failedOperators);
+        failedOperators, earlierVersions);
   }
 
   public Optional<User> user(String name) {
@@ -325,7 +358,7 @@ public record Catalog(
         Stream.concat(others, Stream.ofNullable(user)).toList(),
         suspended,
         granted,
-        failedOperators);
+        failedOperators, earlierVersions);
   }
 
   private RelationList indexed() {

@@ -54,6 +54,15 @@ final class RightsChanges {
         change.grants() ? grants.adding(grantee, relations) : grants.removing(grantee, relations));
   }
 
+  /** Returns a grant for whole schemas as one for the relations that they have now. */
+  static ChangeRights spelledOut(Catalog catalog, ChangeRights change) {
+    if (change.scope() != ChangeRights.Scope.SCHEMAS || !change.grants()) {
+      return change;
+    }
+    List<String> names = relationsOf(catalog, change).map(Relation::name).toList();
+    return new ChangeRights(true, ChangeRights.Scope.RELATIONS, names, change.grantees());
+  }
+
   private static Catalog needingGrants(Catalog catalog, User user, boolean needsGrants) {
     return catalog.withUser(
         user.name(),

@@ -47,7 +47,11 @@ public final class Transactions {
   /**
    * Returns a statement as the step that leads from one of a transaction's catalogs to the next.
    */
-  public static Statement.Step step(Catalog before, Statement.Ddl ddl, Catalog after) {
+  public static Statement.Step step(Catalog before, Statement.Ddl written, Catalog after) {
+    Statement.Ddl ddl =
+        written instanceof Statement.ChangeRights change
+            ? RightsChanges.spelledOut(before, change)
+            : written;
     SortedMap<String, RelationId> targets = new TreeMap<>();
     ddl.targetNames().forEach(name -> targets.put(name, idOf(before, name)));
     return new Statement.Step(

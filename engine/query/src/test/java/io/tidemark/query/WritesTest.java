@@ -328,7 +328,7 @@ class WritesTest {
             before.users(),
             before.suspended(),
             before.granted(),
-            before.failedOperators()));
+            before.failedOperators(), before.earlierVersions()));
     byte[] late = client.request("INSERT INTO notes VALUES ('a')");
 
     assertThat(send(transaction.request(), build)).isEqualTo(WriteResult.done(1));

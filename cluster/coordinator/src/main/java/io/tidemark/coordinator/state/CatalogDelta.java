@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.state;
 
+import java.util.stream.Collectors;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
@@ -18,7 +19,7 @@ import java.util.function.Function;
  * A catalog as its difference from an earlier one. A snapshot has a catalog for each readable
  * epoch, and whole copies of them all would not fit in memory.
  *
- * @param own the catalog with only those relations, builds, users and grants that are new
+ * @param own the catalog with only those relations, builds, users, grants and versions that are new
  * @param ungranted the grantees of the earlier catalog that this one lacks
  */
 record CatalogDelta(
@@ -40,6 +41,8 @@ record CatalogDelta(
     granted
         .entrySet()
         .removeIf(each -> each.getValue().equals(earlier.granted().get(each.getKey())));
+    SortedMap<RelationId, List<RelationId>> versions = new TreeMap<>(later.earlierVersions());
+    versions.keySet().removeAll(earlier.earlierVersions().keySet());
     return new CatalogDelta(
         new Catalog(
             later.version(),
@@ -49,7 +52,7 @@ record CatalogDelta(
             users,
             later.suspended(),
             granted,
-            later.failedOperators()),
+            later.failedOperators(), versions),
         relationRuns,
         buildRuns,
         userRuns,
@@ -65,15 +68,20 @@ record CatalogDelta(
       ungranted.forEach(granted::remove);
       granted.putAll(own.granted());
     }
+    List<Relation> all = join(earlier.userRelations(), own.userRelations(), relations);
+    SortedMap<RelationId, List<RelationId>> versions = new TreeMap<>(earlier.earlierVersions());
+    versions.putAll(own.earlierVersions());
+    versions.keySet().retainAll(all.stream().map(Relation::id).collect(Collectors.toSet()));
     return new Catalog(
         own.version(),
         own.nextId(),
-        join(earlier.userRelations(), own.userRelations(), relations),
+        all,
         join(earlier.builds(), own.builds(), builds),
         join(earlier.users(), own.users(), users),
         own.suspended(),
         granted,
-        own.failedOperators());
+        own.failedOperators(),
+ versions.equals(earlier.earlierVersions()) ? earlier.earlierVersions() : versions);
   }
 
   /** Returns where the items of a later list come from, and adds those that are new to a list. */

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import java.util.function.Consumer;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.plan.Catalog;
@@ -46,8 +47,30 @@ final class Privileges {
   static void checkRunning(Cluster cluster, Principal principal, Plan plan) {
     Restriction restriction = check(cluster, principal, plan);
     if (restriction != null) {
+      restriction.requireNoCatalogTables();
       restriction.requireGrantsIn(restriction.newest());
     }
+  }
+
+  /**
+   * Returns the check of each epoch that a subscription which starts now is about to send. A client
+   * that has paused gets epochs late, and may have had no right to them in their time.
+   */
+  static Consumer<Catalog> epochCheck(Cluster cluster, Principal principal, Plan plan) {
+    long firstVersion = cluster.newest().catalog().version();
+    return catalog -> {
+      if (!principal.isBuiltIn() && catalog.version() > firstVersion) {
+        User user = principal.in(catalog);
+        if (user.restricted()) {
+          new Restriction(user.name(), catalog, plan).requireGrantsIn(catalog);
+        }
+      } else {
+        Restriction restriction = check(cluster, principal, plan);
+        if (restriction != null) {
+          restriction.requireGrantsIn(catalog);
+        }
+      }
+    };
   }
 
   private static boolean isForEverybody(Plan plan, Principal principal) {

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import java.util.Set;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogSchema;
@@ -30,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  * @param newest the newest catalog and not the statement's, or a pin would undo a REVOKE
  */
 public record Restriction(String user, Catalog newest, Plan plan) {
+  /** The SQLSTATE classes that tell of the session or the cluster, and never of a row. */
+  private static final Set<String> CLASSES_WITHOUT_VALUES =
+      Set.of("08", "28", "40", "53", "55", "57", "58", "72");
+
   /** Returns null for a user who reads everything. */
   static @Nullable Restriction of(Cluster cluster, String user, Plan plan) {
     if (user.equals(User.BUILT_IN)) {
@@ -44,6 +49,16 @@ public record Restriction(String user, Catalog newest, Plan plan) {
   void requireGrants() {
     for (Relation relation : plan.named()) {
       require(relation, plan.grants());
+    }
+  }
+
+  /** Subscribers share their feeds, so these cannot leave out what one user may not see. */
+  void requireNoCatalogTables() {
+    PreparedQuery query = plan.query();
+    if (query != null && query.reads().stream().anyMatch(id -> CatalogSchema.find(id).isPresent())) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: only users who read all relations may subscribe to the catalog");
     }
   }
 
@@ -70,11 +85,10 @@ public record Restriction(String user, Catalog newest, Plan plan) {
   private boolean mayRead(Relation relation, Grants then) {
     Grants now = newest.grants();
     if (now.allow(user, relation.id())) {
-      return !(relation instanceof Relation.PlainView) || then.mention(relation.id());
+      return !(relation instanceof Relation.PlainView) || then.allow(user, relation.id());
     }
     return then.allow(user, relation.id())
-        && newest.find(relation.id()).isEmpty()
-        && newest.find(relation.name()).filter(next -> now.allow(user, next.id())).isPresent();
+        && newest.successorOf(relation.id()).filter(next -> now.allow(user, next)).isPresent();
   }
 
   Cursor open(PreparedQuery query, Snapshot snapshot, Vector[] parameters) {
@@ -126,7 +140,8 @@ public record Restriction(String user, Catalog newest, Plan plan) {
     boolean mayQuote =
         error.state() != SqlState.CANNOT_CONNECT_NOW
             && (error.getMessage().contains("materialized view \"")
-                || (error.state().code().startsWith("22")
+                || (!CLASSES_WITHOUT_VALUES.contains(error.state().code().substring(0, 2))
+                    && error.state() != SqlState.INSUFFICIENT_PRIVILEGE
                     && plan.named().stream().anyMatch(Relation.PlainView.class::isInstance)));
     return mayQuote
         ? new SqlException(

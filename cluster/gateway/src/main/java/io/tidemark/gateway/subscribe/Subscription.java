@@ -1,5 +1,7 @@
 package io.tidemark.gateway.subscribe;
 
+import io.tidemark.plan.Catalog;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.futures.ClientFutures;
@@ -27,6 +29,8 @@ public final class Subscription implements AutoCloseable {
   private final SubscriptionRequest request;
   private final @Nullable Duration pinEvery;
   private final @Nullable BiConsumer<List<RelationId>, Snapshot> checkStaleness;
+  private final Consumer<Catalog> checkRights;
+  private long checkedVersion = -1;
   private CompletableFuture<?> awaited = ClientFutures.NOW;
   private @Nullable Cursor scan;
   private boolean scanned;
@@ -40,16 +44,19 @@ public final class Subscription implements AutoCloseable {
    * Makes a subscription that has not started.
    *
    * @param checkStaleness throws if the client may not be left with some relations at an epoch
+   * @param checkRights throws if the client may not see the epochs of a catalog
    */
   public Subscription(
       Cluster cluster,
       SubscriptionRequest request,
       @Nullable Duration pinEvery,
-      @Nullable BiConsumer<List<RelationId>, Snapshot> checkStaleness) {
+      @Nullable BiConsumer<List<RelationId>, Snapshot> checkStaleness,
+      Consumer<Catalog> checkRights) {
     this.cluster = cluster;
     this.request = request;
     this.pinEvery = pinEvery;
     this.checkStaleness = checkStaleness;
+    this.checkRights = checkRights;
   }
 
   /** Starts with the result at this epoch or a later one. */
@@ -88,6 +95,11 @@ public final class Subscription implements AutoCloseable {
     Update update = mailbox.peek();
     if (update == null) {
       return waitForUpdate();
+    }
+    Catalog catalog = update.epoch.catalog();
+    if (catalog.version() != checkedVersion) {
+      checkRights.accept(catalog);
+      checkedVersion = catalog.version();
     }
     if (update.scan != null && !scanned) {
       scan = scan != null ? scan : update.scan.get();

@@ -74,7 +74,14 @@ final class PrivilegeFunctions {
     Expr subject = object;
     Expr held =
         switch (name) {
-          case "pg_has_role" -> call("=", user, nameOf(object));
+          case "pg_has_role" ->
+              Exprs.or(
+                  List.of(
+                      call("=", user, nameOf(object)),
+                      Exprs.and(
+                          List.of(
+                              call("=", nameOf(object), text(User.READ_ALL)),
+                              call("=", level, text(READ))))));
           case "has_schema_privilege" -> {
             subject = binding.catalogTerms().cast(object, CatalogType.REGNAMESPACE.type());
             yield asksFor(privileges, "usage");

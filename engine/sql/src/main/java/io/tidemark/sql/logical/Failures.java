@@ -29,6 +29,13 @@ public final class Failures {
           SqlType.Kind.DATE,
           SqlType.Kind.INTERVAL);
 
+  /** A cast to a later kind of the same list takes every value. */
+  private static final List<List<SqlType.Kind>> WIDENINGS =
+      List.of(
+          List.of(SqlType.Kind.SMALLINT, SqlType.Kind.INTEGER, SqlType.Kind.BIGINT, SqlType.Kind.NUMERIC),
+          List.of(SqlType.Kind.SMALLINT, SqlType.Kind.INTEGER, SqlType.Kind.BIGINT, SqlType.Kind.REAL, SqlType.Kind.DOUBLE),
+          List.of(SqlType.Kind.VARCHAR, SqlType.Kind.TEXT));
+
   private Failures() {}
 
   /** Returns whether some row could make an expression fail while others do not. */
@@ -53,14 +60,23 @@ public final class Failures {
                   || call.function().startsWith("is ")
                   || Set.of("and", "or", "not", "in", "= any", "array", "now")
                       .contains(call.function());
-          case Expr.Cast cast ->
-              cast.type().precision() == SqlType.ANY
-                  && Functions.canCast(cast.operand().type(), cast.type(), CastContext.IMPLICIT)
-                  // A date can be too late for a timestamp, and a numeric too large for a float.
-                  && !ROOMY.contains(cast.operand().type().kind());
+          case Expr.Cast cast -> widens(cast.operand().type(), cast.type());
           default -> true;
         };
     return safe && expr.children().stream().allMatch(Failures::tellsNothing);
+  }
+
+  private static boolean widens(SqlType from, SqlType to) {
+    SqlType fromElement = from.element();
+    SqlType toElement = to.element();
+    if (fromElement != null && toElement != null) {
+      return widens(fromElement, toElement);
+    }
+    return to.precision() == SqlType.ANY
+        && WIDENINGS.stream()
+            .anyMatch(kinds ->
+                kinds.contains(from.kind())
+                    && kinds.indexOf(from.kind()) <= kinds.indexOf(to.kind()));
   }
 
   private static boolean isCaught(Expr.Call call) {

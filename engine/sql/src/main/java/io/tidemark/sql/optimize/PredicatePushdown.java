@@ -24,7 +24,7 @@ final class PredicatePushdown {
       case LogicalNode.Scan _, LogicalNode.Values _ -> LogicalNodes.filter(node, conditions);
       case LogicalNode.Filter filter ->
           push(filter.input(), Exprs.concat(filter.conditions(), conditions));
-      case LogicalNode.Barrier _ -> through(node, conditions, Failures::tellsNothing);
+      case LogicalNode.Barrier barrier -> throughBarrier(barrier, conditions);
       case LogicalNode.Extend extend -> throughExtend(extend, conditions);
       case LogicalNode.Union union -> throughUnion(union, conditions);
       case LogicalNode.Join join -> throughJoin(join, conditions);
@@ -61,6 +61,27 @@ final class PredicatePushdown {
     List<Expr> passing = Exprs.take(staying, passes);
     return LogicalNodes.filter(
         LogicalNodes.mapInputs(node, input -> push(input, passing)), staying);
+  }
+
+  /**
+   * The barrier first sinks below the operators that hide no rows, so that a condition is judged
+   * with the view's computed columns written out. If what is left can fail, no condition passes:
+   * one would choose the hidden rows that it fails on.
+   */
+  private static LogicalNode throughBarrier(LogicalNode.Barrier barrier, List<Expr> conditions) {
+    LogicalNode view = barrier.input();
+    boolean hidesNoRows =
+        switch (view) {
+          case LogicalNode.Extend _, LogicalNode.Aggregate _, LogicalNode.Window _ -> true;
+          case LogicalNode.Union _ -> true;
+          case LogicalNode.Sort sort -> !sort.dropsRows();
+          default -> false;
+        };
+    if (hidesNoRows) {
+      return push(LogicalNodes.mapInputs(view, LogicalNode.Barrier::new), conditions);
+    }
+    boolean mayFail = LogicalNodes.allExpressions(view).anyMatch(Failures::arePossible);
+    return through(barrier, conditions, c -> !mayFail && Failures.tellsNothing(c));
   }
 
   private static LogicalNode throughExtend(LogicalNode.Extend extend, List<Expr> conditions) {

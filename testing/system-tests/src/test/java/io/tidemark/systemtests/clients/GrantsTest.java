@@ -205,6 +205,113 @@ class GrantsTest {
   }
 
   @Test
+  void whetherAQueryFailsDoesNotDependOnHiddenRows() throws SQLException {
+    String mine = " FROM sales WHERE shop IN (SELECT shop FROM shops WHERE owner = current_user)";
+    administer(
+        "CREATE VIEW rates AS SELECT id, amount, 1000 / (999 - amount) AS rate" + mine,
+        "CREATE VIEW parsed AS SELECT id, amount" + mine + " AND note::int > 0",
+        "CREATE VIEW labels AS SELECT to_char(timestamp '2030-01-01', note) AS label FROM sales",
+        "GRANT SELECT ON rates, parsed, labels TO seller");
+    assertThat(
+            run(
+                seller,
+                "SELECT id FROM own WHERE"
+                    + " CASE WHEN amount = 999 THEN '{1e400}'::numeric[]::float8[] END IS NULL"))
+        .containsExactly("1");
+    assertThat(run(seller, "SELECT id FROM rates WHERE rate > 0")).containsExactly("1");
+    assertThat(stateOf(() -> run(seller, "SELECT id FROM parsed WHERE id = 2 AND amount > 998")))
+        .isEqualTo(stateOf(() -> run(seller, "SELECT id FROM parsed WHERE id = 3")));
+    administer("UPDATE sales SET note = 'SECRET' WHERE id = 2");
+    String message = failureOf(() -> run(seller, "TABLE labels")).getMessage();
+    administer("UPDATE sales SET note = 'secret' WHERE id = 2", "DROP VIEW rates, parsed, labels");
+    assertThat(message).doesNotContain("CRET");
+  }
+
+  @Test
+  void aPlainViewIsNotReadAtAnEpochBeforeTheUsersOwnGrant() throws SQLException {
+    administer(
+        "CREATE USER other", "CREATE VIEW early AS TABLE sales", "GRANT SELECT ON early TO other");
+    String pin = run(seller, "SELECT pin_epoch()").getFirst();
+    administer("GRANT SELECT ON early TO seller");
+    run(seller, "SET read_epoch = " + pin);
+    String state = stateOf(() -> run(seller, "TABLE early"));
+    administer("DROP VIEW early", "DROP USER other");
+    assertThat(state).isEqualTo(DENIED);
+  }
+
+  @Test
+  void aPinFollowsTheGrantsOfAViewThatIsReplacedAndRenamed() throws SQLException {
+    administer(
+        "CREATE MATERIALIZED VIEW first AS SELECT amount FROM mine",
+        "GRANT SELECT ON first TO seller");
+    run(seller, "SET read_epoch = " + run(seller, "SELECT pin_epoch()").getFirst());
+    administer(
+        "CREATE OR REPLACE MATERIALIZED VIEW first AS SELECT amount + 1 AS amount FROM mine",
+        "ALTER MATERIALIZED VIEW first RENAME TO second");
+    String granted = stateOf(() -> run(seller, "TABLE first"));
+    administer(
+        "REVOKE SELECT ON second FROM seller",
+        "CREATE VIEW first AS SELECT 1 AS amount",
+        "GRANT SELECT ON first TO seller");
+    String revoked = stateOf(() -> run(seller, "TABLE first"));
+    administer("DROP MATERIALIZED VIEW second");
+    String dropped = stateOf(() -> run(seller, "TABLE first"));
+    administer("DROP VIEW first");
+    assertThat(List.of(granted, revoked, dropped)).containsExactly("success", DENIED, DENIED);
+  }
+
+  @Test
+  void aPausedSubscriberGetsNoEpochInWhichItHadNoGrant() throws SQLException {
+    String narrow = "CREATE OR REPLACE VIEW few AS SELECT amount FROM sales WHERE shop = 1";
+    administer(narrow, "GRANT SELECT ON few TO seller");
+    try (Subscriber paused = new Subscriber(connectSeller(), "SUBSCRIBE few");
+        Subscriber witness = new Subscriber(cluster.connect(1), "SUBSCRIBE few")) {
+      paused.until("commit", 0);
+      administer(
+          "REVOKE SELECT ON few FROM seller",
+          "CREATE OR REPLACE VIEW few AS SELECT amount FROM sales");
+      long wide = Long.parseLong(run(administrator, "SELECT current_epoch()").getFirst());
+      assertThat(witness.until("commit", wide)).contains("999");
+      administer(narrow, "GRANT SELECT ON few TO seller");
+      assertThat(run(seller, "TABLE few")).containsExactly("10");
+      assertThat(stateOf(() -> paused.until("commit", wide))).isEqualTo(DENIED);
+    } finally {
+      administer("DROP VIEW few");
+    }
+  }
+
+  @Test
+  void aSubscriptionDoesNotListWhatTheCatalogHides() throws SQLException {
+    try (Subscriber subscriber =
+        new Subscriber(connectSeller(), "SUBSCRIBE (SELECT rolname FROM pg_roles)")) {
+      assertThat(stateOf(() -> subscriber.until("commit", 0))).isEqualTo(DENIED);
+    } catch (SQLException e) {
+      assertThat(e.getSQLState()).isEqualTo(DENIED);
+    }
+  }
+
+  @Test
+  void aGrantOnAllTablesLeavesOutThoseMadeBeforeItsCommit() throws SQLException {
+    try (Connection other = cluster.connect(0)) {
+      run(other, "BEGIN; GRANT SELECT ON ALL TABLES IN SCHEMA public TO seller");
+      administer("CREATE TABLE salaries (n INT)");
+      run(other, "COMMIT");
+    }
+    String state = stateOf(() -> run(seller, "TABLE salaries"));
+    administer("DROP TABLE salaries");
+    assertThat(state).isEqualTo(DENIED);
+    assertThat(run(seller, "TABLE shops")).hasSize(2);
+  }
+
+  @Test
+  void membershipInTheRoleThatReadsAllIsReported() throws SQLException {
+    String sql = "SELECT pg_has_role('seller', 'pg_read_all_data', 'member')";
+    assertThat(run(administrator, sql)).containsExactly("f");
+    administer("GRANT pg_read_all_data TO seller");
+    assertThat(run(administrator, sql)).containsExactly("t");
+  }
+
+  @Test
   void theGrantsThatStoodInForTheRoleEndWithIt() throws SQLException {
     administer("GRANT pg_read_all_data TO seller", "REVOKE SELECT ON own FROM seller");
     assertThat(run(seller, "TABLE shops")).hasSize(2);
