@@ -6,6 +6,7 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Selects the rows for which an expression is true. It follows the rules of {@link Evaluator}. */
 public final class Condition {
@@ -18,6 +19,11 @@ public final class Condition {
 
   public static Condition strict(Expr condition) {
     return new Condition(Evaluator.strict(List.of(condition)));
+  }
+
+  /** See {@link Evaluator#charging}. */
+  public static Condition charging(Expr condition, LongConsumer charge) {
+    return new Condition(Evaluator.charging(List.of(condition), charge));
   }
 
   /** Returns a condition that lists the rows that fail in {@link #failures}, and rejects them. */

@@ -6,6 +6,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Vector;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Computes a list of expressions for batches of rows. Equal subexpressions are computed once, and
@@ -22,6 +23,16 @@ public final class Evaluator {
   /** Returns an evaluator that throws {@link SqlException} if a row fails. */
   public static Evaluator strict(List<Expr> expressions) {
     return new Evaluator(expressions, false);
+  }
+
+  /**
+   * Returns a strict evaluator that reports each change in the bytes that its results take, counted
+   * from zero at each {@link #bind}. The receiver may refuse by throwing.
+   */
+  public static Evaluator charging(List<Expr> expressions, LongConsumer charge) {
+    Evaluator evaluator = strict(expressions);
+    evaluator.program.chargeTo(charge);
+    return evaluator;
   }
 
   /** Returns an evaluator that lists the rows that fail in {@link #failures} and goes on. */

@@ -170,7 +170,8 @@ public record Catalog(
             users,
             suspended,
             granted,
-            failedOperators, earlierVersions);
+            failedOperators,
+            earlierVersions);
     return relations.stream().anyMatch(Relation.View.class::isInstance)
         ? added
         : added.publishing(build);
@@ -190,7 +191,7 @@ public record Catalog(
         users,
         suspendedExcept(build.replaces()),
         grants().after(build.replaces(), successors(build)).byUser(),
-        failedOperators ,
+        failedOperators,
         earlierVersionsAfter(build.replaces(), successors(build)));
   }
 
@@ -204,7 +205,8 @@ public record Catalog(
         users,
         suspended,
         granted,
-        failedOperators, earlierVersions);
+        failedOperators,
+        earlierVersions);
   }
 
   /** Returns the catalog with only the first so many of the users' relations. */
@@ -215,7 +217,15 @@ public record Catalog(
   /** Returns the same definitions under another version. */
   public Catalog asVersion(long other) {
     return new Catalog(
-        other, nextId, userRelations, builds, users, suspended, granted, failedOperators, earlierVersions);
+        other,
+        nextId,
+        userRelations,
+        builds,
+        users,
+        suspended,
+        granted,
+        failedOperators,
+        earlierVersions);
   }
 
   /** Returns the catalog without some relations, and without all that they are built with. */
@@ -229,7 +239,7 @@ public record Catalog(
         users,
         suspendedExcept(gone),
         grants().after(gone, Map.of()).byUser(),
-        failedOperators ,
+        failedOperators,
         earlierVersionsAfter(gone, Map.of()));
   }
 
@@ -254,7 +264,8 @@ public record Catalog(
         users,
         suspended,
         granted,
-        failedOperators, earlierVersions);
+        failedOperators,
+        earlierVersions);
   }
 
   /** Returns the catalog in which a view, and every view over it, is no longer kept up to date. */
@@ -280,7 +291,8 @@ public record Catalog(
     failed.computeIfPresent(
         view,
         (_, earlier) -> Stream.concat(earlier.stream(), Stream.of(operator)).distinct().toList());
-    return new Catalog(version + 1, nextId, userRelations, builds, users, all, granted, failed, earlierVersions);
+    return new Catalog(
+        version + 1, nextId, userRelations, builds, users, all, granted, failed, earlierVersions);
   }
 
   /** Returns false for a view that is suspended with all its operators. */
@@ -340,7 +352,8 @@ public record Catalog(
         users,
         suspended,
         grants.byUser(),
-        failedOperators, earlierVersions);
+        failedOperators,
+        earlierVersions);
   }
 
   public Optional<User> user(String name) {
@@ -358,7 +371,8 @@ public record Catalog(
         Stream.concat(others, Stream.ofNullable(user)).toList(),
         suspended,
         granted,
-        failedOperators, earlierVersions);
+        failedOperators,
+        earlierVersions);
   }
 
   private RelationList indexed() {

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** A typed scalar expression over the columns of one input row. All casts are explicit. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Expr {
+  /** Substituting through a chain of projections can multiply at each, so it stops at this size. */
+  int MAX_SUBSTITUTED_NODES = 10_000;
+
   SqlType type();
 
   /** Returns the expressions that this one is directly made of. */
@@ -43,6 +46,19 @@ public sealed interface Expr {
     return this instanceof ColumnRef column
         ? columns.get(column.index())
         : mapChildren(child -> child.substitute(columns));
+  }
+
+  /** Returns whether it has more than so many nodes, and visits hardly more than that. */
+  default boolean exceeds(int nodes) {
+    return nodesLeft(this, nodes) < 0;
+  }
+
+  private static int nodesLeft(Expr expr, int nodes) {
+    int left = nodes - 1;
+    for (Expr child : expr.children()) {
+      left = left < 0 ? left : nodesLeft(child, left);
+    }
+    return left;
   }
 
   /** Returns the operands of nested calls of {@code and} or of {@code or}, from left to right. */

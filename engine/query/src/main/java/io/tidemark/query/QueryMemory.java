@@ -34,7 +34,7 @@ public final class QueryMemory {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           ("the statement needs more than %d MB to hold the rows that it sorts, joins, groups or"
-                  + " changes; narrow it, add a LIMIT, or use a materialized view")
+                  + " changes, and the values that it computes; narrow it, add a LIMIT, or use a materialized view")
               .formatted(queryLimitBytes >> 20));
     }
     resizeBuffers(fromBytes, toBytes);
@@ -48,6 +48,11 @@ public final class QueryMemory {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES, "other statements are using this node's query memory");
     }
+  }
+
+  /** Returns the same limit for one statement, for work that has no end at which to give back. */
+  public QueryMemory unshared() {
+    return new QueryMemory(queryLimitBytes, Long.MAX_VALUE);
   }
 
   public long usedBytes() {

@@ -328,7 +328,8 @@ class WritesTest {
             before.users(),
             before.suspended(),
             before.granted(),
-            before.failedOperators(), before.earlierVersions()));
+            before.failedOperators(),
+            before.earlierVersions()));
     byte[] late = client.request("INSERT INTO notes VALUES ('a')");
 
     assertThat(send(transaction.request(), build)).isEqualTo(WriteResult.done(1));

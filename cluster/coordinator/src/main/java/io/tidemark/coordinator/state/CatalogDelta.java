@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.state;
 
-import java.util.stream.Collectors;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * A catalog as its difference from an earlier one. A snapshot has a catalog for each readable
@@ -52,7 +52,8 @@ record CatalogDelta(
             users,
             later.suspended(),
             granted,
-            later.failedOperators(), versions),
+            later.failedOperators(),
+            versions),
         relationRuns,
         buildRuns,
         userRuns,
@@ -81,7 +82,7 @@ record CatalogDelta(
         own.suspended(),
         granted,
         own.failedOperators(),
- versions.equals(earlier.earlierVersions()) ? earlier.earlierVersions() : versions);
+        versions.equals(earlier.earlierVersions()) ? earlier.earlierVersions() : versions);
   }
 
   /** Returns where the items of a later list come from, and adds those that are new to a list. */

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import java.util.function.Consumer;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.plan.Catalog;
@@ -11,6 +10,7 @@ import io.tidemark.plan.User;
 import io.tidemark.router.Cluster;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Says which statements a session's user may run. */

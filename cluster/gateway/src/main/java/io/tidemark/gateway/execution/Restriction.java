@@ -1,6 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import java.util.Set;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogSchema;
@@ -21,6 +20,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +55,8 @@ public record Restriction(String user, Catalog newest, Plan plan) {
   /** Subscribers share their feeds, so these cannot leave out what one user may not see. */
   void requireNoCatalogTables() {
     PreparedQuery query = plan.query();
-    if (query != null && query.reads().stream().anyMatch(id -> CatalogSchema.find(id).isPresent())) {
+    if (query != null
+        && query.reads().stream().anyMatch(id -> CatalogSchema.find(id).isPresent())) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: only users who read all relations may subscribe to the catalog");

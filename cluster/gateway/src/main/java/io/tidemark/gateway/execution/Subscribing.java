@@ -72,7 +72,10 @@ public record Subscribing(
     Cluster cluster = session.services().cluster();
     Subscription subscription =
         new Subscription(
-            cluster, request, pinEvery(statement), stalenessCheck(settings.maxStaleness()),
+            cluster,
+            request,
+            pinEvery(statement),
+            stalenessCheck(settings.maxStaleness()),
             Privileges.epochCheck(cluster, session.principal(), planning.plan()));
     Subscriptions feeds = session.services().subscriptions();
     Plan plan = planning.plan();

@@ -91,7 +91,13 @@ record Followed(Planned planned, Vector[] parameters) {
           plan instanceof Rel.Filter || plan instanceof Rel.Project
               ? of(plan.inputs().getFirst(), catalog)
               : null;
-      return input == null ? null : input.then(plan);
+      Chain chain = input == null ? null : input.then(plan);
+      return chain == null || chain.isTooLarge() ? null : chain;
+    }
+
+    private boolean isTooLarge() {
+      return Stream.concat(conditions.stream(), values.stream())
+          .anyMatch(each -> each.exceeds(Expr.MAX_SUBSTITUTED_NODES));
     }
 
     private Chain then(Rel step) {

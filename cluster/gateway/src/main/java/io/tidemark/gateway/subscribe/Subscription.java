@@ -1,10 +1,9 @@
 package io.tidemark.gateway.subscribe;
 
-import io.tidemark.plan.Catalog;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.plan.Catalog;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.Step;
 import io.tidemark.router.Cluster;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One client's stream of changes. It belongs to the client's event loop. */

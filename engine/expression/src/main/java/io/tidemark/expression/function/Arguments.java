@@ -38,9 +38,14 @@ final class Arguments {
   static Kernel.Limited kernel(Formula formula) {
     return (vectors, rows, count, result, limits) -> {
       Arguments arguments = new Arguments(vectors, limits);
+      long objectBytes = 0;
       for (int i = 0; i < count; i++) {
         arguments.row = rows[i];
         arguments.store(formula.apply(arguments), result);
+        if (result instanceof ObjectVector) {
+          objectBytes += result.variableBytes(rows[i]);
+          limits.checkBatch(objectBytes);
+        }
       }
     };
   }

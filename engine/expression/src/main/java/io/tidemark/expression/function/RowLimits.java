@@ -16,6 +16,8 @@ public enum RowLimits {
   /** All other views wait for a view's rows, and an epoch can have a million of them. */
   VIEW(8 << 10, 1 << 16, Decimals.MAX_CHEAP_DIGITS);
 
+  private static final long MAX_BATCH_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 8, 24 << 20, 256 << 20);
   private static final int RESULT_BYTES_PER_INPUT_BYTE = 8;
   private static final int STEPS_PER_INPUT_BYTE = 64;
 
@@ -46,6 +48,18 @@ public enum RowLimits {
   /** Returns whether a row may make so many values of a fixed size out of nothing. */
   boolean allowsArray(long elements) {
     return elements * Long.BYTES <= freeBytes;
+  }
+
+  /**
+   * Fails if a query's arrays or documents take too much for one batch. Whether a row fails in a
+   * view must not depend on its batch.
+   */
+  void checkBatch(long bytes) {
+    if (this == QUERY && bytes > MAX_BATCH_BYTES) {
+      throw exceeded(
+          "the arrays or documents of one batch of rows take more than %d MB"
+              .formatted(MAX_BATCH_BYTES >> 20));
+    }
   }
 
   /** Returns how many comparisons of two bytes a search in arguments of so many bytes may take. */

@@ -12,6 +12,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Interval;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -19,10 +20,12 @@ import io.tidemark.types.Timestamps;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.Zone;
 import java.math.BigDecimal;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongUnaryOperator;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,23 +152,40 @@ final class Sequences {
     }
     String text = a.text(0);
     String missing = a.count() > 2 && !a.isNull(2) ? a.text(2) : null;
-    Iterable<String> parts;
+    Iterator<String> parts;
     if (text.isEmpty() || a.isNull(1)) {
-      parts = text.codePoints().mapToObj(Character::toString).toList();
+      parts = text.codePoints().mapToObj(Character::toString).iterator();
     } else {
       a.limits().checkSearches(text.length(), a.text(1).length());
-      parts =
-          a.text(1).isEmpty() ? List.of(text) : List.of(text.split(Pattern.quote(a.text(1)), -1));
+      parts = a.text(1).isEmpty() ? List.of(text).iterator() : between(text, a.text(1));
     }
     BytesVector array = new BytesVector();
-    for (String part : parts) {
+    while (parts.hasNext()) {
+      String part = parts.next();
       if (part.equals(missing)) {
         array.addNull();
       } else {
         array.add(part);
       }
       a.checkLength(array.size);
+      // The array doubles as it grows.
+      a.limits().checkBatch(2 * ObjectVector.bytesOf(array));
     }
     return array;
+  }
+
+  /** Makes the parts one by one, since all of them together take many times the text's size. */
+  private static Iterator<String> between(String text, String delimiter) {
+    IntUnaryOperator endOf =
+        start -> {
+          int found = text.indexOf(delimiter, start);
+          return found < 0 ? text.length() : found;
+        };
+    return IntStream.iterate(
+            0,
+            start -> start <= text.length(),
+            start -> endOf.applyAsInt(start) + delimiter.length())
+        .mapToObj(start -> text.substring(start, endOf.applyAsInt(start)))
+        .iterator();
   }
 }

@@ -14,7 +14,11 @@ final class Block {
 
   void run(Program program, int[] rows, int count) {
     for (int i = 0; i < steps.size(); i++) {
-      steps.get(i).run(program, rows, count);
+      ProgramStep step = steps.get(i);
+      step.run(program, rows, count);
+      if (program.meter != null) {
+        program.meter.count(step, rows, count);
+      }
     }
   }
 }

@@ -24,7 +24,7 @@ final class CatchStep extends ProgramStep {
   @Override
   void run(Program program, int[] rows, int count) {
     if (binding != program.binding) {
-      attempt.bind(program.parameters);
+      attempt.bindInner(program.parameters, program.meter);
       attempt.limits = program.limits;
       binding = program.binding;
     }

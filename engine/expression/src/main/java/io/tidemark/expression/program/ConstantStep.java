@@ -35,7 +35,7 @@ final class ConstantStep extends ProgramStep {
       result.reset(size);
       copies = 0;
       try {
-        value.bind(program.parameters);
+        value.bindInner(program.parameters, program.meter);
         repeat(value.run(ONE_ROW)[0], size);
         copies = size;
         binding = program.binding;

@@ -6,7 +6,9 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.Vector;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Compiled expressions, and what their steps share during a run. */
 public final class Program {
@@ -20,6 +22,9 @@ public final class Program {
   /** Those of the query or view that it is part of. */
   RowLimits limits;
 
+  /** That of the query that it is part of. A view has none. */
+  @Nullable BufferMeter meter;
+
   Batch input = new Batch(new Vector[0], 0);
   Vector[] parameters = new Vector[0];
 
@@ -28,6 +33,7 @@ public final class Program {
 
   public Program(List<Expr> expressions, boolean tolerant) {
     this(expressions, tolerant, true);
+    meter = tolerant ? null : new BufferMeter(_ -> {});
   }
 
   /** Without {@code hoistsConstants}, the program runs on one row only and is itself a constant. */
@@ -39,7 +45,21 @@ public final class Program {
     results = new Vector[outputs.length];
   }
 
+  /** Reports each change in the memory that it holds, which counts from zero with each binding. */
+  public void chargeTo(LongConsumer charge) {
+    meter = new BufferMeter(charge);
+  }
+
   public void bind(Vector[] values) {
+    if (meter != null) {
+      meter.restart();
+    }
+    bindInner(values, meter);
+  }
+
+  /** Binds a program that is a step of another, whose meter it shares. */
+  void bindInner(Vector[] values, @Nullable BufferMeter outerMeter) {
+    meter = outerMeter;
     parameters = values;
     binding++;
   }

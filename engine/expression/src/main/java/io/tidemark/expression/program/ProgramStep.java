@@ -7,6 +7,9 @@ import io.tidemark.types.Vector;
 abstract class ProgramStep {
   Vector result;
 
+  /** What the {@link BufferMeter} has last found the result to take. */
+  long countedBytes;
+
   ProgramStep(SqlType type) {
     result = Vector.of(type);
   }

@@ -17,7 +17,9 @@ public final class Formula {
   public Formula(OperatorContext execution, List<Expr> expressions) {
     this.execution = execution;
     this.evaluator =
-        Evaluator.strict(expressions.stream().map(OperatorContext::overInputs).toList());
+        Evaluator.charging(
+            expressions.stream().map(OperatorContext::overInputs).toList(),
+            execution::chargeExpressions);
   }
 
   /** Returns one column for each expression, valid until the next call. */

@@ -22,6 +22,9 @@ public final class Grouper implements RowSource {
   /** How much larger a set of values is in memory than encoded. */
   private static final int SET_EXPANSION = 8;
 
+  /** Each item that array_agg or its like collects is an object of its own. */
+  private static final int BYTES_PER_LIST_ITEM = 24;
+
   /** Which part of the work an operator does. */
   public enum Role {
     WHOLE,
@@ -35,11 +38,13 @@ public final class Grouper implements RowSource {
   private final RowSource input;
   private final Rel.Aggregate plan;
   private final Role role;
+  private final long lists;
   private final boolean hasSets;
   private final OperatorContext.Reservation memory;
   private final RowBuffer output;
   private Aggregation groups;
   private boolean hasGroups;
+  private long listItems;
   private long encodedBytes;
   private long unmeasuredBytes;
   private @Nullable Batch result;
@@ -50,7 +55,13 @@ public final class Grouper implements RowSource {
     this.input = input;
     this.plan = plan;
     this.role = role;
-    this.hasSets = plan.calls().stream().anyMatch(AggregateCall::distinct);
+    this.lists =
+        plan.calls().stream()
+            .filter(call -> call.function() == AggregateCall.Function.COLLECT)
+            .count();
+    this.hasSets =
+        plan.calls().stream().anyMatch(AggregateCall::distinct)
+            || (lists > 0 && role == Role.FINAL);
     this.memory = execution.newReservation();
     this.output = new RowBuffer(Shape.whole(role == Role.PARTIAL ? PARTIAL_TYPES : plan.types()));
     this.groups = new Aggregation(plan);
@@ -62,6 +73,7 @@ public final class Grouper implements RowSource {
       groups = new Aggregation(plan);
     }
     hasGroups = true;
+    listItems = 0;
     encodedBytes = 0;
     unmeasuredBytes = 0;
     result = null;
@@ -109,10 +121,11 @@ public final class Grouper implements RowSource {
   }
 
   /**
-   * Texts and DISTINCT sets have no fixed size, so they are measured whenever they may have
+   * Texts, lists and DISTINCT sets have no fixed size, so they are measured whenever they may have
    * doubled.
    */
   private void account(Batch rows) {
+    listItems += lists * rows.size();
     unmeasuredBytes += rows.size();
     for (Vector column : rows.columns()) {
       unmeasuredBytes += column instanceof BytesVector strings ? strings.used : column.size;
@@ -125,6 +138,7 @@ public final class Grouper implements RowSource {
     }
     memory.set(
         groups.groupCount() * BYTES_PER_GROUP_COLUMN * (2 + plan.calls().size())
+            + listItems * BYTES_PER_LIST_ITEM
             + encodedBytes * (hasSets ? SET_EXPANSION : 2));
   }
 

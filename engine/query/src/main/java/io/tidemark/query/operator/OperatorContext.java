@@ -41,6 +41,7 @@ public final class OperatorContext {
 
   private final QueryMemory memory;
   private final List<Reservation> reservations = new ArrayList<>();
+  private final Reservation expressions = newReservation();
   private final List<Runnable> endings = new ArrayList<>();
   private final Map<RelationId, CompletableFuture<Batch>> systemRows = new HashMap<>();
   private final LongVector time = new LongVector();
@@ -178,6 +179,11 @@ public final class OperatorContext {
 
   public QueryMemory memory() {
     return memory;
+  }
+
+  /** Changes the amount that the results of this run's expressions take. */
+  void chargeExpressions(long moreBytes) {
+    expressions.set(expressions.bytes + moreBytes);
   }
 
   public Reservation newReservation() {

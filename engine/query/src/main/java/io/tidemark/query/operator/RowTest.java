@@ -12,7 +12,8 @@ public final class RowTest {
 
   public RowTest(OperatorContext execution, Expr condition) {
     this.execution = execution;
-    this.condition = Condition.strict(OperatorContext.overInputs(condition));
+    this.condition =
+        Condition.charging(OperatorContext.overInputs(condition), execution::chargeExpressions);
   }
 
   /** Puts the rows that pass into {@link #rows}, and returns how many. */

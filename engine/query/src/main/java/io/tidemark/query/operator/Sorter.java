@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sorter implements RowSource {
   private static final int SLACK_ROWS = 64;
+  private static final long SLACK_BYTES = 1 << 20;
 
   private enum State {
     READING,
@@ -108,7 +109,7 @@ public final class Sorter implements RowSource {
     }
     held.gather(rows, chosen, count);
     memory.set(held.sizeBytes());
-    if (held.size() > 2L * keep + SLACK_ROWS) {
+    if (held.size() > 2L * keep + (held.sizeBytes() > SLACK_BYTES ? 0 : SLACK_ROWS)) {
       beginSort(State.TRIMMING);
     }
   }

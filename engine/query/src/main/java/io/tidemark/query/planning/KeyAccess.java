@@ -129,8 +129,11 @@ record KeyAccess(
       }
     }
     List<Expr> outputs =
-        IntStream.range(0, chain.top().types().size()).mapToObj(chain::origin).toList();
-    return isWhole(chain.layout(), parts)
+        IntStream.range(0, chain.top().types().size())
+            .mapToObj(chain::origin)
+            .flatMap(Optional::stream)
+            .toList();
+    return outputs.size() == chain.top().types().size() && isWhole(chain.layout(), parts)
         ? JointLookup.of(chain.layout(), parts, outputs)
         : Optional.empty();
   }
@@ -170,7 +173,8 @@ record KeyAccess(
   private static Optional<KeyPart> fromJoin(
       int column, ScanChain chain, List<Integer> joined, List<Integer> outer) {
     return IntStream.range(0, joined.size())
-        .filter(i -> storedColumn(chain.origin(joined.get(i))).equals(Optional.of(column)))
+        .filter(i ->
+            chain.origin(joined.get(i)).flatMap(KeySpans::storedColumn).equals(Optional.of(column)))
         .<KeyPart>mapToObj(i -> new KeyPart.Outer(outer.get(i)))
         .findFirst();
   }

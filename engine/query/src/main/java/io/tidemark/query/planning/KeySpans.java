@@ -150,7 +150,8 @@ final class KeySpans {
     List<Integer> constant = chain.layout().keyColumns().subList(0, fixed);
     int position = fixed;
     for (SortKey wanted : sort.order()) {
-      if (!(chain.origin(wanted.column()) instanceof Expr.ColumnRef(int column, SqlType _))) {
+      if (!(chain.origin(wanted.column()).orElse(null)
+          instanceof Expr.ColumnRef(int column, SqlType _))) {
         return false;
       }
       if (!constant.contains(column)

@@ -69,15 +69,18 @@ record ScanChain(Rel top, Rel.Scan scan, StoredLayout layout, List<StoredLayout>
     return replaceBottom(top, Expressions.filtered(scan, conditions));
   }
 
-  /** Returns an output column as an expression of the stored columns. */
-  Expr origin(int column) {
+  /** Returns an output column as an expression of the stored columns, unless that is too large. */
+  Optional<Expr> origin(int column) {
     Expr expr = new Expr.ColumnRef(column, top.types().get(column));
     for (Rel rel = top; rel instanceof Rel.Unary unary; rel = unary.input()) {
       if (unary instanceof Rel.Project project) {
         expr = expr.substitute(project.expressions());
+        if (expr.exceeds(Expr.MAX_SUBSTITUTED_NODES)) {
+          return Optional.empty();
+        }
       }
     }
-    return expr;
+    return Optional.of(expr);
   }
 
   private static Rel replaceBottom(Rel rel, Rel bottom) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The stored rows that a read by key gathers for its next batch. */
 final class FetchedRows {
   private static final int BYTES_PER_WORK_UNIT = 32;
+  private static final int FULL_BYTES = 1 << 20;
 
   final BytesVector keys = new BytesVector();
   final BytesVector values = new BytesVector();
@@ -41,7 +42,7 @@ final class FetchedRows {
   }
 
   boolean isFull() {
-    return keys.size >= batchRows;
+    return keys.size >= batchRows || keys.used + values.used >= FULL_BYTES;
   }
 
   boolean isEmpty() {

@@ -10,7 +10,10 @@ import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,9 @@ public record KeyRead(
     int maxRows,
     byte @Nullable [] after) {
   static final int MAX_ROWS = 512;
+
+  /** About how much one run may add to the keys that were found, and to the values. */
+  private static final int MAX_BYTES = 512 << 10;
 
   /**
    * Runs a read of a replica in this process, and returns whether that could answer. If not,
@@ -82,21 +88,60 @@ public record KeyRead(
     return encode(0, maxRows, after);
   }
 
-  /** Appends a bounded number of rows, and returns the request for the rest, if there is more. */
+  /**
+   * Appends a bounded number of rows, and returns the request for the rest, if there is more. It
+   * takes fewer if they are long.
+   */
   byte @Nullable [] run(ShardReader shard, BytesVector foundKeys, BytesVector foundValues) {
-    if (whole) {
-      shard.get(table, keys, foundValues);
-      for (int i = 0; i < keys.size; i++) {
-        foundKeys.addFrom(keys, i);
+    int before = foundKeys.size;
+    int keyBytes = foundKeys.used;
+    int valueBytes = foundValues.used;
+    for (int rows = whole ? keys.size : Math.min(maxRows, MAX_ROWS);
+        ;
+        rows = Math.max(1, rows / 4)) {
+      foundKeys.maxBytes = rows == 1 ? Integer.MAX_VALUE : keyBytes + MAX_BYTES;
+      foundValues.maxBytes = rows == 1 ? Integer.MAX_VALUE : valueBytes + MAX_BYTES;
+      try {
+        return whole
+            ? get(shard, rows, foundKeys, foundValues)
+            : scan(shard, rows, foundKeys, foundValues);
+      } catch (SqlException e) {
+        if (rows == 1 || e.state() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
+          throw e;
+        }
+        truncate(foundKeys, before);
+        truncate(foundValues, before);
+        foundKeys.used = keyBytes;
+        foundValues.used = valueBytes;
+      } finally {
+        foundKeys.maxBytes = Integer.MAX_VALUE;
+        foundValues.maxBytes = Integer.MAX_VALUE;
       }
-      return null;
     }
-    int room = Math.min(maxRows, MAX_ROWS);
+  }
+
+  private byte @Nullable [] get(
+      ShardReader shard, int count, BytesVector foundKeys, BytesVector foundValues) {
+    BytesVector some = keys;
+    if (count < keys.size) {
+      some = new BytesVector();
+      some.gather(keys, IntStream.range(0, count).toArray(), count);
+    }
+    shard.get(table, some, foundValues);
+    for (int i = 0; i < count; i++) {
+      foundKeys.addFrom(keys, i);
+    }
+    return count < keys.size ? encode(count, 0, null) : null;
+  }
+
+  private byte @Nullable [] scan(
+      ShardReader shard, int rows, BytesVector foundKeys, BytesVector foundValues) {
+    int room = rows;
     for (int i = 0; i < keys.size; i++) {
       KeyRange range = under(keys.bytes(i), within);
       room -= shard.scan(table, range, i == 0 ? after : null, room, foundKeys, foundValues);
       if (room == 0) {
-        return encode(i, Math.min(2 * maxRows, MAX_ROWS), foundKeys.bytes(foundKeys.size - 1));
+        return encode(i, Math.min(2 * rows, MAX_ROWS), foundKeys.bytes(foundKeys.size - 1));
       }
     }
     return null;

@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 public final class Lookup implements RowSource {
   private static final int MAX_IN_FLIGHT = 128;
 
+  /** Nothing is known of the size of the answers until one has come. */
+  private static final int FIRST_IN_FLIGHT = 32;
+
+  private static final int BYTES_IN_FLIGHT = 4 << 20;
+
   private final OperatorContext execution;
   private final TableId table;
   private final boolean whole;
@@ -32,7 +37,10 @@ public final class Lookup implements RowSource {
   private final BytesVector group = new BytesVector();
   private final Deque<Unfinished> unfinished = new ArrayDeque<>();
   private final Deque<PendingRead> inFlight = new ArrayDeque<>();
+  private final OperatorContext.Reservation memory;
   private KeyRange within = KeyRange.ALL;
+  private int window;
+  private int largestAnswerBytes;
 
   private record Unfinished(int shard, byte[] request) {}
 
@@ -48,6 +56,7 @@ public final class Lookup implements RowSource {
       List<Expr> conditions,
       Shape shape) {
     this.execution = execution;
+    this.memory = execution.newReservation();
     this.table = layout.table();
     this.whole = layout.hasWholeKey() && parts.size() == layout.keyColumns().size();
     this.wanted = new KeyList(execution, layout, parts);
@@ -59,6 +68,8 @@ public final class Lookup implements RowSource {
   public void open() {
     unfinished.clear();
     inFlight.clear();
+    window = FIRST_IN_FLIGHT;
+    largestAnswerBytes = 1;
     wanted.evaluate();
     within = span.range();
     rows.open(span.rows());
@@ -90,11 +101,8 @@ public final class Lookup implements RowSource {
       if (!unfinished.isEmpty() && execution.context().fixedOrder()) {
         goOn(true);
       } else if (!inFlight.isEmpty() && inFlight.getFirst().answer().isDone()) {
-        PendingRead read = inFlight.removeFirst();
-        remember(
-            read.shard(),
-            KeyRead.readAnswer(Futures.resultOf(read.answer()), rows.keys, rows.values));
-      } else if (inFlight.size() >= MAX_IN_FLIGHT) {
+        take(inFlight.removeFirst());
+      } else if (inFlight.size() >= window) {
         return;
       } else if (!unfinished.isEmpty()) {
         goOn(false);
@@ -107,6 +115,14 @@ public final class Lookup implements RowSource {
         return;
       }
     }
+  }
+
+  private void take(PendingRead read) {
+    byte[] answer = Futures.resultOf(read.answer());
+    largestAnswerBytes = Math.max(largestAnswerBytes, answer.length);
+    window = Math.clamp(BYTES_IN_FLIGHT / largestAnswerBytes, 1, MAX_IN_FLIGHT);
+    memory.set((long) Math.min(window, inFlight.size() + 1) * answer.length);
+    remember(read.shard(), KeyRead.readAnswer(answer, rows.keys, rows.values));
   }
 
   private void goOn(boolean first) {

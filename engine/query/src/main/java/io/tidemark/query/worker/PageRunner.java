@@ -21,9 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class PageRunner {
   private static final long MAX_OUTPUT_BYTES = 256 << 10;
 
-  /** A page bounds the memory of its operators, so they need no other limit. */
-  private final OperatorContext execution =
-      new OperatorContext(new QueryMemory(Long.MAX_VALUE, Long.MAX_VALUE));
+  private final OperatorContext execution = new OperatorContext(QueryMemory.OF_PROCESS);
+  private final OperatorContext.Reservation outputMemory = execution.newReservation();
 
   private final Fragment fragment;
   private final RowCodec codec;
@@ -48,22 +47,31 @@ final class PageRunner {
       Spares<PageRunner> spares) {
     execution.begin(
         Bindings.decode(fragment.parameters(), request.bindings()).contextOn(new OneShard(shard)));
-    reader.seek(request, shard, others);
+    byte[] answer;
+    try {
+      reader.seek(request, shard, others);
+      answer = readPage();
+    } finally {
+      execution.end();
+    }
+    spares.giveBack(this);
+    return answer;
+  }
+
+  private byte[] readPage() {
     root.open();
     output.clear();
     for (Step step = OperatorContext.YIELD; !(step instanceof Step.Done); step = root.next()) {
       execution.beginTurn();
       if (step instanceof Step.Rows(Batch rows)) {
         output.addAll(rows);
+        outputMemory.set(output.sizeBytes());
         if (output.sizeBytes() > MAX_OUTPUT_BYTES) {
           reader.stop();
         }
       }
     }
-    byte[] answer =
-        PageRequest.answer(reader.finished(), reader.lastKey(), codec.encodeBatch(output.batch()));
-    execution.end();
-    spares.giveBack(this);
-    return answer;
+    return PageRequest.answer(
+        reader.finished(), reader.lastKey(), codec.encodeBatch(output.batch()));
   }
 }

@@ -52,7 +52,7 @@ final class RowEdit {
 
   RowEdit(Statement.Write write, Relation.Table table, QueryContext context, Pace pace) {
     List<Expr> expressions = expressionsOf(write);
-    OperatorContext execution = new OperatorContext(QueryMemory.OF_PROCESS);
+    OperatorContext execution = new OperatorContext(QueryMemory.OF_PROCESS.unshared());
     execution.begin(context);
     this.table = table;
     this.context = context;

@@ -32,8 +32,17 @@ public final class Failures {
   /** A cast to a later kind of the same list takes every value. */
   private static final List<List<SqlType.Kind>> WIDENINGS =
       List.of(
-          List.of(SqlType.Kind.SMALLINT, SqlType.Kind.INTEGER, SqlType.Kind.BIGINT, SqlType.Kind.NUMERIC),
-          List.of(SqlType.Kind.SMALLINT, SqlType.Kind.INTEGER, SqlType.Kind.BIGINT, SqlType.Kind.REAL, SqlType.Kind.DOUBLE),
+          List.of(
+              SqlType.Kind.SMALLINT,
+              SqlType.Kind.INTEGER,
+              SqlType.Kind.BIGINT,
+              SqlType.Kind.NUMERIC),
+          List.of(
+              SqlType.Kind.SMALLINT,
+              SqlType.Kind.INTEGER,
+              SqlType.Kind.BIGINT,
+              SqlType.Kind.REAL,
+              SqlType.Kind.DOUBLE),
           List.of(SqlType.Kind.VARCHAR, SqlType.Kind.TEXT));
 
   private Failures() {}

@@ -1,6 +1,5 @@
 package io.tidemark.systemtests.operations;
 
-import org.openqa.selenium.Keys;
 import static io.tidemark.systemtests.operations.Sql.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 
 /** The HTTP port of a cluster with credentials, as a browser and as monitoring see it. */
 @Timeout(90)
