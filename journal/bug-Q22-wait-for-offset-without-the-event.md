@@ -9,12 +9,13 @@ pin that lacked the event, and for a low offset of a topic that had been created
 belonged to.
 
 **Fix.** A wait beside a use of the epoch gets `0A000`. Under `read_epoch` the pin must have the event, or else it gets `55000`.
-In `OffsetWait`, offsets that were already past the event count only once the source moves, is level with its topic or is paused.
-After 20 s without that, the wait gets `57P03`.
+In `OffsetWait`, the offsets of a
+stopped source give `55000`. If a source is past the event and gives no sign of following its topic, the leader gets 3 s to stop it.
 
 **Test.** `SessionCallsTest`, `OffsetWaitTest`.
 
-**Tried in vain.** A Kafka offset does not name its topic's id. So a topic that is made again within a second of the call, or
+**Tried in vain.** Failing whenever there is no such sign broke waits while the brokers are down, which must go on working. Judging
+the sign by the gateway's clock failed under skew. A Kafka offset does not name its topic's id. So a topic that is made again within a second of the call, or
 while its source is paused, still cannot be told from the old one.
 
-**Cost.** While its brokers are unreachable, a wait for an event that was read earlier now waits for them.
+**Cost.** While its brokers are unreachable, a wait for an event that was read earlier takes 3 s.

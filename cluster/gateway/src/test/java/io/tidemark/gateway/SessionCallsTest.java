@@ -35,6 +35,10 @@ class SessionCallsTest extends GatewayFixture {
   void callsWhoseValuesAreSelectedAreMade() throws IOException {
     assertThat(client.value("SELECT lower(set_config('application_name', 'A', false))"))
         .isEqualTo("a");
+    assertThat(
+            client.value(
+                "WITH w AS (SELECT set_config('application_name', 'b', false) c) SELECT c FROM w"))
+        .isEqualTo("b");
     assertThat(client.value("SELECT pin_epoch() - pin_epoch()")).isEqualTo("0");
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.SourceProgress;
+import io.tidemark.runtime.Clock;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
@@ -14,20 +15,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Waits until all later queries see an event. A source's offsets may be past the event's because
- * they belong to an earlier topic of that name, so they count only with a sign that the source
- * still follows its topic. It belongs to the client's loop.
+ * they belong to an earlier topic of that name, so without a sign that the source still follows its
+ * topic, the leader gets time to notice that and stop it. It belongs to the client's loop.
  */
 final class OffsetWait {
   private static final Duration LEVEL = Duration.ofSeconds(1);
 
+  /** With its brokers down a source shows neither, and what it has read counts. */
+  private static final Duration TIME_TO_NOTICE = Duration.ofSeconds(3);
+
   private final Visibility visibility;
+  private final Clock clock;
+  private final long startedNanos;
   private final String source;
   private final int partition;
   private final long offset;
   private @Nullable EpochSnapshot first;
 
-  OffsetWait(Visibility visibility, String source, int partition, long offset) {
+  OffsetWait(Visibility visibility, Clock clock, String source, int partition, long offset) {
     this.visibility = visibility;
+    this.clock = clock;
+    this.startedNanos = clock.nanos();
     this.source = source;
     this.partition = partition;
     this.offset = offset;
@@ -44,24 +52,22 @@ final class OffsetWait {
       return false;
     }
     Relation.Source read = epoch.source(source);
+    String stopped = epoch.committed().stoppedSources().get(read.id());
+    if (stopped != null) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "source \"%s\" has stopped, and may have read another event at that offset: %s"
+              .formatted(source, stopped));
+    }
     SourceProgress before = first.sources().get(read.id());
     SourceProgress now = requireNonNull(epoch.sources().get(read.id()));
     // By the leader's clock alone, since this node's may be wrong.
     long behindMillis = epoch.committed().wallMillis() - now.completeMillis();
-    if (before == null
+    return before == null
         || !Arrays.equals(before.offsets(), now.offsets())
         || now.completeMillis() > before.completeMillis()
         || read.paused()
-        || behindMillis <= LEVEL.toMillis()) {
-      return true;
-    }
-    if (epoch.heardNanos() - first.heardNanos() > Visibility.PATIENCE_NANOS) {
-      throw new SqlException(
-          SqlState.CANNOT_CONNECT_NOW,
-          ("source \"%s\" has read past offset %d, but does not follow its topic now, so that may"
-                  + " have been another event; see tidemark.sources")
-              .formatted(source, offset));
-    }
-    return false;
+        || behindMillis <= LEVEL.toMillis()
+        || clock.nanos() - startedNanos > TIME_TO_NOTICE.toNanos();
   }
 }

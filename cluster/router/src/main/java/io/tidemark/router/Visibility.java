@@ -28,7 +28,7 @@ final class Visibility {
       Outcome.@Nullable Failed onTimeout,
       CompletableFuture<Void> result) {}
 
-  static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
 
   Visibility(Clock clock, Loop loop, EpochFeed feed, EpochConfirmer confirmer) {
     this.clock = clock;

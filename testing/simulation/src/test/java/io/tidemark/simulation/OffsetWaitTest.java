@@ -13,7 +13,7 @@ class OffsetWaitTest {
   private final Bank bank = new Bank();
 
   @Test
-  void anOffsetCountsOnlyWhileItsSourceIsKnownToFollowItsTopic() {
+  void anOffsetCountsUnlessItsTopicHasBeenCreatedAgain() {
     SimulatedCluster cluster = new SimulatedCluster(simulation, 3, bank.logs);
     simulation.runFor(Duration.ofSeconds(2));
     Session session = cluster.sessionOn(simulation.nodes().getFirst());
@@ -27,7 +27,7 @@ class OffsetWaitTest {
 
     log.setReachable(false);
     simulation.runFor(Duration.ofSeconds(3));
-    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompletedExceptionally();
+    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompleted();
 
     log.setReachable(true);
     simulation.nodes().getFirst().jumpWallClock(Duration.ofHours(1));
@@ -36,6 +36,13 @@ class OffsetWaitTest {
     CompletableFuture<Void> wait = session.cluster().waitForOffset(source, 0, 0);
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(wait).isCompleted();
+
+    log.setReachable(false);
+    simulation.runFor(Duration.ofSeconds(2));
+    log.setIdentity("another");
+    log.setReachable(true);
+    assertThat(settled(session.latest().thenAccept(_ -> {}))).isCompleted();
+    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompletedExceptionally();
   }
 
   private CompletableFuture<Void> settled(CompletableFuture<Void> future) {

@@ -2,6 +2,7 @@ package io.tidemark.coordinator.epochs;
 
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader.Backlog;
+import io.tidemark.coordinator.placement.PlacementLimits;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -18,7 +19,6 @@ final class LogEnds {
   private static final int MOST_SAMPLES = 512;
   private static final int LEAST_SAMPLES = 8;
   private static final int MOST_OFFSETS = 16_384;
-  private static final long LONGEST_EPOCH_MILLIS = 5000;
 
   private final Deque<Sample> readable = new ArrayDeque<>();
   private final Deque<Sample> written = new ArrayDeque<>();
@@ -42,7 +42,7 @@ final class LogEnds {
       if (millis <= 0) {
         return this;
       }
-      long by = millis + LONGEST_EPOCH_MILLIS;
+      long by = millis + PlacementLimits.LONGEST_REST_NANOS / 1_000_000;
       return new Reached(earlier(completeMillis, by), earlier(currentMillis, by));
     }
 

@@ -15,8 +15,9 @@ import io.tidemark.types.Column;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TypeNames;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Applies the rules of {@link Functions}, in the statement's time zone, and infers the types of
@@ -25,7 +26,10 @@ import java.util.List;
 public final class Typing {
   private final Parameters parameters;
   private final Inputs inputs;
-  private final List<String> effects = new ArrayList<>();
+
+  /** A set, because the text of a WITH query is bound more than once. */
+  private final Set<Expr.Call> effects = new LinkedHashSet<>();
+
   private long addedCharacters;
 
   Typing(Parameters parameters, Inputs inputs) {
@@ -55,9 +59,7 @@ public final class Typing {
     List<SqlType> types = Exprs.types(arguments);
     Signature signature =
         SessionFunctions.resolve(name, types).orElseGet(() -> Functions.resolve(name, types));
-    if (SessionFunctions.hasEffect(name)) {
-      effects.add(name);
-    }
+
     // Not only implicit casts: || takes any value as text.
     List<Expr> converted =
         Streams.zip(
@@ -65,13 +67,16 @@ public final class Typing {
                 signature.parameters().stream(),
                 (value, type) -> convert(value, type, CastContext.ASSIGNMENT))
             .toList();
-    return Revisions.latest(
-        Zoning.call(new Expr.Call(name, converted, signature.result()), inputs.zone()));
+    Expr.Call call = new Expr.Call(name, converted, signature.result());
+    if (SessionFunctions.hasEffect(name)) {
+      effects.add(call);
+    }
+    return Revisions.latest(Zoning.call(call, inputs.zone()));
   }
 
   /** Returns the function of each call so far that {@linkplain SessionFunctions#hasEffect acts}. */
   public List<String> effects() {
-    return List.copyOf(effects);
+    return effects.stream().map(Expr.Call::function).toList();
   }
 
   /** Gives a value of an open type the type text. */
