@@ -116,7 +116,8 @@ final class LoneWrite implements Execution {
   private Execution start(Vector[] values) {
     Statement.Write write = (Statement.Write) planning.plan().statement();
     Catalog catalog = planning.snapshot().catalog();
-    QueryContext context = Reads.context(planning.snapshot(), values);
+    QueryContext context =
+        Reads.context(planning.snapshot(), SessionCalls.withReadings(session, planning, values));
     Executor background = session.services().background();
     LongConsumer memory = session.transaction().memory();
     Upload upload = session.transaction().newLoneUpload();

@@ -2,6 +2,7 @@ package io.tidemark.gateway.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
@@ -59,6 +60,33 @@ final class SessionCalls {
     return new SessionCalls(session, planning, parameters).goOn(calls.iterator());
   }
 
+  /** Returns a write's parameters, followed by what it reads of its session. */
+  static Vector[] withReadings(Session session, Planning planning, Vector[] parameters) {
+    Plan plan = planning.plan();
+    if (plan.calls().isEmpty()) {
+      return parameters;
+    }
+    SessionCalls calls =
+        new SessionCalls(
+            session, planning, Arrays.copyOf(parameters, plan.parameterTypes().size()));
+    for (SessionCall call : plan.calls()) {
+      Vector[] arguments = calls.evaluate(call.arguments());
+      calls.parameters.add(
+          vectorOf(call.resultType(), arguments[0].isNull(0) ? null : calls.read(call, arguments)));
+    }
+    return calls.parameters.toArray(Vector[]::new);
+  }
+
+  private Object read(SessionCall call, Vector[] arguments) {
+    return switch (call.kind()) {
+      case CURRENT_SETTING -> setting(Setting.named(text(arguments[0])));
+      case CURRENT_USER -> session.user();
+      case PG_BACKEND_PID -> session.activity().pid();
+      case VERSION -> "PostgreSQL " + setting(Setting.SERVER_VERSION);
+      default -> throw new InvariantViolation(call.kind() + " does more than read the session");
+    };
+  }
+
   private Execution goOn(Iterator<SessionCall> calls) {
     if (!calls.hasNext()) {
       PreparedQuery query = requireNonNull(planning.plan().query());
@@ -77,7 +105,11 @@ final class SessionCalls {
           parameters.add(vectorOf(call.resultType(), result));
           return goOn(calls);
         };
-    Vector[] arguments = evaluate(call.arguments());
+    Vector[] row = evaluate(call.arguments());
+    if (number(row[row.length - 1]) == 0) {
+      return withResult.apply(null);
+    }
+    Vector[] arguments = Arrays.copyOf(row, row.length - 1);
     if (call.kind() != SessionCall.Kind.SET_CONFIG
         && Arrays.stream(arguments).anyMatch(argument -> argument.isNull(0))) {
       return switch (call.kind()) {
@@ -101,15 +133,16 @@ final class SessionCalls {
           Pending.afterCancellable(waitForOffset(arguments), _ -> withResult.apply(true));
       case BACKUP_ORIGIN -> withResult.apply(planning.snapshot().origin());
       case BACKUP_PAGE -> Pending.afterCancellable(backupPage(arguments), withResult::apply);
-      case CURRENT_SETTING -> withResult.apply(setting(Setting.named(text(arguments[0]))));
+      case CURRENT_SETTING, CURRENT_USER, PG_BACKEND_PID, VERSION ->
+          withResult.apply(read(call, arguments));
       case ADD_NODES, DRAIN_NODES, REMOVE_NODES, REPLACE_NODE, SET_COORDINATORS ->
           afterChange(administer(call.kind(), arguments), withResult);
-      case PG_BACKEND_PID -> withResult.apply(session.activity().pid());
+
       case PG_CANCEL_BACKEND, PG_TERMINATE_BACKEND ->
           Pending.after(
               cluster.signal(new SessionOrder(verbOf(call), List.of((int) number(arguments[0])))),
               found -> withResult.apply(!found.isEmpty()));
-      case CURRENT_USER -> withResult.apply(session.user());
+
       case SET_CONFIG -> {
         if (arguments[0].isNull(0)) {
           throw nullArgument(call);
@@ -120,7 +153,6 @@ final class SessionCalls {
         Executions.set(session, new Statement.SetVariable(name, value, local));
         yield withResult.apply(setting(Setting.named(name)));
       }
-      case VERSION -> withResult.apply("PostgreSQL " + setting(Setting.SERVER_VERSION));
     };
   }
 

@@ -35,7 +35,8 @@ final class Writes {
     }
     Snapshot snapshot = planning.snapshot();
     Catalog catalog = transaction.catalogForWrites(snapshot);
-    QueryContext context = Reads.context(snapshot, parameters);
+    QueryContext context =
+        Reads.context(snapshot, SessionCalls.withReadings(session, planning, parameters));
     Executor background = session.services().background();
     transaction.keep(snapshot);
     Transaction writes = transaction.writes();

@@ -121,8 +121,12 @@ public record Plan(
               null,
               List.of(),
               false);
-      case Statement.Write _, Statement.CopyIn _ ->
-          new Plan(statement, types, null, null, List.of(), true);
+      case Statement.Write write -> {
+        SessionCall.Extractor calls = new SessionCall.Extractor(catalog, types.size());
+        Statement rest = calls.extractFrom(write);
+        yield new Plan(rest, types, null, null, calls.found(), true);
+      }
+      case Statement.CopyIn _ -> new Plan(statement, types, null, null, List.of(), true);
       default -> new Plan(statement, types, null, null, List.of(), false);
     };
   }

@@ -1,15 +1,19 @@
 package io.tidemark.gateway.planning;
 
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.planning.PreparedQuery;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.SessionFunctions;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -18,7 +22,7 @@ import java.util.stream.Stream;
  * A call of a function that asks the session or waits for the cluster, which no expression can. The
  * session makes the call, and gives the query its result as a further parameter.
  *
- * @param arguments yields one row
+ * @param arguments yields one row, which ends with whether the statement reaches the call
  * @param column is set for a call that is made for each row of the result instead. That column has
  *     the argument, which the session replaces by the call's result.
  */
@@ -51,6 +55,11 @@ public record SessionCall(
    * prepared.
    */
   static final class Extractor {
+
+    /** What an operand must be for those after it to be computed. */
+    private static final Map<String, String> GOES_ON_IF =
+        Map.of("and", "is not false", "or", "is not true", "coalesce", "is null");
+
     private final Catalog catalog;
     private final int firstParameter;
     private final List<SessionCall> found = new ArrayList<>();
@@ -79,6 +88,23 @@ public record SessionCall(
           replaceSignals(Rels.map(rest, id -> id, this::replaceReading)), query.columns());
     }
 
+    /** Takes out of a write the calls that only read the session. */
+    Statement.Write extractFrom(Statement.Write write) {
+      Statement.Write rest =
+          switch (write) {
+            case Statement.Insert(var table, Rel rows, var onConflict) ->
+                new Statement.Insert(
+                    table, Rels.map(rows, id -> id, this::replaceReading), onConflict);
+            case Statement.Update(var table, Expr condition, var newRow) ->
+                new Statement.Update(
+                    table, replaceReading(condition), Expr.map(newRow, this::replaceReading));
+            case Statement.Delete(var table, Expr condition) ->
+                new Statement.Delete(table, replaceReading(condition));
+            case Statement.Truncate _ -> write;
+          };
+      return found.isEmpty() ? write : rest;
+    }
+
     /**
      * Takes signals out of the select list, as in {@code SELECT pg_terminate_backend(pid) FROM …}.
      */
@@ -104,7 +130,7 @@ public record SessionCall(
               && Set.of("current_setting", "current_user", "version", "pg_backend_pid")
                   .contains(function)
               && arguments.stream().allMatch(Extractor::isConstant)
-          ? replaceCall(function, arguments, type)
+          ? replaceCall(function, arguments, type, Exprs.TRUE)
           : expression.mapChildren(this::replaceReading);
     }
 
@@ -114,22 +140,49 @@ public record SessionCall(
     }
 
     private List<Expr> replaceAll(List<Expr> expressions) {
-      return expressions.stream().map(this::replace).toList();
+      return Expr.map(expressions, expression -> replace(expression, Exprs.TRUE));
     }
 
-    private Expr replace(Expr expression) {
+    private Expr replace(Expr expression, Expr reached) {
       return switch (expression) {
-        case Expr.Cast(var operand, var type) -> new Expr.Cast(replace(operand), type);
-        case Expr.Call(var function, var arguments, var type) ->
-            replaceCall(function, replaceAll(arguments), type);
-        default -> expression;
+        case Expr.Cast(var operand, var type) -> new Expr.Cast(replace(operand, reached), type);
+        case Expr.Call call ->
+            replaceCall(call.function(), replaceOperands(call, reached), call.type(), reached);
+        default -> replaceReading(expression);
       };
     }
 
-    private Expr replaceCall(String function, List<Expr> arguments, SqlType type) {
+    private List<Expr> replaceOperands(Expr.Call call, Expr reached) {
+      String test = GOES_ON_IF.get(call.function());
+      List<Expr> operands = new ArrayList<>();
+      List<Expr> conditions = new ArrayList<>(List.of(reached));
+      for (Expr operand : call.arguments()) {
+        operands.add(
+            replace(
+                operand,
+                conditions.size() == 1 || !asksSession(operand)
+                    ? reached
+                    : Functions.call("and", conditions)));
+        if (test != null) {
+          conditions.add(Functions.call(test, List.of(operands.getLast())));
+        }
+      }
+      return List.copyOf(operands);
+    }
+
+    private static boolean asksSession(Expr expression) {
+      return (expression instanceof Expr.Call call
+              && !SessionFunctions.isImmutable(call.function()))
+          || expression.children().stream().anyMatch(Extractor::asksSession);
+    }
+
+    private Expr replaceCall(String function, List<Expr> arguments, SqlType type, Expr reached) {
       for (Kind kind : Kind.values()) {
         if (kind.name().equalsIgnoreCase(function)) {
-          found.add(new SessionCall(kind, rowOf(arguments), type, OptionalInt.empty()));
+          List<Expr> row =
+              new ArrayList<>(Expr.map(arguments, value -> Exprs.when(reached, value)));
+          row.add(reached);
+          found.add(new SessionCall(kind, rowOf(List.copyOf(row)), type, OptionalInt.empty()));
           return new Expr.Parameter(firstParameter + found.size() - 1, type);
         }
       }

@@ -12,6 +12,7 @@ import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.grammar.SqlParser.NameContext;
 import io.tidemark.sql.grammar.SqlParser.OnConflictContext;
 import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.SessionFunctions;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.List;
@@ -97,7 +98,9 @@ final class ConflictBinder {
   /** Makes parameters and calls such as {@code now()} columns of the proposed row. */
   private Expr overRows(Expr expr) {
     if (expr instanceof Expr.Parameter
-        || (expr instanceof Expr.Call call && call.arguments().isEmpty())) {
+        || (expr instanceof Expr.Call call
+            && (call.arguments().isEmpty()
+                || (!SessionFunctions.isImmutable(call.function()) && Exprs.isConstant(call))))) {
       proposed.add(expr);
       return new ColumnRef(width + proposed.size() - 1, expr.type());
     }
