@@ -213,9 +213,17 @@ final class Engine {
     return this;
   }
 
-  /** Gives an upsert source whole events in the next epoch. */
+  /** Gives an upsert source events in the next epoch. One that ends at its tombstone is whole. */
   Engine send(Relation source, List<List<String>> events) {
-    Batch batch = Rows.toBatch(Upserts.eventTypes(source), events, null);
+    List<List<String>> full = new ArrayList<>();
+    for (List<String> event : events) {
+      boolean isWhole = event.size() == source.columns().size() + Upserts.LEFT_OUT;
+      full.add(
+          isWhole
+              ? Stream.concat(event.stream(), Rows.parse("NULL,f,NULL").stream()).toList()
+              : event);
+    }
+    Batch batch = Rows.toBatch(Upserts.eventTypes(source), full, null);
     writes.add(() -> anyLane().ingest(source.id(), batch, _ -> true));
     return this;
   }

@@ -23,12 +23,7 @@ class UpsertSourceTest {
   /** An event is its row, partition, record time, offset and whether it is a tombstone. */
   private Engine send(String... events) {
     return engine
-        .send(
-            engine.relation("prices"),
-            Arrays.stream(events)
-                .map(event -> event.split(",", -1).length == 6 ? event + ",NULL,f,NULL" : event)
-                .map(Rows::parse)
-                .toList())
+        .send(engine.relation("prices"), Arrays.stream(events).map(Rows::parse).toList())
         .commit();
   }
 
