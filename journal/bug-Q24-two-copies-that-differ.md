@@ -9,7 +9,7 @@ disagreed, and subqueries over `pg_stat_activity` gave 0.
 another order. A system table was read for each copy, and worked out its times anew.
 
 **Fix.** `Sorts.withoutTies` now also orders the elements of a collection: by any order that their rows were given, and then by
-their text. The decorrelator applies it whenever it copies its outer rows. A run reads each system table once, and a session's
+what is collected of those rows ([Q30](bug-Q30-collections-lose-their-pairing.md)). The decorrelator applies it whenever it copies its outer rows. A run reads each system table once, and a session's
 times no longer move.
 
 **Test.** `rows-computed-twice.case`.

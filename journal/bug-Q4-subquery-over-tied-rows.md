@@ -6,10 +6,10 @@
 
 **Cause.** The decorrelator computes the outer rows a second time with fewer columns, so ties broke differently.
 
-**Fix.** Whenever it makes that copy, both break ties by all columns. A computed column that can fail is left out, since it
-settles nothing.
+**Fix.** Whenever it makes that copy, both break ties by the columns that decide the subquery's outer values. At first they
+used all columns, which caused [Q31](bug-Q31-subquery-changes-a-limit.md) and [B23](bug-B23-subquery-over-ranking-loses-state.md).
 
 **Test.** `rows-computed-twice.case`.
 
-**Cost.** Such a ranking keeps all columns of its input, and a `LIMIT` without an order below such a subquery reads all rows.
+**Cost.** A `LIMIT` without an order below such a subquery reads all rows.
 Stored views keep their plans.

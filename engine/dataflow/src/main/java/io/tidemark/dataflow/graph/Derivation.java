@@ -7,10 +7,12 @@ import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.SortKey;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -213,7 +215,8 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
     if (conditions == null
         || outputs == null
         || (want.emitsPlace() && !have.emitsPlace())
-        || !ranks(want, rows.wanted).equals(ranks(have, rows.known))) {
+        || !ranks(want, rows.wanted).equals(ranks(have, rows.known))
+        || !sortsAsWanted(want, have, rows)) {
       return null;
     }
     return new Derivation(
@@ -222,14 +225,39 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
 
   private static List<Object> ranks(Rel.TopN top, List<Expr> columns) {
     return List.of(
-        top.ranking(),
-        top.offset(),
-        top.limit(),
-        Set.copyOf(picked(columns, top.partition())),
-        top.order().stream()
-            .map(key ->
-                List.<Object>of(columns.get(key.column()), key.descending(), key.nullsFirst()))
-            .toList());
+        top.ranking(), top.offset(), top.limit(), Set.copyOf(picked(columns, top.partition())));
+  }
+
+  /** Row numbers may settle the wanted order's ties in any way, but ranks have to leave them. */
+  private static boolean sortsAsWanted(Rel.TopN want, Rel.TopN have, Match rows) {
+    List<List<Object>> wanted = deciding(want, want.order(), rows.wanted);
+    if (have.ranking() != Rel.Ranking.ROW_NUMBER) {
+      return wanted.equals(deciding(have, have.order(), rows.known));
+    }
+    List<SortKey> remaining =
+        IntStream.range(0, rows.known.size())
+            .mapToObj(column -> new SortKey(column, false, false))
+            .toList();
+    List<List<Object>> known = deciding(have, joined(have.order(), remaining), rows.known);
+    // A sort key is always computed, so one that the query no longer has must not fail.
+    return Collections.indexOfSubList(known, wanted) == 0
+        && have.order().stream()
+            .map(key -> rows.known.get(key.column()))
+            .allMatch(value -> rows.wanted.contains(value) || !Leniency.canFail(value));
+  }
+
+  /** Returns the keys of an order without those that repeat the partition or another key. */
+  private static List<List<Object>> deciding(
+      Rel.TopN top, List<SortKey> order, List<Expr> columns) {
+    Set<Expr> settled = new HashSet<>(picked(columns, top.partition()));
+    List<List<Object>> keys = new ArrayList<>();
+    for (SortKey key : order) {
+      Expr value = columns.get(key.column());
+      if (settled.add(value)) {
+        keys.add(List.of(value, key.descending(), key.nullsFirst()));
+      }
+    }
+    return keys;
   }
 
   private static @Nullable Derivation ofUnions(Rel.Union want, Rel.Union have) {

@@ -1,5 +1,10 @@
 package io.tidemark.sql.logical;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
@@ -7,11 +12,14 @@ import io.tidemark.plan.Rel;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,50 +52,130 @@ public final class Sorts {
    * rows that tie, their other columns decide.
    */
   public static LogicalNode withoutTies(LogicalNode plan) {
-    return switch (LogicalNodes.mapInputs(plan, Sorts::withoutTies)) {
-      case LogicalNode.Sort sort when sort.dropsRows() ->
+    return settle(LogicalNodes.mapInputs(plan, Sorts::withoutTies), LogicalNodes::columns);
+  }
+
+  /**
+   * Returns a plan that gives the same values of some columns each time it is computed. Only what
+   * those depend on breaks ties, so a view's rankings hold no column that its query does not read.
+   */
+  public static LogicalNode withoutTies(LogicalNode plan, Set<Expr.ColumnRef> wanted) {
+    Set<Expr.ColumnRef> read = inputColumns(plan, wanted);
+    LogicalNode settled =
+        settle(plan, input -> Sets.intersection(LogicalNodes.columns(input), read));
+    Set<Expr.ColumnRef> below = inputColumns(settled, wanted);
+    return LogicalNodes.mapInputs(settled, input -> withoutTies(input, below));
+  }
+
+  /** Returns some columns of an operator together with those of its inputs that decide them. */
+  private static Set<Expr.ColumnRef> inputColumns(LogicalNode node, Set<Expr.ColumnRef> wanted) {
+    Stream<? extends Expr> read =
+        switch (node) {
+          case LogicalNode.Extend extend -> valuesOf(extend.definitions(), wanted);
+          case LogicalNode.Aggregate(var _, var keys, var calls) ->
+              Stream.concat(
+                  keys.stream(),
+                  valuesOf(calls, wanted).flatMap(LogicalNode.Aggregation::expressions));
+          case LogicalNode.Union(var branches, var columns) ->
+              branches.stream()
+                  .flatMap(branch -> valuesOf(Exprs.zip(columns, branch.values()), wanted));
+          case LogicalNode.Repeat repeat -> Stream.of(repeat.times());
+          default ->
+              Stream.concat(
+                  LogicalNodes.expressions(node),
+                  ownOrder(node).stream().map(LogicalNode.Order::column));
+        };
+    return Sets.union(wanted, Exprs.columns(read.map(Expr.class::cast).toList())).immutableCopy();
+  }
+
+  private static <T> Stream<T> valuesOf(Map<Expr.ColumnRef, T> all, Set<Expr.ColumnRef> wanted) {
+    return Maps.filterKeys(all, wanted::contains).values().stream();
+  }
+
+  /** Makes one operator break its ties by some columns of its input. */
+  private static LogicalNode settle(
+      LogicalNode node, Function<LogicalNode, Set<Expr.ColumnRef>> deciding) {
+    return switch (node) {
+      case LogicalNode.Sort(var input, var order, var offset, var limit)
+          when (offset != null || limit != null) && !(order.isEmpty() && isConstant(input)) ->
           new LogicalNode.Sort(
-              sort.input(), complete(sort.order(), sort.input()), sort.offset(), sort.limit());
+              input, complete(order, givenOrder(input), deciding.apply(input)), offset, limit);
       case LogicalNode.Rank rank when rank.ranking() == Rel.Ranking.ROW_NUMBER ->
           new LogicalNode.Rank(
               rank.input(),
               rank.partition(),
-              complete(rank.order(), rank.input()),
+              complete(rank.order(), List.of(), deciding.apply(rank.input())),
               rank.ranking(),
               rank.offset(),
               rank.last(),
               rank.place());
       case LogicalNode.Window(var input, var partition, var order, int peerKeys, var calls) ->
-          new LogicalNode.Window(input, partition, complete(order, input), peerKeys, calls);
-      case LogicalNode.Aggregate aggregate -> withOrderedCollections(aggregate);
-      case LogicalNode other -> other;
+          new LogicalNode.Window(
+              input,
+              partition,
+              complete(order, givenOrder(input), deciding.apply(input)),
+              peerKeys,
+              calls);
+      case LogicalNode.Aggregate aggregate when readsTable(aggregate) ->
+          withOrderedCollections(aggregate);
+      default -> node;
     };
   }
 
-  /** Elements that tie keep any order that their rows are given, and then go by their text. */
+  /**
+   * Elements that tie keep any order that their rows are given, and then go by all that is
+   * collected of those rows. So the collections of a group have its rows in the same order.
+   */
   private static LogicalNode withOrderedCollections(LogicalNode.Aggregate aggregate) {
+    LogicalNode input = aggregate.input();
+    Set<Expr.ColumnRef> collected =
+        Exprs.columns(
+            aggregate.calls().values().stream()
+                .filter(Sorts::collects)
+                .flatMap(LogicalNode.Aggregation::expressions)
+                .toList());
+    replaceFallible(input, collected);
+    List<Expr> keys =
+        complete(
+                List.of(),
+                givenOrder(input),
+                Sets.intersection(LogicalNodes.columns(input), collected))
+            .stream()
+            .map(key -> sortKey(key.column(), key.descending(), key.nullsFirst()))
+            .toList();
     Map<Expr.ColumnRef, LogicalNode.Aggregation> calls = new LinkedHashMap<>(aggregate.calls());
-    calls.replaceAll((_, call) -> {
-      if (call.function() != AggregateCall.Function.COLLECT
-          || call.distinct()
-          || !readsTable(aggregate.input())
-          || !(call.argument() instanceof Expr.Call item && item.function().equals("concat"))) {
-        return call;
-      }
-      Expr element = item.arguments().getLast();
-      Set<Expr> parts = new LinkedHashSet<>(item.arguments());
-      parts.remove(element);
-      givenOrder(aggregate.input())
-          .forEach(key -> parts.add(sortKey(key.column(), key.descending(), key.nullsFirst())));
-      parts.add(sortKey(element, false, false));
-      parts.add(element);
-      return new LogicalNode.Aggregation(
-          call.function(),
-          new Expr.Call("concat", List.copyOf(parts), item.type()),
-          false,
-          call.filter());
-    });
-    return new LogicalNode.Aggregate(aggregate.input(), aggregate.keys(), calls);
+    calls.replaceAll((_, call) ->
+        collects(call)
+            ? new LogicalNode.Aggregation(
+                call.function(),
+                withKeys(requireNonNull(call.argument()), keys),
+                false,
+                call.filter())
+            : call);
+    return new LogicalNode.Aggregate(input, aggregate.keys(), calls);
+  }
+
+  private static boolean collects(LogicalNode.Aggregation call) {
+    return call.function() == AggregateCall.Function.COLLECT && !call.distinct();
+  }
+
+  /** The element's text comes last, for values that are equal but written differently. */
+  private static Expr withKeys(Expr argument, List<Expr> keys) {
+    if (!(argument instanceof Expr.Call item && item.function().equals("concat"))) {
+      return argument;
+    }
+    Expr element = item.arguments().getLast();
+    List<Expr> last = List.of(sortKey(element, false, false), element);
+    Set<Expr> parts = new LinkedHashSet<>(item.arguments());
+    parts.removeAll(last);
+    parts.addAll(keys);
+    parts.addAll(last);
+    return new Expr.Call("concat", List.copyOf(parts), item.type());
+  }
+
+  /** Returns whether a plan's rows are all written in the query, and so come in one order. */
+  private static boolean isConstant(LogicalNode node) {
+    return !readsTable(node) && LogicalNodes.correlations(node).isEmpty();
   }
 
   private static boolean readsTable(LogicalNode node) {
@@ -95,13 +183,10 @@ public final class Sorts {
         || LogicalNodes.inputs(node).stream().anyMatch(Sorts::readsTable);
   }
 
-  /** Returns the order that sorts and arrays give a plan's rows. */
+  /** Returns the order that sorts, windows and arrays give a plan's rows. */
   private static List<LogicalNode.Order> givenOrder(LogicalNode node) {
     Set<Expr.ColumnRef> columns = LogicalNodes.columns(node);
-    List<LogicalNode.Order> order = new ArrayList<>();
-    if (node instanceof LogicalNode.Sort sort) {
-      order.addAll(sort.order());
-    }
+    List<LogicalNode.Order> order = new ArrayList<>(ownOrder(node));
     LogicalNodes.inputs(node).forEach(input -> order.addAll(givenOrder(input)));
     if (node instanceof LogicalNode.Unnest unnest) {
       order.add(new LogicalNode.Order(unnest.position(), false, false));
@@ -110,36 +195,58 @@ public final class Sorts {
     return order;
   }
 
+  /** Returns the order into which one operator puts its input. */
+  private static List<LogicalNode.Order> ownOrder(LogicalNode node) {
+    return switch (node) {
+      case LogicalNode.Sort sort -> sort.order();
+      case LogicalNode.Rank rank -> partitioned(rank.partition(), rank.order());
+      case LogicalNode.Window window -> partitioned(window.partition(), window.order());
+      default -> List.of();
+    };
+  }
+
+  private static List<LogicalNode.Order> partitioned(
+      List<Expr.ColumnRef> partition, List<LogicalNode.Order> order) {
+    return Stream.concat(ascending(partition).stream(), order.stream()).toList();
+  }
+
+  private static List<LogicalNode.Order> ascending(Collection<Expr.ColumnRef> columns) {
+    return columns.stream().map(column -> new LogicalNode.Order(column, false, false)).toList();
+  }
+
   private static Expr sortKey(Expr value, boolean descending, boolean nullsFirst) {
     return new Expr.Call(
         "(sort key)", List.of(value, Exprs.bool(descending), Exprs.bool(nullsFirst)), SqlType.TEXT);
   }
 
   /** A computed column settles no tie that its arguments leave, and must not fail for trying. */
-  private static void removeFallible(LogicalNode node, Set<Expr.ColumnRef> columns) {
+  private static void replaceFallible(LogicalNode node, Set<Expr.ColumnRef> columns) {
     if (node instanceof LogicalNode.Extend extend) {
       extend
           .definitions()
           .forEach((column, value) -> {
-            if (Failures.arePossible(value)) {
-              columns.remove(column);
+            if (Failures.arePossible(value) && columns.remove(column)) {
+              columns.addAll(Exprs.columns(List.of(value)));
             }
           });
     }
     if (!(node instanceof LogicalNode.Aggregate)) {
-      LogicalNodes.inputs(node).forEach(input -> removeFallible(input, columns));
+      LogicalNodes.inputs(node).forEach(input -> replaceFallible(input, columns));
     }
   }
 
+  /** Returns an order whose ties go by the order that the rows have, and then by some columns. */
   private static List<LogicalNode.Order> complete(
-      List<LogicalNode.Order> order, LogicalNode input) {
-    Set<Expr.ColumnRef> others = LogicalNodes.columns(input);
-    order.forEach(key -> others.remove(key.column()));
-    removeFallible(input, others);
-    return Stream.concat(
-            order.stream(),
-            others.stream().map(column -> new LogicalNode.Order(column, false, false)))
-        .toList();
+      List<LogicalNode.Order> order, List<LogicalNode.Order> given, Set<Expr.ColumnRef> others) {
+    List<LogicalNode.Order> all = new ArrayList<>(order);
+    Set<Expr.ColumnRef> used = new HashSet<>();
+    order.forEach(key -> used.add(key.column()));
+    for (LogicalNode.Order key : Iterables.concat(given, ascending(others))) {
+      if (used.add(key.column())) {
+        all.add(key);
+      }
+    }
+    return List.copyOf(all);
   }
 
   private static long rowCount(@Nullable Expr count, long absent) {

@@ -93,9 +93,9 @@ final class Decorrelator {
     return copiesOuter ? withoutTies(outer, withoutAttachments(outer)) : outer;
   }
 
-  private static LogicalNode withoutTies(LogicalNode node, LogicalNode copied) {
+  private LogicalNode withoutTies(LogicalNode node, LogicalNode copied) {
     if (node.equals(copied)) {
-      return Sorts.withoutTies(node);
+      return Sorts.withoutTies(node, Set.copyOf(correlated));
     }
     LogicalNode first = LogicalNodes.inputs(node).getFirst();
     return LogicalNodes.mapInputs(
@@ -255,7 +255,8 @@ final class Decorrelator {
     copiesOuter = true;
     LogicalNode renamed =
         LogicalNodes.extend(
-            Sorts.withoutTies(withoutAttachments(outer)), Exprs.zip(keys, correlated));
+            Sorts.withoutTies(withoutAttachments(outer), Set.copyOf(correlated)),
+            Exprs.zip(keys, correlated));
     return new Keyed(LogicalNodes.distinct(renamed, keys), keys);
   }
 

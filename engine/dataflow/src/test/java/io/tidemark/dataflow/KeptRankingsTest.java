@@ -1,0 +1,75 @@
+package io.tidemark.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.plan.Relation;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A new version keeps a ranking that breaks its ties in a way that the new query allows. */
+class KeptRankingsTest {
+  private static final String LATEST = "SELECT DISTINCT ON (k) k, q FROM e ORDER BY k, id DESC";
+  private static final String COMPARED =
+      "AS SELECT k, q, (SELECT count(*) FROM t WHERE t.q < c.q) FROM (" + LATEST + ") c";
+
+  private final Engine engine =
+      new Engine(2, 1)
+          .create(Sql.source("e", "id int, k int, q int, unread int"))
+          .create("CREATE TABLE t (q int)");
+
+  @Test
+  void anAddedColumnDoesNotChangeTheRankingBelowASubquery() {
+    create(COMPARED);
+    Relation.Source source = (Relation.Source) engine.relation("e");
+    List<Column> columns = new ArrayList<>(source.columns());
+    columns.add(new Column("added", SqlType.INTEGER));
+
+    engine.adopt(engine.catalog().updating(source.widened(columns, List.of())));
+
+    assertThat(replays("WITH (on_error = 'skip') " + COMPARED)).isFalse();
+  }
+
+  @Test
+  void anOrderThatSpellsOutHowTiesWereBrokenNeedsNoHistory() {
+    create("AS " + LATEST);
+
+    assertThat(replays("AS " + LATEST + ", q")).isFalse();
+    assertThat(engine.publish().insert("e", "1,1,9,0", "1,1,4,0").commit().read("v"))
+        .containsExactly("1,4");
+  }
+
+  @Test
+  void anOrderThatBreaksTiesOtherwiseNeedsHistory() {
+    create("AS " + LATEST);
+
+    assertThat(replays("AS " + LATEST + ", q DESC")).isTrue();
+  }
+
+  @Test
+  void aDroppedSortKeyNoLongerFailsRows() {
+    create("AS " + LATEST + ", 10 / unread");
+
+    replays("AS " + LATEST);
+
+    assertThat(engine.publish().insert("e", "2,1,6,0").commit().read("v")).containsExactly("1,6");
+  }
+
+  private void create(String query) {
+    engine.create("CREATE MATERIALIZED VIEW v " + query).insert("e", "1,1,5,1").commit();
+  }
+
+  /** Replaces the view, and returns whether that reads the source again. */
+  private boolean replays(String query) {
+    engine.replace("CREATE OR REPLACE MATERIALIZED VIEW v " + query);
+    return engine
+        .catalog()
+        .views()
+        .toList()
+        .getLast()
+        .backfills()
+        .contains(engine.relation("e").id());
+  }
+}

@@ -1,0 +1,17 @@
+# B23: a view with a subquery over a ranking could not be replaced without history
+
+**Found by** a tester of the fixes to views. The fix of [Q4](bug-Q4-subquery-over-tied-rows.md) caused it, and no release had it.
+
+**How it showed.** Switching `on_error = 'skip'` on failed with `55000` for such a view of release 0.2.0, or after `ADD COLUMN`.
+
+**Cause.** All columns of the input joined the ranking's order, and a stored ranking was kept only for the very same order.
+
+**Fix.** Only the columns that decide the subquery's outer values break ties. A stored ranking by row numbers is kept if the wanted
+order is the start of the one that it really has, including the remaining columns by which it breaks ties. A `WITH` query that is
+used twice ranks by all columns again, as in 0.2.0.
+
+A view of 0.2.0 still needs history if its ranking breaks ties by another column before those that the subquery reads. Q4 may have
+spoilt such a view, and the planner cannot know that it has no ties. As in 0.2.0, a ranking in a `WITH` query that is used twice
+needs history after `ADD COLUMN`.
+
+**Test.** `KeptRankingsTest`.
