@@ -95,6 +95,7 @@ public final class Coordinator {
 
   private Coordinator(
       Platform platform,
+      String machine,
       SortedMap<NodeId, String> coordinators,
       Connectors connectors,
       PlacementManager.Formation formation) {
@@ -109,7 +110,7 @@ public final class Coordinator {
     gateways = new GatewayLeases(platform.clock());
     witness = new EpochWitness(network, platform.clock());
     reporter = new ClusterReporter(platform, workers, gateways);
-    historyCheck = new HistoryCheck(network.self(), workers, formation.workers());
+    historyCheck = new HistoryCheck(network.self(), machine, workers, formation.workers());
     origins = new Origins(network.self(), platform.disk());
     tickedNanos = platform.clock().nanos();
     obstacleSinceNanos = tickedNanos;
@@ -123,11 +124,13 @@ public final class Coordinator {
    */
   public static void start(
       Platform platform,
+      String machine,
       SortedMap<NodeId, String> coordinators,
       Loss lost,
       Connectors connectors,
       PlacementManager.Formation formation) {
-    Coordinator coordinator = new Coordinator(platform, coordinators, connectors, formation);
+    Coordinator coordinator =
+        new Coordinator(platform, machine, coordinators, connectors, formation);
     coordinator.loop.execute(() -> coordinator.open(lost));
   }
 
@@ -334,7 +337,7 @@ public final class Coordinator {
       workers.forget(worker::equals);
       if (log().isCaughtUp() && strangers.add(worker)) {
         LOG.warn(
-            "{} is refused, since it has replicas that this cluster never gave it. To let it join, empty its data folder.",
+            "{} is refused, since its replicas may be those of another cluster with this id. To let it join, empty its data folder.",
             worker);
       }
       return;

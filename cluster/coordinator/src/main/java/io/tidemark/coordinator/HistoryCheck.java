@@ -19,13 +19,15 @@ import java.util.stream.Stream;
  */
 final class HistoryCheck {
   private final NodeId self;
+  private final String machine;
   private final WorkerHeartbeats workers;
   private final int startingWorkers;
   private boolean vouchedFor;
 
   /** Takes the number of workers that this node's options say the cluster has. */
-  HistoryCheck(NodeId self, WorkerHeartbeats workers, int startingWorkers) {
+  HistoryCheck(NodeId self, String machine, WorkerHeartbeats workers, int startingWorkers) {
     this.self = self;
+    this.machine = machine;
     this.workers = workers;
     this.startingWorkers = startingWorkers;
   }
@@ -56,13 +58,15 @@ final class HistoryCheck {
   }
 
   /**
-   * Returns whether a worker has replicas that this cluster never gave it. The folders of release
-   * 0.1.0 do not say which of two clusters with one id they belong to.
+   * Returns whether a worker has replicas, and neither its folder nor the placement shows them to
+   * be this cluster's. The folders of release 0.1.0 do not say which of two clusters with one id
+   * they belong to.
    */
   boolean isStranger(ClusterState state, NodeId worker) {
     return state.placement().version() > 0
         && !state.placement().addresses().containsKey(worker)
-        && knows(worker, KnownHistory::isAnonymous);
+        && knows(worker, known -> known.generation() > 0)
+        && workers.status(worker).anonymous();
   }
 
   /** Returns whether this worker has just shown that it belongs among those ahead, or no more. */
@@ -113,7 +117,16 @@ final class HistoryCheck {
     return placement.shards().stream()
         .map(ShardPlacement::holders)
         .map(holders ->
-            holders.stream().filter(node -> node.equals(self) || !agreeing.contains(node)).toList())
+            holders.stream()
+                .filter(node -> sharesDisk(node, placement) || !agreeing.contains(node))
+                .toList())
         .anyMatch(others -> !placement.redundancy().isMetBy(others));
+  }
+
+  /** Where commits need two machines, the nodes of one may have one disk. */
+  private boolean sharesDisk(NodeId worker, Placement placement) {
+    return worker.equals(self)
+        || (placement.redundancy().machines() > 1
+            && machine.equals(placement.redundancy().machineOf().get(worker)));
   }
 }

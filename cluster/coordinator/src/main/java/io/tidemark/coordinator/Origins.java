@@ -28,7 +28,9 @@ final class Origins {
   }
 
   void accept(NodeId coordinator, @Nullable RestorePoint origin) {
-    heard.putIfAbsent(coordinator, Optional.ofNullable(origin));
+    if (origin != null || !heard.containsKey(coordinator)) {
+      heard.put(coordinator, Optional.ofNullable(origin));
+    }
   }
 
   Optional<RestorePoint> any() {

@@ -14,11 +14,6 @@ public record KnownHistory(long generation, long generationId, Stamp committed) 
   /** What a worker with an empty folder knows. */
   public static final KnownHistory NONE = new KnownHistory(0, Lineage.NO_ID, Stamp.ORIGIN);
 
-  /** Returns whether it has replicas of a generation that cannot be told from another cluster's. */
-  public boolean isAnonymous() {
-    return generation > 0 && generationId == Lineage.NO_ID;
-  }
-
   /** Adds that a generation has begun. */
   public KnownHistory entering(long number, long id) {
     return number > generation ? new KnownHistory(number, id, committed) : this;

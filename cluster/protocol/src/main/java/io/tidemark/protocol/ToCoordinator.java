@@ -24,6 +24,7 @@ public sealed interface ToCoordinator {
    * @param loading whether it is still reading its replicas from its disk
    * @param placementVersion the newest placement that it has
    * @param history null until it has read its disk
+   * @param anonymous whether nothing in its folder tells its replicas from those of another cluster
    * @param durable what its disk holds
    * @param work its part in the newest generation that it has rolled back to
    */
@@ -39,6 +40,7 @@ public sealed interface ToCoordinator {
       boolean loading,
       long placementVersion,
       @Nullable KnownHistory history,
+      boolean anonymous,
       List<Holding> durable,
       Work work)
       implements ToCoordinator {}

@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.protocol.KnownHistory;
 import io.tidemark.protocol.Lineage;
 import io.tidemark.protocol.Placement;
-import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.NoteFile;
+import io.tidemark.runtime.Platform;
 import io.tidemark.runtime.codec.Stored;
 import io.tidemark.storage.Shard;
 import io.tidemark.storage.Store;
@@ -32,14 +32,14 @@ final class HistoryKeeper {
   record Saved(int format, long generation, long id) {}
 
   /** The file is written on the loop {@code aside}. */
-  HistoryKeeper(Disk disk, Loop aside) {
+  HistoryKeeper(Platform platform, Loop aside) {
     this.aside = aside;
-    file = new NoteFile<>(disk, "generation", Saved.class, FORMAT);
+    file = new NoteFile<>(platform.disk(), "generation", Saved.class, FORMAT);
     known =
         file.load()
             .map(saved -> KnownHistory.NONE.entering(saved.generation(), saved.id()))
             .orElse(KnownHistory.NONE);
-    placed = known.generationId() != Lineage.NO_ID;
+    placed = platform.knowsItsCluster() || known.generationId() != Lineage.NO_ID;
   }
 
   /** Returns null while the replicas may have more to tell. */

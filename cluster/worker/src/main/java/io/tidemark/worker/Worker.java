@@ -100,7 +100,7 @@ public final class Worker {
     control = platform.newLoop("worker");
     ticker = new Ticker(control, platform.clock(), this::tick);
     transferLoop = platform.newBulkLoop("copy");
-    history = new HistoryKeeper(platform.disk(), transferLoop);
+    history = new HistoryKeeper(platform, transferLoop);
     keeper =
         new StoreKeeper(
             Stores.opener(platform, settings.storeBytes()), control, transferLoop, this::serve);
@@ -372,6 +372,7 @@ public final class Worker {
         !warm,
         placement,
         history.known(),
+        !history.belongs(),
         durable,
         current == null ? ToCoordinator.Work.idle(0, List.of()) : current.work());
   }

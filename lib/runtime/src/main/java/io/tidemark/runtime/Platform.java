@@ -12,6 +12,11 @@ public interface Platform {
   /** Returns the node's data folder. */
   Disk disk();
 
+  /** Returns whether the data folder tells its cluster from any other that has the same id. */
+  default boolean knowsItsCluster() {
+    return true;
+  }
+
   /** Starts a loop, which is one thread in production. */
   Loop newLoop(String name);
 

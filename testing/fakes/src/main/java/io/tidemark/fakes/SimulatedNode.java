@@ -18,6 +18,7 @@ public final class SimulatedNode {
   private final NodeId id;
   private final Consumer<Platform> program;
   long diskReserveBytes;
+  boolean knowsItsCluster = true;
 
   private final Simulation simulation;
   private final SplittableRandom random;
@@ -43,6 +44,11 @@ public final class SimulatedNode {
   /** Has the node's later processes set this much of the disk aside, as real ones do. */
   public void keepDiskReserve(long bytes) {
     diskReserveBytes = bytes;
+  }
+
+  /** Has the folder count as one of release 0.1.0, which could be any cluster's of its id. */
+  public void forgetCluster() {
+    knowsItsCluster = false;
   }
 
   /** Returns the disk, which outlives the processes. */

@@ -69,6 +69,11 @@ final class SimulatedProcess implements Platform, Clock {
   }
 
   @Override
+  public boolean knowsItsCluster() {
+    return node.knowsItsCluster;
+  }
+
+  @Override
   public RandomGenerator newRandom() {
     return random.split();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.protocol.NodeVerb;
+import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
 import java.util.List;
@@ -76,6 +77,7 @@ class OldDisksTest {
     four.simulation.runFor(Duration.ofSeconds(5));
     four.node(3).kill();
     four.disk(3).restore(other.disk(3).copy());
+    four.node(3).forgetCluster();
     assertThat(four.administer(NodeVerb.ADD_NODES, 3)).isCompleted();
 
     if (!four.node(3).isRunning()) {
@@ -86,6 +88,39 @@ class OldDisksTest {
     assertThat(four.nodesWhere("copies_in_sync > 0")).containsExactly(0, 1, 2);
     assertThat(four.count(0)).contains(0);
     assertThat(four.count(3)).isEmpty();
+  }
+
+  @Test
+  void aRemovedWorkerWhoseFolderNamesItsClusterButNoGenerationJoinsAgain() {
+    Payments four = new Payments(Shape.small(4));
+    assertThat(four.administer(NodeVerb.REMOVE_NODES, 3)).isCompleted();
+    four.simulation.runFor(Duration.ofSeconds(5));
+    four.node(3).kill();
+    four.disk(3).root().delete("generation");
+
+    assertThat(four.administer(NodeVerb.ADD_NODES, 3)).isCompleted();
+    if (!four.node(3).isRunning()) {
+      four.start(3);
+    }
+    four.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(four.nodesWhere("copies_in_sync > 0")).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void theWorkersOfASoleCoordinatorsMachineDoNotVouchForIt() {
+    // The coordinator and the workers n1 and n2 are on one machine, and n3 and n4 on another.
+    Payments five = new Payments(new Shape(5, 6, WorkerGroups.GROUPED_FROM, 2).withCoordinators(1));
+    assertThat(five.pay(0, 1)).isTrue();
+    List<SimulatedDisk.Image> old =
+        IntStream.range(0, 3).mapToObj(n -> five.disk(n).copy()).toList();
+    assertThat(five.pay(0, 10)).isTrue();
+    five.kill(0, 1, 2, 3, 4);
+    IntStream.range(0, 3).forEach(n -> five.disk(n).restore(old.get(n)));
+
+    five.start(0, 1, 2);
+
+    assertThat(five.count(0)).isEmpty();
   }
 
   @Test

@@ -151,9 +151,21 @@ final class Run {
   private void putAllNodesBack() {
     List<NodeId> all = simulation.nodes().stream().map(SimulatedNode::id).toList();
     simulation.await("nodes that are stopping", RECOVERS_WITHIN, cluster::allRun);
-    await(
-        "all nodes to be in service",
-        session().cluster().administer(NodeVerb.ADD_NODES.name(), all));
+    // The node that is drawn may be a removed one, which ends by design and takes its session
+    // along.
+    Duration deadline = simulation.now().plus(RECOVERS_WITHIN);
+    CompletableFuture<?> added;
+    do {
+      simulation.await("a gateway", deadline.minus(simulation.now()), cluster::allRun);
+      Session gateway = session();
+      CompletableFuture<?> sent = gateway.cluster().administer(NodeVerb.ADD_NODES.name(), all);
+      simulation.await(
+          "all nodes to be in service",
+          deadline.minus(simulation.now()),
+          () -> sent.isDone() || !cluster.runs(gateway));
+      added = sent;
+    } while (!added.isDone());
+    added.join();
     simulation.await("nodes that were removed", RECOVERS_WITHIN, cluster::allRun);
   }
 

@@ -161,6 +161,11 @@ final class SimulatedCluster {
     return node.isRunning() && !node.isPaused() ? sessions.get(node.id()) : null;
   }
 
+  boolean runs(Session session) {
+    return simulation.nodes().stream()
+        .anyMatch(node -> node.isRunning() && session.equals(sessions.get(node.id())));
+  }
+
   /** Returns a session on a random running node, or null if the one drawn does not run. */
   Session anySession() {
     return sessionOn(

@@ -282,14 +282,20 @@ final class EpochPlanner {
             isUnread(source, latest)
                 ? clock.wallMillis()
                 : Math.max(known.beganMillis(), relation.gaps().acceptedMillis()),
-            Math.max(known.deletesGoneMillis(), deletesGoneMillis(found))));
+            deletesGoneMillis(known.deletesGoneMillis(), found, clock.wallMillis())));
   }
 
-  /** It is noted all the time, since a setting that is raised again brings no delete back. */
-  private static long deletesGoneMillis(SourceMonitor.@Nullable Found found) {
-    return found != null && found.cleanup().known() && found.cleanup().compacts()
-        ? found.askedMillis() - found.cleanup().deleteRetentionMillis()
-        : 0;
+  /**
+   * It is noted all the time, since a setting that is raised again brings no delete back. It never
+   * lies in the future, where a clock that was ahead would have left it.
+   */
+  static long deletesGoneMillis(
+      long earlierMillis, SourceMonitor.@Nullable Found found, long nowMillis) {
+    long millis =
+        found != null && found.cleanup().known() && found.cleanup().compacts()
+            ? found.askedMillis() - found.cleanup().deleteRetentionMillis()
+            : 0;
+    return Math.min(nowMillis, Math.max(earlierMillis, millis));
   }
 
   private boolean isUnread(RelationId source, SourceProgress progress) {

@@ -32,6 +32,7 @@ public final class Roles {
     lifecycle.start(() ->
         Coordinator.start(
             platform,
+            config.machine(),
             config.coordinators(),
             config.lostCoordinators(),
             connectors,

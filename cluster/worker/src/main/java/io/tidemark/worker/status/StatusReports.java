@@ -53,6 +53,7 @@ public final class StatusReports {
       boolean cold,
       Placement placement,
       @Nullable KnownHistory history,
+      boolean anonymous,
       List<ToCoordinator.Holding> durable,
       ToCoordinator.Work work) {}
 
@@ -116,6 +117,7 @@ public final class StatusReports {
             now.store() == null && now.fault() == null,
             placement.version(),
             now.history(),
+            now.anonymous(),
             now.durable(),
             now.work()),
         news);

@@ -28,6 +28,10 @@ final class Tombstones {
 
   private boolean known;
   private boolean wanted;
+
+  /** Whether the setting has been asked for since a fetch last passed by it. */
+  private boolean rechecked;
+
   private boolean hidden;
   private long outdatedNanos;
   private boolean asking;
@@ -72,7 +76,12 @@ final class Tombstones {
     }
     boolean trails = clock.wallMillis() - sinceMillis >= retentionMillis;
     if (!trails && sinceMillis > deletes.goneBeforeMillis()) {
+      rechecked = false;
       return true;
+    }
+    if (wanted && !rechecked) {
+      // A setting that is outdated may let a fetch pass, but may not stop the source.
+      return false;
     }
 
     throw new UnreadableLog(
@@ -103,6 +112,7 @@ final class Tombstones {
           hidden = result.configs().isEmpty();
           retentionMillis = hidden ? 0 : Long.parseLong(result.configs().getFirst().value());
           known = true;
+          rechecked = true;
           wanted = false;
           outdatedNanos = clock.nanos() + SETTING_LASTS_NANOS;
         }

@@ -152,6 +152,11 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   }
 
   @Override
+  public boolean knowsItsCluster() {
+    return !guard.creation().equals(Creation.UNRECORDED);
+  }
+
+  @Override
   public Clock clock() {
     return clock;
   }

@@ -1,0 +1,22 @@
+package io.tidemark.coordinator.epochs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.connectors.SourceMonitor.Cleanup;
+import io.tidemark.connectors.SourceMonitor.Found;
+import org.junit.jupiter.api.Test;
+
+class EpochPlannerTest {
+  @Test
+  void theMomentBeforeWhichDeletesMayBeGoneOutlastsARaisedSettingButNotAWrongClock() {
+    assertThat(goneBefore(goneBefore(0, 1000, 10), 1100, 500)).isEqualTo(990);
+    assertThat(goneBefore(goneBefore(0, 1_000_000, 500), 1100, 500)).isEqualTo(1100);
+  }
+
+  private static long goneBefore(long earlier, long now, long retention) {
+    Found found =
+        new Found("log", new long[1], new long[1], now)
+            .with(new Cleanup(false, true, true, retention));
+    return EpochPlanner.deletesGoneMillis(earlier, found, now);
+  }
+}
