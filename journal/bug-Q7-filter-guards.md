@@ -11,6 +11,6 @@ the argument through projections, filters and unions. No column moves, so a repl
 view gets the guards when it is compiled, if this release made its version. A stored version keeps failing until it is replaced, and
 so does one that keeps state in the layout of 0.1.0.
 
-**Test.** `sql-filter-guards.case`, `KeptStateTest`.
+**Test.** `sql-filter-guards.case`, `KeptStateTest`. The model of `RandomViewsTest` had the same mistake, and now filters first.
 
 **Cost.** One more test for each such row and argument.

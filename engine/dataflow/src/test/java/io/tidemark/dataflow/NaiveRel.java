@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
@@ -119,7 +120,29 @@ record NaiveRel(Engine engine) {
     return groups.values();
   }
 
-  private List<List<String>> aggregate(Rel.Aggregate aggregate) {
+  /** Gives each call an argument of its own, which is computed only where its filter holds. */
+  private static Rel.Aggregate filteringFirst(Rel.Aggregate aggregate) {
+    if (!(aggregate.input() instanceof Rel.Project(Rel input, List<Expr> values))) {
+      return aggregate;
+    }
+    List<Expr> columns = new ArrayList<>(aggregate.keys().stream().map(values::get).toList());
+    List<Integer> keys = IntStream.range(0, columns.size()).boxed().toList();
+    List<AggregateCall> calls = new ArrayList<>();
+    for (AggregateCall call : aggregate.calls()) {
+      Expr filter =
+          call.filter() == AggregateCall.NONE ? ExprTrees.TRUE : values.get(call.filter());
+      Expr argument =
+          call.argument() == AggregateCall.NONE ? ExprTrees.TRUE : values.get(call.argument());
+      calls.add(
+          new AggregateCall(
+              call.function(), columns.size(), call.distinct(), columns.size() + 1, call.type()));
+      columns.addAll(List.of(ExprTrees.when(filter, argument), filter));
+    }
+    return new Rel.Aggregate(new Rel.Project(input, columns), keys, calls);
+  }
+
+  private List<List<String>> aggregate(Rel.Aggregate written) {
+    Rel.Aggregate aggregate = filteringFirst(written);
     List<List<String>> result = new ArrayList<>();
     for (List<List<String>> group :
         aggregate.keys().isEmpty()
