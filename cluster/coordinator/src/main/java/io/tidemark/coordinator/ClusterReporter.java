@@ -65,11 +65,12 @@ final class ClusterReporter {
     workers.accept(worker, status);
   }
 
-  ClusterReport report(ClusterState state, Leader leader, List<NodeId> coordinators) {
+  ClusterReport report(
+      ClusterState state, Leader leader, List<NodeId> coordinators, Set<NodeId> refused) {
     SortedSet<NodeId> nodes = new TreeSet<>(coordinators);
     nodes.addAll(state.placement().addresses().keySet());
     nodes.addAll(workers.known());
-    nodes.addAll(gateways.known());
+    gateways.known().stream().filter(node -> !refused.contains(node)).forEach(nodes::add);
     nodes.removeIf(leader.membershipManager().departures()::isGone);
     Map<NodeId, List<ShardPlacement>> replicas = new HashMap<>();
     for (ShardPlacement shard : state.placement().shards()) {

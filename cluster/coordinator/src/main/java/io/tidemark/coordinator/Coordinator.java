@@ -368,6 +368,9 @@ public final class Coordinator {
   }
 
   private void renew(NodeId from, GatewayStatus status) {
+    if (strangers.contains(status.gateway())) {
+      return;
+    }
     boolean isNews = gateways.accept(status);
     if (!from.equals(status.gateway())) {
       return;
@@ -398,7 +401,8 @@ public final class Coordinator {
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, outcome));
     } else if (leader != null && command instanceof Command.Report) {
       Outcome report =
-          new Outcome.Done(Codec.encode(reporter.report(state, leader, register().voters())));
+          new Outcome.Done(
+              Codec.encode(reporter.report(state, leader, register().voters(), strangers)));
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, report));
     } else if (leader != null
         && command instanceof Command.Pin pin

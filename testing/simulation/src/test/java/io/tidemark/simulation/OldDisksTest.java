@@ -86,6 +86,7 @@ class OldDisksTest {
     four.simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(four.nodesWhere("copies_in_sync > 0")).containsExactly(0, 1, 2);
+    assertThat(four.nodesWhere("state = 'up'")).containsExactly(0, 1, 2);
     assertThat(four.count(0)).contains(0);
     assertThat(four.count(3)).isEmpty();
   }
