@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.plan.Relation;
 import java.util.Collections;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The operators of a suspended view that do not depend on the failed one keep their totals. */
 class SuspensionTest {
@@ -29,9 +32,13 @@ class SuspensionTest {
         .commit();
   }
 
-  /** Learns from another engine which operator overflows, since this one cannot roll back. */
   private void suspend() {
-    Engine doomed = start().insert("e", Collections.nCopies(20_000, "0").toArray(String[]::new));
+    suspend(engine, start());
+  }
+
+  /** Learns from another engine which operator overflows, since the first cannot roll back. */
+  private static void suspend(Engine engine, Engine doomed) {
+    doomed.insert("e", Collections.nCopies(20_000, "0").toArray(String[]::new));
     ViewFailure failure = catchThrowableOfType(ViewFailure.class, doomed::commit);
     engine.adopt(engine.catalog().suspending(failure.view(), failure.reason(), failure.operator()));
   }
@@ -59,6 +66,44 @@ class SuspensionTest {
     engine.replace("ALTER MATERIALIZED VIEW v RESUME").publish();
     assertThat(view("v").backfills()).containsExactly(engine.relation("e").id());
     assertThat(engine.commit().read("v")).containsExactly("1050,32");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LEFT, joined", "INNER, joined", "LEFT, paths", "INNER, paths"})
+  void anAggregateThatIsJoinedOnItsKeyWithAStoppedOneKeepsItsTotals(String kind, String failing) {
+    String paths =
+        "SELECT k, count(*) c FROM e a JOIN e b USING (k) JOIN e c USING (k) JOIN e d USING (k)"
+            + " JOIN e f USING (k) GROUP BY k";
+    boolean apart = failing.equals("paths");
+    Supplier<Engine> start = () -> {
+      Engine fresh =
+          new Engine(2, 1)
+              .create(Sql.source("orders", "k bigint, n bigint") + "CREATE TABLE e (k bigint)");
+      if (apart) {
+        fresh.create("CREATE MATERIALIZED VIEW paths AS " + paths);
+      }
+      return fresh
+          .create(
+              """
+              CREATE MATERIALIZED VIEW joined AS SELECT r.k, revenue, c
+              FROM (SELECT k, sum(n) revenue FROM orders GROUP BY k) r %s JOIN (%s) p ON p.k = r.k
+              """
+                  .formatted(kind, apart ? "SELECT k, max(c) c FROM paths GROUP BY k" : paths))
+          .insert("orders", "1,1000")
+          .insert("e", "1")
+          .commit();
+    };
+    Engine shop = start.get();
+    suspend(shop, start.get());
+    shop.insert("e", "1", "2").insert("orders", "1,50", "2,7").commit();
+
+    shop.replace("ALTER MATERIALIZED VIEW " + failing + " RESUME").publish();
+
+    assertThat(((Relation.View) shop.relation("joined")).backfills())
+        .doesNotContain(shop.relation("orders").id());
+    assertThat(shop.commit().read("joined")).containsExactly("1,1050,32", "2,7,1");
+    assertThat(shop.insert("e", "2").insert("orders", "1,1").commit().read("joined"))
+        .containsExactly("1,1051,32", "2,7,32");
   }
 
   @Test

@@ -151,6 +151,18 @@ record Disarming(Set<RelationId> named, Predicate<Rel> retracts) {
         condition.map(all -> Leniency.guarded(all, inner ? use.guards : leftGuards)).orElse(null));
   }
 
+  /** Returns a join of two aggregates with all of the left's rows, whose right gets no more. */
+  Rel withoutRightRows(Rel.Join join) {
+    return new Rel.Join(
+        Rel.JoinKind.LEFT,
+        join.left(),
+        severed(join.right()),
+        join.leftKeys(),
+        join.rightKeys(),
+        join.nullsMatch(),
+        null);
+  }
+
   private boolean isHarmless(Rel unused) {
     return named.containsAll(Rels.scanned(unused))
         && Rels.expressions(unused).stream().noneMatch(Leniency::canFail);

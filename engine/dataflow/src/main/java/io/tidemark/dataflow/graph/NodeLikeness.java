@@ -66,7 +66,7 @@ record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> ea
         && (!storesFailedRows || fresh.pipeline().steps().equals(old.pipeline().steps()));
   }
 
-  private static List<Edge> edgesOf(OperatorNode node) {
+  static List<Edge> edgesOf(OperatorNode node) {
     return node.inputs().stream().flatMap(input -> input.edges().stream()).toList();
   }
 

@@ -50,11 +50,35 @@ final class PlanFitter {
       PlanFitter fitter = new PlanFitter(disarming, guards);
       fits.add(new Fit(fitter.overRows(plan, rows), fitter.hidesRows));
     }
-    // A version that read more than its query would outlive such a relation, or fail for its rows.
+    return readingOnlyNamed(fits, disarming);
+  }
+
+  /** A version that read more than its query would outlive such a relation, or fail for its rows. */
+  private static List<Fit> readingOnlyNamed(List<Fit> fits, Disarming disarming) {
     return fits.stream()
         .distinct()
         .filter(fit -> disarming.named().containsAll(Rels.scanned(fit.plan)))
         .toList();
+  }
+
+  /** Returns the forms of a plan that keep only the left of two aggregates that were merged. */
+  static List<Fit> withLeftSides(Rel plan, Rel oldPlan, Disarming disarming) {
+    List<Rel> known = new ArrayList<>();
+    collect(Leniency.withoutGuards(oldPlan), known);
+    List<Fit> fits = new ArrayList<>();
+    for (Rel merged : known) {
+      if (merged instanceof Rel.Join join && join.kind() != Rel.JoinKind.FULL) {
+        List<Rel> usable = new ArrayList<>(List.of(disarming.withoutRightRows(join)));
+        known.stream().filter(other -> !contains(other, join)).forEach(usable::add);
+        PlanFitter fitter = new PlanFitter(disarming, true);
+        fits.add(new Fit(fitter.fit(plan, usable, false), fitter.hidesRows));
+      }
+    }
+    return readingOnlyNamed(fits, disarming);
+  }
+
+  private static boolean contains(Rel rel, Rel part) {
+    return rel.equals(part) || rel.inputs().stream().anyMatch(input -> contains(input, part));
   }
 
   /** Notes the operators worth keeping, the outer ones first, and returns whether there are any. */

@@ -70,6 +70,7 @@ public final class StageSchedule {
   private final Map<Integer, List<Task>> followers = new HashMap<>();
   private final BitSet following = new BitSet();
   private final BitSet stopped = new BitSet();
+  private final Map<RelationId, StoppedOperators> stoppedByView = new HashMap<>();
   private final Map<Edge.Origin, PathPushdown> pushdowns = new HashMap<>();
   private int channelCount;
 
@@ -91,7 +92,7 @@ public final class StageSchedule {
             add(
                 graph,
                 firstStage(graph, catalog),
-                StoppedOperators.of(catalog, graph.relation().id(), graph.nodes(), List.of())));
+                new StoppedOperators(catalog, graph.relation().id(), graph.nodes(), List.of())));
     pushDownPaths();
     tasks.stream().filter(task -> !follows(task) && !isStopped(task)).forEach(this::addRoutes);
     tasksByStage =
@@ -99,8 +100,9 @@ public final class StageSchedule {
             .collect(Collectors.groupingBy(Task::stage, TreeMap::new, Collectors.toList()));
   }
 
-  private void add(ViewGraph graph, int firstStage, BitSet stoppedNodes) {
+  private void add(ViewGraph graph, int firstStage, StoppedOperators stoppedNodes) {
     Relation view = graph.relation();
+    stoppedByView.put(view.id(), stoppedNodes);
     List<Task> own = new ArrayList<>();
     tasksByView.put(view.id(), own);
     for (OperatorNode node : graph.nodes()) {
@@ -114,7 +116,9 @@ public final class StageSchedule {
       own.add(new Task(tasks.size() + own.size(), graph, own.size(), stage, channelCount));
       stopped.set(
           own.getLast().number(),
-          owner == null ? stoppedNodes.get(own.size() - 1) : isStopped(owner));
+          owner == null
+ ? stoppedNodes.isStopped(own.size() - 1)
+ : isStopped(owner) || !stoppedIn(owner).canServe(owner.index(), node));
       if (owner != null) {
         followers.computeIfAbsent(owner.number(), _ -> new ArrayList<>()).add(own.getLast());
         following.set(own.getLast().number());
@@ -158,6 +162,10 @@ public final class StageSchedule {
     return stopped.get(task.number());
   }
 
+  private StoppedOperators stoppedIn(Task task) {
+    return requireNonNull(stoppedByView.get(task.view()));
+  }
+
   /** Returns the tasks that share a task's state while their views are being built. */
   public List<Task> followersOf(Task owner) {
     return followers.getOrDefault(owner.number(), List.of());
@@ -183,6 +191,9 @@ public final class StageSchedule {
     int channel = task.firstChannel();
     for (NodeInput input : task.node().inputs()) {
       for (Edge edge : input.edges()) {
+        if (stoppedIn(task).isCut(task.index(), edge)) {
+          continue;
+        }
         boolean direct = canStay(edge, input) && stageOf(task.view(), edge) == task.stage();
         Route route = new Route(routes.size(), task, input, withPaths(edge), channel, direct);
         routes.add(route);

@@ -17,7 +17,6 @@ import io.tidemark.plan.ViewError;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -45,7 +44,7 @@ public final class StateReuse {
   private final List<OperatorNode> oldNodes;
   private final List<ViewError> oldErrors;
   private final KeptFailures failures;
-  private final BitSet stopped;
+  private final StoppedOperators stopped;
 
   /** Whether to leave alone the nodes that are {@linkplain KeptFailures#isRisky risky}. */
   private final boolean cautious;
@@ -66,7 +65,7 @@ public final class StateReuse {
     oldCompiler = compile(old);
     oldNodes = oldCompiler.nodes();
     oldErrors = errors.stream().filter(error -> error.view().equals(old.id())).toList();
-    stopped = StoppedOperators.of(catalog, old.id(), oldNodes, oldErrors);
+    stopped = new StoppedOperators(catalog, old.id(), oldNodes, oldErrors);
     failures = new KeptFailures(catalog, old, oldNodes, oldErrors);
   }
 
@@ -175,6 +174,9 @@ public final class StateReuse {
               disarming,
               cautious));
     }
+    if (stopped.hasPartlySoundNodes()) {
+      fits.addAll(PlanFitter.withLeftSides(view.plan(), old.plan(), disarming));
+    }
     for (PlanFitter.Fit fit : fits) {
       for (int layout :
           IntStream.of(view.layoutVersion(), old.layoutVersion()).distinct().toArray()) {
@@ -258,7 +260,7 @@ public final class StateReuse {
       for (int i = kept.isEmpty() ? 0 : kept.lastKey() + 1; pair == null && i < nodes.size(); i++) {
         for (int j = 0; pair == null && j < oldNodes.size(); j++) {
           if (!kept.containsValue(j)
-              && !stopped.get(j)
+              && stopped.canServe(j, nodes.get(i))
               && !refused.contains(List.of(i, j))
               && !(onlyUnfailed && failures.hasFailed(j))
               && likeness.computeAlike(compiler.asWritten(i), oldCompiler.asWritten(j))

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.graph;
 
+import static io.tidemark.dataflow.graph.NodeLikeness.edgesOf;
+
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.RelationId;
@@ -9,42 +11,76 @@ import java.util.List;
 /**
  * Finds the operators of a view whose state is out of date: those that have failed, and all that
  * they feed. The others go on while the view is suspended, so that its next version can keep their
- * totals.
+ * totals. So does an aggregate whose first input is sound, since it may stand for {@linkplain
+ * AggregateJoinRewrite two}.
  */
 final class StoppedOperators {
-  private StoppedOperators() {}
+  private final Catalog catalog;
+  private final List<OperatorNode> nodes;
+  private final BitSet outdated = new BitSet();
+  private final BitSet partlySound = new BitSet();
 
   /**
-   * Returns their positions among the nodes.
+   * Finds them among a view's nodes.
    *
    * @param errors the view's own, of which those that last for good count as failures
    */
-  static BitSet of(
+  StoppedOperators(
       Catalog catalog, RelationId view, List<OperatorNode> nodes, List<ViewError> errors) {
-    BitSet stopped = new BitSet();
+    this.catalog = catalog;
+    this.nodes = nodes;
     catalog
         .failedOperators()
         .getOrDefault(view, List.of())
-        .forEach(operator -> stopped.set(operator - 1));
+        .forEach(operator -> outdated.set(operator - 1));
     errors.stream()
         .filter(error -> error.lastsForGood() && error.operator() > 0)
-        .forEach(error -> stopped.set(error.operator() - 1));
-    if (stopped.isEmpty() && !catalog.suspended().containsKey(view)) {
-      return stopped;
+        .forEach(error -> outdated.set(error.operator() - 1));
+    if (outdated.isEmpty() && !catalog.suspended().containsKey(view)) {
+      return;
     }
     for (int node = 0; node < nodes.size(); node++) {
-      if (nodes.get(node).inputs().stream()
-          .flatMap(input -> input.edges().stream())
-          .anyMatch(edge ->
-              switch (edge.origin()) {
-                case Edge.Upstream(int below) -> stopped.get(below);
-                case Edge.Stored(RelationId input) -> catalog.suspended().containsKey(input);
-                default -> false;
-              })) {
-        stopped.set(node);
+      List<Edge> edges = edgesOf(nodes.get(node));
+      if (!outdated.get(node) && edges.stream().anyMatch(this::isOutdated)) {
+        outdated.set(node);
+        partlySound.set(
+            node,
+            nodes.get(node) instanceof OperatorNode.Grouping && !isOutdated(edges.getFirst()));
       }
     }
-    stopped.set(nodes.size() - 1);
-    return stopped;
+    outdated.set(nodes.size() - 1);
+  }
+
+  /** Returns whether a node gets no rows at all any more. */
+  boolean isStopped(int node) {
+    return outdated.get(node) && !partlySound.get(node);
+  }
+
+  /** Returns whether an edge of a node that goes on carries no rows any more. */
+  boolean isCut(int node, Edge edge) {
+    return partlySound.get(node) && isOutdated(edge);
+  }
+
+  private boolean isOutdated(Edge edge) {
+    return switch (edge.origin()) {
+      case Edge.Upstream(int below) -> outdated.get(below);
+      case Edge.Stored(RelationId input) -> catalog.suspended().containsKey(input);
+      default -> false;
+    };
+  }
+
+  boolean hasPartlySoundNodes() {
+    return !partlySound.isEmpty();
+  }
+
+  /** Returns whether all that a next version's node uses of a node's state is up to date. */
+  boolean canServe(int node, OperatorNode heir) {
+    if (!partlySound.get(node)) {
+      return !outdated.get(node);
+    }
+    List<Edge> edges = edgesOf(heir);
+    return !edges.isEmpty()
+        && SeveredRows.are(edges.getLast())
+        && edgesOf(nodes.get(node)).stream().limit(edges.size() - 1L).noneMatch(this::isOutdated);
   }
 }
