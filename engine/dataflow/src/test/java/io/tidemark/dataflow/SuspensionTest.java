@@ -75,24 +75,25 @@ class SuspensionTest {
         "SELECT k, count(*) c FROM e a JOIN e b USING (k) JOIN e c USING (k) JOIN e d USING (k)"
             + " JOIN e f USING (k) GROUP BY k";
     boolean apart = failing.equals("paths");
-    Supplier<Engine> start = () -> {
-      Engine fresh =
-          new Engine(2, 1)
-              .create(Sql.source("orders", "k bigint, n bigint") + "CREATE TABLE e (k bigint)");
-      if (apart) {
-        fresh.create("CREATE MATERIALIZED VIEW paths AS " + paths);
-      }
-      return fresh
-          .create(
-              """
-              CREATE MATERIALIZED VIEW joined AS SELECT r.k, revenue, c
-              FROM (SELECT k, sum(n) revenue FROM orders GROUP BY k) r %s JOIN (%s) p ON p.k = r.k
-              """
-                  .formatted(kind, apart ? "SELECT k, max(c) c FROM paths GROUP BY k" : paths))
-          .insert("orders", "1,1000")
-          .insert("e", "1")
-          .commit();
-    };
+    Supplier<Engine> start =
+        () -> {
+          Engine fresh =
+              new Engine(2, 1)
+                  .create(Sql.source("orders", "k bigint, n bigint") + "CREATE TABLE e (k bigint)");
+          if (apart) {
+            fresh.create("CREATE MATERIALIZED VIEW paths AS " + paths);
+          }
+          return fresh
+              .create(
+                  """
+                  CREATE MATERIALIZED VIEW joined AS SELECT r.k, revenue, c
+                  FROM (SELECT k, sum(n) revenue FROM orders GROUP BY k) r %s JOIN (%s) p ON p.k = r.k
+                  """
+                      .formatted(kind, apart ? "SELECT k, max(c) c FROM paths GROUP BY k" : paths))
+              .insert("orders", "1,1000")
+              .insert("e", "1")
+              .commit();
+        };
     Engine shop = start.get();
     suspend(shop, start.get());
     shop.insert("e", "1", "2").insert("orders", "1,50", "2,7").commit();

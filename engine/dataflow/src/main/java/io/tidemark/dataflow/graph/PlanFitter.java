@@ -53,7 +53,9 @@ final class PlanFitter {
     return readingOnlyNamed(fits, disarming);
   }
 
-  /** A version that read more than its query would outlive such a relation, or fail for its rows. */
+  /**
+   * A version that read more than its query would outlive such a relation, or fail for its rows.
+   */
   private static List<Fit> readingOnlyNamed(List<Fit> fits, Disarming disarming) {
     return fits.stream()
         .distinct()

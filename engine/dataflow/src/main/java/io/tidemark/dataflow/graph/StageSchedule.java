@@ -117,8 +117,8 @@ public final class StageSchedule {
       stopped.set(
           own.getLast().number(),
           owner == null
- ? stoppedNodes.isStopped(own.size() - 1)
- : isStopped(owner) || !stoppedIn(owner).canServe(owner.index(), node));
+              ? stoppedNodes.isStopped(own.size() - 1)
+              : isStopped(owner) || !stoppedIn(owner).canServe(owner.index(), node));
       if (owner != null) {
         followers.computeIfAbsent(owner.number(), _ -> new ArrayList<>()).add(own.getLast());
         following.set(own.getLast().number());
