@@ -45,6 +45,10 @@ public final class Commands {
   }
 
   public static Result run(ProcessBuilder command) {
+    return run(command, TIMEOUT);
+  }
+
+  public static Result run(ProcessBuilder command, Duration timeout) {
     try {
       // Files rather than pipes, which a daemon that the program starts would keep open.
       File output = File.createTempFile("tidemark-", ".out");
@@ -52,9 +56,9 @@ public final class Commands {
       try {
         Process process = command.redirectOutput(output).redirectError(errors).start();
         process.getOutputStream().close();
-        if (!process.waitFor(TIMEOUT)) {
+        if (!process.waitFor(timeout)) {
           process.destroyForcibly();
-          throw new IllegalStateException(command.command() + " did not end in " + TIMEOUT);
+          throw new IllegalStateException(command.command() + " did not end in " + timeout);
         }
         return new Result(
             process.exitValue(),

@@ -3,9 +3,6 @@ package io.tidemark.systemtests.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
-import io.tidemark.systemtests.operations.FakeRegistry;
-import io.tidemark.testkit.KafkaBroker;
-import io.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -26,22 +23,16 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class CasesTest {
   @TempDir static Path dir;
-  private static KafkaBroker kafka;
-  private static FakeRegistry registry;
-  private static LocalCluster cluster;
+  private static CaseCluster cluster;
 
   @BeforeAll
   static void start() throws IOException {
-    kafka = KafkaBroker.start(dir.resolve("kafka"));
-    registry = new FakeRegistry();
-    cluster = LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL);
+    cluster = new CaseCluster(dir);
   }
 
   @AfterAll
   static void stop() {
     cluster.close();
-    registry.close();
-    kafka.close();
   }
 
   @TestFactory
@@ -55,19 +46,6 @@ class CasesTest {
     assertThat(files).as("the cases in %s", folder).isNotEmpty();
     return files.stream()
         .sorted()
-        .map(file -> dynamicTest(file.getFileName().toString(), () -> run(file)));
-  }
-
-  private static void run(Path file) throws Exception {
-    try (CaseRun run = new CaseRun(cluster, new Topics(kafka, registry, file))) {
-      for (Step step : Step.allIn(file)) {
-        try {
-          run.take(step);
-        } catch (Exception | AssertionError e) {
-          throw new AssertionError(
-              "%s:%d: %s".formatted(file.getFileName(), step.line(), e.getMessage()), e);
-        }
-      }
-    }
+        .map(file -> dynamicTest(file.getFileName().toString(), () -> cluster.run(file)));
   }
 }

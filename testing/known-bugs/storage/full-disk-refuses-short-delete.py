@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""On a nearly full disk, a DELETE of 60 rows must work, as the error says ("a DELETE of up to 16,000 rows still work").
+
+Needs the right to mount a tmpfs.
+One node on 160 MiB gets rows of 96 kB until it refuses them with 53000. Then: DELETE 60 of them.
+Wrong: the DELETE gets that same error. CONTROL=1 deletes 2 rows.
+"""
+import os, subprocess, time
+from rig import Session, Short, SqlError, bar, until
+
+
+def check(rig):
+    disk = rig.folder / "disk"
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160m", "tmpfs", disk], check=True)
+    rig.cleanups.append(lambda: (time.sleep(1), subprocess.run(["umount", disk])))
+    rig.spawn("node", ["bin/tidemark", "node", "--name", "a", "--cluster-id", "full", "--data-dir", disk / "a", "--create-cluster", "--no-warm-up",
+                       "--memory", "1g", "--shards", 4, "--listen", rig.base + 1, "--sql", rig.base, "--coordinators", f"a=127.0.0.1:{rig.base + 1}"])
+
+    def connect():
+        try:
+            session = Session(rig.base)
+            session.read("CREATE TABLE t (id bigint PRIMARY KEY, v text)")
+            return session
+        except (OSError, SqlError):
+            return None
+
+    sql = until(connect, 60)
+    for first in range(0, 3000, 20):
+        if full := sql.refusal(f"INSERT INTO t SELECT i, repeat(md5(i::text), 3000) FROM generate_series({first}, {first + 19}) i"):
+            break
+    print(f"after {first} rows: {full}")
+    rows = 2 if os.environ.get("CONTROL") else 60
+    if refusal := sql.refusal(f"DELETE FROM t WHERE id < {rows}"):
+        raise Short(f"a DELETE of {rows} rows gets: {refusal}")
+    return f"{rows} rows are deleted"
+
+
+bar(check)
