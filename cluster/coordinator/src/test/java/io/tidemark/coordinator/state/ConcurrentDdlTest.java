@@ -143,6 +143,16 @@ class ConcurrentDdlTest {
   }
 
   @Test
+  void aTransactionThatWritesFailsIfTheTableThatItCreatesWasMadeMeanwhile() {
+    Statement.Steps load = log.transaction(true, ifNotExists(table("t")));
+    log.define(table("t"));
+    RequestId request = log.submit(load);
+    log.commitEpoch();
+
+    assertThat(log.failureOf(request)).isEqualTo(SERIALIZATION_FAILURE);
+  }
+
+  @Test
   void ifNotExistsDoesNotConfirmAViewThatIsStillBeingBuilt() {
     log.define(table("t"));
     log.start(view("v", "t"));

@@ -1,0 +1,227 @@
+# Bugs
+
+Each page says how a bug was found, its cause and its fix, what was tried in vain, and what is left. The open ones are the
+[known issues](../README.md#known-issues).
+
+## Lost data
+
+- [L1: a load into a table that another session made meanwhile was lost](bug-L1-load-into-table-made-meanwhile.md)
+- [L2: a transaction that rebuilt a table dropped others' confirmed writes](bug-L2-rebuild-loses-write.md)
+- [L3: a transaction's DROP or RENAME hit another table](bug-L3-ddl-by-name.md)
+- [L4: a sole coordinator with an old disk turned epochs back](bug-L4-sole-coordinator-old-disk.md)
+- [L5: coordinators with old disks mixed two histories](bug-L5-mixed-histories.md)
+- [L6: `--lost-coordinators` applied at every start](bug-L6-stale-lost-coordinators.md)
+- [L7: suspending a view threw its totals away](bug-L7-suspension-loses-totals.md)
+- [L8: a transfer that met a flipped bit cost the sender its sound rows](bug-L8-transfer-from-damaged-segment.md)
+- [L9: a restore came up as an empty cluster](bug-L9-restore-comes-up-empty.md)
+- [L10: an interrupted growth left one coordinator](bug-L10-interrupted-growth.md)
+- [L11: ALTER SOURCE SET undid another session's change](bug-L11-alter-source-lost-update.md)
+- [L12: COPY FROM stored a column's default where the data said NULL](bug-L12-copy-null-default.md)
+- [L13: a write landed in a table that had lost its name](bug-L13-write-to-renamed-table.md)
+- [L14: two transactions read a row and both overwrote it with an upsert](bug-L14-upsert-loses-update.md)
+- [L15: a transaction archived a table, and truncated rows that it had not seen](bug-L15-truncate-after-copy.md)
+- [L16: two transactions wrote one row and both committed](bug-L16-conflict-by-value.md)
+- [L17: a long UPDATE passed over a row whose key another row had taken](bug-L17-long-update-key-reused.md)
+- [L18: a write that had ended with 40003 landed after the client's check](bug-L18-abandoned-write-lands.md)
+- [L19: a commit was confirmed on one machine's disk](bug-L19-commit-on-one-machine.md)
+- [L20: ALTER TABLE IF EXISTS never added its column](bug-L20-alter-if-exists.md)
+- [L21: two clusters of release 0.1.0 mixed after the upgrade](bug-L21-upgraded-clusters-mix.md)
+- [L22: a replacement that moved a view to another source of its topic lost its totals](bug-L22-replacement-onto-other-source.md)
+- [L23: a script with `history = 'discard'` discarded again](bug-L23-discard-script-discards-again.md)
+- [L24: RESUME beside a RENAME acted on the wrong source](bug-L24-resume-by-name.md)
+- [L25: COMMIT reported no error after a driver had tried ROLLBACK TO](bug-L25-commit-after-rollback-to.md)
+- [L26: a replacement onto a late view of release 0.1.0 lost its totals](bug-L26-replacement-onto-view-of-unknown-start.md)
+- [L27: a suspension lost the totals of an aggregate that was joined on its key with a stopped one](bug-L27-suspension-loses-joined-totals.md)
+- [L28: a script with `history = 'discard'` discarded again if its view was suspended](bug-L28-discard-after-suspension.md)
+- [L29: a worker on the coordinator's old disk vouched for its log](bug-L29-same-disk-vouches.md)
+
+## Wrong answers from views
+
+- [V1: a ranking or comparison above a join's burst lost rows](bug-V1-unique-keys-in-bursts.md)
+- [V2: switching `on_error = 'skip'` on lost the failed group under a ranking or join](bug-V2-skip-loses-failed-group.md)
+- [V3: a row that failed while a replacement was built spoilt the kept state](bug-V3-row-fails-during-replacement.md)
+- [V4: a top N that was built beside deletes showed rows twice](bug-V4-top-n-rescan-in-backfill.md)
+- [V5: with over 512 shards, a top-N that kept its state read as empty](bug-V5-kept-top-n-on-many-shards.md)
+- [V6: ADD COLUMN made a backfill drop counted events](bug-V6-added-column-drops-events.md)
+- [V7: a replaced view went on reading a relation that it no longer named](bug-V7-replacement-reads-removed-join.md)
+- [V8: a replacement whose plan equalled the old one was dropped with its text](bug-V8-equal-plan-drops-new-text.md)
+- [V9: a view was published without a backfill](bug-V9-view-never-built.md)
+- [V10: a kept operator failed on rows that the new query excludes](bug-V10-kept-operator-fails-excluded-rows.md)
+- [V11: one clock that jumped held now() ahead for good](bug-V11-clock-jump.md)
+- [V12: adding up before a join failed unmatched rows, and missed NaN](bug-V12-adding-up-before-a-join.md)
+- [V13: `tidemark.skipped_rows` forgot a table's rows after a replacement](bug-V13-replacement-forgets-skipped-rows.md)
+- [V14: the same replacement from a client in another zone moved revenue to other days](bug-V14-replacement-changes-zone.md)
+- [V15: a view of 0.1.0 took back rows that it had never got](bug-V15-retraction-after-upgrade.md)
+- [V16: replacing a view of release 0.1.0 lost the events that had failed in it](bug-V16-old-view-loses-failed-events.md)
+- [V17: some views of 0.1.0 that may be wrong still answer](bug-V17-old-views-known-to-be-wrong.md)
+- [V18: a burst in unnest above a join left totals wrong](bug-V18-unnest-burst.md)
+- [V19: switching `on_error = 'skip'` on hid sound groups](bug-V19-skip-hides-sound-groups.md)
+- [V20: reordering a view's columns got a dependent suspended](bug-V20-reordered-columns-suspend-dependent.md)
+- [V21: a view failed for rows that its query never reaches](bug-V21-errors-of-unreached-rows.md)
+- [V22: three rankings over tied rows lost rows](bug-V22-rankings-over-ties.md)
+- [V23: a backfill counted events that an earlier release had rejected](bug-V23-upgrade-counts-rejected-events.md)
+- [V24: new rules of a time zone corrupted views by local day](bug-V24-new-zone-rules.md)
+- [V25: tidemark.failures said 0 for views of 0.1.0](bug-V25-failures-after-upgrade.md)
+- [V26: a long ranking of groups lost its last row](bug-V26-long-ranking-last-row.md)
+- [V27: a formula failed the views and indexes that did not read it](bug-V27-unread-formula.md)
+- [V28: a ranking of equal rows lost all of them](bug-V28-ranking-of-equal-rows.md)
+- [V29: a skipped right row took its left row with it](bug-V29-skipped-side-of-joined-aggregates.md)
+- [V30: a view was built as if the ALTER SOURCE before it had not run](bug-V30-view-after-alter-source.md)
+- [V31: tidemark.failures counted rows that were gone](bug-V31-failures-of-rows-that-are-gone.md)
+- [V32: the same text did not repair a view that an earlier release had planned wrongly](bug-V32-same-text-keeps-outdated-plan.md)
+
+## Wrong answers from queries and sessions
+
+- [Q1: a pinned read saw later rows while its replica spilled](bug-Q1-pin-sees-later-rows.md)
+- [Q2: a large UPDATE changed one row twice beside a DELETE](bug-Q2-long-update-twice.md)
+- [Q3: `max_staleness` missed `INSERT … SELECT` and redirected subscriptions](bug-Q3-max-staleness-not-applied.md)
+- [Q4: a correlated subquery over tied rows gave 0 or NULL](bug-Q4-subquery-over-tied-rows.md)
+- [Q5: a sorted subquery's order is dropped](bug-Q5-order-of-a-sorted-subquery.md)
+- [Q6: DISTINCT ON dropped unnested rows](bug-Q6-distinct-on-with-unnest.md)
+- [Q7: FILTER did not guard its aggregate's argument](bug-Q7-filter-guards.md)
+- [Q8: an INSERT failed with the error of the relation that was created next](bug-Q8-insert-fails-for-neighbour.md)
+- [Q9: IF NOT EXISTS confirmed a view that was still being built](bug-Q9-if-not-exists-half-built.md)
+- [Q10: IN rounded to real, B.C. was ignored, and ~* folded beyond ASCII](bug-Q10-three-functions.md)
+- [Q11: rows of a large write that was rolled back were shown](bug-Q11-rolled-back-rows-are-shown.md)
+- [Q12: a stream from a pin read an index that was half built then](bug-Q12-resume-reads-half-built-index.md)
+- [Q13: a pin gave other rows after a failover, where rows tied under `LIMIT`](bug-Q13-ties-differ-after-failover.md)
+- [Q14: a first view was published incomplete after 15 s of outage](bug-Q14-first-view-after-outage.md)
+- [Q14: a query after DDL commits the first half of its string](bug-Q14-half-an-implicit-transaction.md)
+- [Q15: a prepared statement gave one column's values under another's name](bug-Q15-prepared-statement-swaps-columns.md)
+- [Q16: a transaction lost its epoch, and read a view as empty](bug-Q16-transaction-reads-empty.md)
+- [Q17: a stream doubled a row after its view's index had failed for a moment](bug-Q17-stream-doubles-row.md)
+- [Q18: `wait_for_offset` and `set_config` succeeded and did nothing](bug-Q18-unselected-session-calls.md)
+- [Q19: a shared plan ignored a position, and regexp_replace split an emoji](bug-Q19-position-and-emoji.md)
+- [Q20: `max_staleness` passed stale answers after a clock was put back](bug-Q20-staleness-after-a-clock-is-repaired.md)
+- [Q21: `max_staleness` passed behind an open Kafka transaction](bug-Q21-open-transaction-hides-staleness.md)
+- [Q22: `wait_for_offset` returned, and later reads lacked the event](bug-Q22-wait-for-offset-without-the-event.md)
+- [Q23: SET LOCAL ended in the middle of a query string](bug-Q23-set-local-ends-early.md)
+- [Q24: two copies of the same rows differed](bug-Q24-two-copies-that-differ.md)
+- [Q26: GROUP BY unnest repeated each group](bug-Q26-group-by-unnest.md)
+- [Q27: naming a catalog table changed what a statement meant](bug-Q27-catalog-changes-meaning.md)
+- [Q28: what a query never reaches was computed](bug-Q28-unreached-calls.md)
+- [Q29: two aggregates with DISTINCT gave wrong values](bug-Q29-distinct-aggregates.md)
+- [Q30: the collections of one group no longer paired up](bug-Q30-collections-lose-their-pairing.md)
+- [Q31: a correlated subquery changed the rows of a LIMIT](bug-Q31-subquery-changes-a-limit.md)
+
+## Wrong answers from sources
+
+- [K1: compacted deletes were missed](bug-K1-missed-compacted-deletes.md)
+- [K2: a restore forgot that a source was stopped](bug-K2-restore-forgets-stop.md)
+- [K3: `max_staleness` passed after a log had lost its tail](bug-K3-staleness-after-truncation.md)
+- [K4: a replay passed over events that compaction had removed](bug-K4-replay-passes-compacted-events.md)
+- [K5: the advice after a truncate lost rows](bug-K5-truncate-advice.md)
+- [K6: Debezium's placeholder was looked for after conversion](bug-K6-placeholder-found-too-late.md)
+- [K7: a placeholder ignored the records of other partitions](bug-K7-placeholder-across-partitions.md)
+- [K8: Avro keys of the schema `bytes` lost a byte](bug-K8-avro-bytes-key.md)
+- [K9: a second row for one record shifted `offset_column`](bug-K9-former-key-shifts-offsets.md)
+- [K10: valid events were rejected](bug-K10-valid-events-rejected.md)
+- [K11: a dropped source's rejected events stayed under the source that took its name](bug-K11-rejections-by-name.md)
+- [K12: a divergence that ended at the offset was missed](bug-K12-divergence-at-the-offset.md)
+- [K12: limits of sources that the manual describes (not fixed)](bug-K12-documented-misreadings.md)
+- [K13: Debezium's placeholder took an outdated value](bug-K13-outdated-large-value.md)
+- [K14: a replay judged events anew, and kept quiet about it](bug-K14-replay-judges-anew.md)
+- [K15: an upsert source's first view was published incomplete](bug-K15-first-upsert-view-incomplete.md)
+- [K16: wrapped events, marked deletes and maps were misread](bug-K16-events-misread-in-silence.md)
+- [K17: only the last incomplete update of an epoch was recorded](bug-K17-incomplete-updates-unrecorded.md)
+- [K18: a lost tail went unnoticed below a start, and in a replay](bug-K18-truncation-below-the-start.md)
+- [K19: a source or a replacement began at the wrong offset](bug-K19-sources-begin-at-wrong-offsets.md)
+- [K20: an added `__deleted` ended deletes, and a duration was read as seconds](bug-K20-deleted-flag-and-durations.md)
+- [K21: rejected events went uncounted](bug-K21-rejections-uncounted.md)
+- [K22: aborted events were counted after a partition moved](bug-K22-aborted-events-counted.md)
+
+## Clusters that cannot start or go on
+
+- [C1: a replacement under a left join of two aggregates halted all nodes](bug-C1-replacement-scans-old-version.md)
+- [C2: wide rows and large writes killed the nodes, also at each restart](bug-C2-wide-rows-kill-nodes.md)
+- [C3: rows that failed with different messages filled the coordinators' log](bug-C3-errors-fill-the-log.md)
+- [C4: pins between DDL statements killed the coordinators](bug-C4-snapshots-of-many-catalogs.md)
+- [C5: a committed record threw on every coordinator](bug-C5-commit-record-throws.md)
+- [C6: an index that did not compile halted the workers](bug-C6-view-does-not-compile.md)
+- [C7: a node with very many rows ran out of heap at its restart](bug-C7-bloom-filter-on-the-heap.md)
+- [C8: a flipped bit in a length killed the node at each start](bug-C8-damaged-length.md)
+- [C9: the remedies for lost coordinators failed](bug-C9-lost-coordinator-remedies.md)
+- [C10: a cluster of 0.1.0 in which a user had been dropped never started again](bug-C10-drop-user-upgrade.md)
+- [C11: one event with a long array killed the nodes that read it](bug-C11-long-array-kills-nodes.md)
+- [C12: no node started again after many open transactions](bug-C12-held-epochs-keep-nodes-from-restarting.md)
+- [C13: coordinators that missed a change never started](bug-C13-former-coordinators.md)
+- [C14: DROP and CREATE beside a replacement halted the coordinators for good](bug-C14-drop-and-create-beside-replacement.md)
+
+## Rights
+
+- [S1: errors told of the rows that a granted view hides](bug-S1-hidden-rows-by-errors.md)
+- [S2: a dropped user's session got the rights of a later user](bug-S2-dropped-user-revives.md)
+- [S3: a demoted administrator's open transaction still committed](bug-S3-demoted-admin-commits.md)
+- [S4: undo brought back what the last user of the console had typed](bug-S4-console-undo.md)
+- [S5: rows of epochs without a grant could be read](bug-S5-epochs-without-a-grant.md)
+- [S9: a user read every table after pg_read_all_data was revoked](bug-S9-read-all-left-grants.md)
+- [S10: `cluster up --credentials` left a running cluster open](bug-S10-credentials-on-running-cluster.md)
+- [S11: a pin followed the grants of a namesake](bug-S11-successor-by-name.md)
+- [S12: GRANT ON ALL TABLES took later tables, and pg_has_role denied a membership](bug-S12-all-tables-and-role.md)
+
+## Nodes that run out of memory
+
+- [M1: cached plans filled the heap with idle buffers](bug-M1-cached-plans-keep-buffers.md)
+- [M2: one SELECT made all nodes run out of memory](bug-M2-one-select-kills-nodes.md)
+- [M3: a backup of wide rows killed the node](bug-M3-backup-of-wide-rows.md)
+- [M5: one UPDATE with long values killed two nodes](bug-M5-update-with-long-values.md)
+- [M6: large arrays made a node run out of memory](bug-M6-large-arrays.md)
+- [M7: chained WITH queries filled the heap of the planner](bug-M7-chained-projections.md)
+- [M11: a transaction of upserts with literals in SET killed its gateway](bug-M11-upserts-with-literals.md)
+- [M12: idle sources kept the buffers of their largest events](bug-M12-sources-keep-buffers.md)
+- [M13: unread sources fill the leader's heap](bug-M13-samples-of-log-ends.md)
+
+## Stalls
+
+- [H1: one costly UPDATE or DELETE stopped all commits](bug-H1-costly-write.md)
+- [H2: sources stalled while they showed `running`](bug-H2-source-stalls-while-running.md)
+- [H3: a hand-over of the log never ended](bug-H3-hand-over-never-ends.md)
+- [H6: two drains at once were both accepted](bug-H6-two-drains.md)
+- [H7: 40001 came with no other session, so retries never ended](bug-H7-conflict-with-nobody.md)
+- [H8: a view with `history = 'available'` waited for ever on a paused source](bug-H8-view-on-paused-source-hangs.md)
+- [H9: lock_timeout was ignored, and a dead gateway's transaction could outlive it](bug-H9-waits-behind-large-writes.md)
+- [H10: a slow view holds commits, and a huge join stops its view](bug-H10-stopped-joins-and-overruns.md)
+- [H11: a few hundred transactions with DDL and writes stopped all commits](bug-H11-many-ddl-transactions.md)
+- [H12: a small INSERT of taken keys over long rows rolled back epoch after epoch](bug-H12-duplicate-keys-wide-rows.md)
+- [H13: a table on two fifths of the disk kept the log from being trimmed](bug-H13-large-table-keeps-the-log.md)
+- [H14: a short pause left the tables behind for ever](bug-H14-behind-for-ever.md)
+- [H15: one relay that could not do its job stopped all commits](bug-H15-deaf-relay.md)
+- [H16: a cut-off leader kept the lead, and a cut outlasted its repair](bug-H16-leader-cut-from-workers.md)
+- [H18: waits and streams hung on a gateway that could not reach the leader](bug-H18-gateway-without-link-to-leader.md)
+- [H19: a fenced broker hid a partition, or stopped a source](bug-H19-stale-broker.md)
+- [H20: a burst of wide rows suspended its view](bug-H20-wide-rows-in-bursts.md)
+- [H21: a dead gateway's transaction went on backfilling](bug-H21-orphaned-backfill.md)
+- [H22: a subscription on a large table never caught up or resumed](bug-H22-large-subscription-never-catches-up.md)
+- [H23: a lost unread tail held other sources back](bug-H23-lost-unread-tail.md)
+- [H24: a broker at a reused address was never read again](bug-H24-reused-address.md)
+- [H25: one large UPDATE filled every disk and stopped all commits](bug-H25-large-write-fills-disk.md)
+
+## Other broken promises
+
+- [B1: a pin was granted that could never be read](bug-B1-pin-that-cannot-be-read.md)
+- [B5: a backup failed while commits waited](bug-B5-backup-while-commits-wait.md)
+- [B7: changes that the manual offers without history failed with `55000`](bug-B7-replacement-needs-history.md)
+- [B8: a drained node got replicas again](bug-B8-drained-node-refilled.md)
+- [B10: `tidemark.builds` emptied an epoch before the view could be read](bug-B10-builds-empties-too-early.md)
+- [B12: a `release_epoch` that timed out took effect, and its retry ended another client's pin](bug-B12-timed-out-release.md)
+- [B13: clients that were fetching rows were ended as idle or stalled](bug-B13-busy-clients-taken-for-idle.md)
+- [B14: writes that the manual allows were refused](bug-B14-allowed-writes-refused.md)
+- [B15: BEGIN hid that half a string had committed, and a failed COPY cost a session its 57P01](bug-B15-begin-forgets-commit.md)
+- [B16: the operator's tools misled](bug-B16-tools-that-mislead.md)
+- [B18: the manual promised queries from a majority after a full stop](bug-B18-majority-after-a-full-stop.md)
+- [B19: `ADD COLUMN` or `DROP INDEX` ended a large subscription](bug-B19-add-column-ends-large-subscription.md)
+- [B20: writes could not read their session, and a key's name is dropped](bug-B20-session-in-writes.md)
+- [B21: six small differences from PostgreSQL](bug-B21-small-differences.md)
+- [B22: `cluster up` started no node on a full disk](bug-B22-cluster-up-on-full-disk.md)
+- [B23: a view with a subquery over a ranking could not be replaced without history](bug-B23-subquery-over-ranking-loses-state.md)
+- [B24: a long UPDATE always got 40001 beside transactions that deleted other rows](bug-B24-long-update-starves.md)
+- [B25: a removed node could not join again after the upgrade](bug-B25-regrown-node-refused.md)
+- [B26: an outdated retention stopped a source](bug-B26-outdated-retention-stops-source.md)
+- [B27: a clock jump stopped an upsert source at every gap](bug-B27-clock-jump-stops-upserts.md)
+- [B28: a nearly full disk refuses a short DELETE of wide rows](bug-B28-full-disk-refuses-short-delete.md)
+
+## Without a number
+
+- [Names that hid system relations, and DDL that was confirmed and did nothing](bug-catalog-names-and-idle-ddl.md)
+- [A decimal column named `after` had every change event rejected](bug-decoders-column-named-after.md)
+- [A replacement that read an added column failed with an internal error](bug-replace-added-column-internal-error.md)
