@@ -129,6 +129,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [K20: an added `__deleted` ended deletes, and a duration was read as seconds](bug-K20-deleted-flag-and-durations.md)
 - [K21: rejected events went uncounted](bug-K21-rejections-uncounted.md)
 - [K22: aborted events were counted after a partition moved](bug-K22-aborted-events-counted.md)
+- [K23: Debezium's placeholder kept the wrong column](bug-K23-placeholder-beside-record-columns.md)
 
 ## Clusters that cannot start or go on
 
@@ -170,6 +171,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [M11: a transaction of upserts with literals in SET killed its gateway](bug-M11-upserts-with-literals.md)
 - [M12: idle sources kept the buffers of their largest events](bug-M12-sources-keep-buffers.md)
 - [M13: unread sources fill the leader's heap](bug-M13-samples-of-log-ends.md)
+- [M14: tiny Avro events still kill a node](bug-M14-tiny-avro-events.md)
 
 ## Stalls
 

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.types.BytesVector;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.json.KeyDecoder;
@@ -206,10 +207,38 @@ final class RecordColumns implements RecordDecoder {
           },
           kept,
           kept.length);
-      all.add(column, values);
+            all.add(column, values);
     });
+    if (upserts) {
+      int leftOut = all.size() - Upserts.RECORD_TYPES.size() + Upserts.LEFT_OUT;
+      all.set(leftOut, amongAllColumns((BytesVector) all.get(leftOut), rows.size()));
+    }
     return new Batch(all.toArray(Vector[]::new), rows.size());
   }
+
+  /** Renumbers each row's set of fields, which the other decoder counted without the parts. */
+  private BytesVector amongAllColumns(BytesVector sets, int rows) {
+    BytesVector renumbered = new BytesVector();
+    for (int row = 0; row < rows; row++) {
+      if (sets.isNull(row)) {
+        renumbered.addNull();
+      } else {
+        BitSet columns = new BitSet();
+        BitSet.valueOf(sets.bytes(row)).stream().map(this::columnOf).forEach(columns::set);
+        renumbered.add(columns.toByteArray());
+      }
+    }
+    return renumbered;
+  }
+
+  private int columnOf(int field) {
+    return IntStream.iterate(0, column -> column + 1)
+        .filter(column -> !parts.containsKey(column))
+        .skip(field)
+        .findFirst()
+        .orElseThrow();
+  }
+
 
   /** Notes which records the other decoder rejects. */
   private final class Noting implements SourceReader.Sink {
