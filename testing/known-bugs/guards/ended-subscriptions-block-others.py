@@ -6,16 +6,9 @@ cross join, and gets 57014 each time.
 The reader disconnects. The administrator inserts a row.
 Right: the row reaches the subscriber within seconds. "A slow subscriber never delays another subscriber" (docs/subscribe.md).
 """
-import contextlib, os, re, signal, struct, time
-from rig import Session, Short, bar, exactly, is_running
-
-
-def start(rig, *statements, nodes=1, memory="1g"):
-    cluster = rig.cluster().up("--nodes", nodes, "--shards", 8, "--no-warm-up", memory=memory)
-    admin = cluster.session()
-    for statement in statements:
-        admin.read(statement)
-    return cluster, admin
+import contextlib, re, struct, time
+from guarded import kill_at_exit, start
+from rig import Session, Short, bar, exactly
 
 
 def stream(session, seconds):
@@ -32,11 +25,6 @@ def stream(session, seconds):
             if kind in b"sE":
                 break
     return seen
-
-
-def kill_at_exit(rig, cluster):
-    """A node that is stuck would be slow to stop."""
-    rig.cleanups.append(lambda: [os.kill(node["pid"], signal.SIGKILL) for node in cluster.nodes if is_running(node["pid"])])
 
 
 def check(rig):

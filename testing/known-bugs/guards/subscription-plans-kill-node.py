@@ -5,29 +5,8 @@ Steps: 100 times in turn, a reader subscribes to a look-up whose text has a cons
 Right: the statement is answered, or refused with 54000 or 53000, and no node dies (docs/overload.md, Memory).
 """
 import time
-from rig import Session, Short, SqlError, bar, until
-
-
-def start(rig, *statements, nodes=1, memory="1g"):
-    cluster = rig.cluster().up("--nodes", nodes, "--shards", 8, "--no-warm-up", memory=memory)
-    admin = cluster.session()
-    for statement in statements:
-        admin.read(statement)
-    return cluster, admin
-
-
-def survives(cluster, what, action):
-    """The action may be answered or refused, but afterwards all nodes must be there."""
-    try:
-        action()
-        outcome = "answered"
-    except (SqlError, OSError) as error:
-        outcome = str(error)[:100]
-    if until(cluster.deaths, 4):
-        until(lambda: len(cluster.dead()) == len(cluster.nodes), 6)
-        raise Short(f"{what}: {cluster.deaths()}")
-    cluster.session(timeout=30).read("SELECT count(*) FROM pg_class")
-    return f"all nodes live; the client saw: {outcome}"
+from guarded import start, survives
+from rig import Session, bar
 
 
 def check(rig):

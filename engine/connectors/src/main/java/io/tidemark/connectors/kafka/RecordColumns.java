@@ -1,6 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.types.BytesVector;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.json.KeyDecoder;
@@ -8,6 +7,7 @@ import io.tidemark.connectors.json.RegistryHeader;
 import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.plan.Upserts;
 import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
@@ -207,7 +207,7 @@ final class RecordColumns implements RecordDecoder {
           },
           kept,
           kept.length);
-            all.add(column, values);
+      all.add(column, values);
     });
     if (upserts) {
       int leftOut = all.size() - Upserts.RECORD_TYPES.size() + Upserts.LEFT_OUT;
@@ -238,7 +238,6 @@ final class RecordColumns implements RecordDecoder {
         .findFirst()
         .orElseThrow();
   }
-
 
   /** Notes which records the other decoder rejects. */
   private final class Noting implements SourceReader.Sink {
