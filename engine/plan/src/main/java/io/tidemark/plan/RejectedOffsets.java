@@ -3,6 +3,7 @@ package io.tidemark.plan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -171,6 +172,28 @@ public record RejectedOffsets(List<Span> spans, List<Long> listedFrom, long unli
         .filter(span -> span.partition >= from.length || span.from >= from[span.partition])
         .map(Span::tally)
         .reduce(new Tally(isWhole(from, origins) ? unlisted : 0, 0), Tally::plus);
+  }
+
+  /**
+   * Returns the same for offsets that an earlier list gave, when the source had read up to {@code
+   * readBefore}. Spans may have been joined across them since, so what lies before them is taken
+   * from that list. Only where the source had yet to reach them can more have come to lie there.
+   */
+  public Tally tallyFrom(long[] from, long[] origins, RejectedOffsets earlier, long[] readBefore) {
+    Predicate<Span> wasReached =
+        span ->
+            span.partition < Math.min(from.length, readBefore.length)
+                && from[span.partition] <= readBefore[span.partition];
+    return tallyFrom(from, origins)
+        .plus(tallyBefore(from, wasReached))
+        .plus(earlier.tallyBefore(from, wasReached).negated());
+  }
+
+  private Tally tallyBefore(long[] offsets, Predicate<Span> among) {
+    return spans.stream()
+        .filter(among.and(span -> span.from < offsets[span.partition]))
+        .map(Span::tally)
+        .reduce(Tally.ZERO, Tally::plus);
   }
 
   private static boolean isWhole(long[] starts, long[] origins) {

@@ -48,7 +48,8 @@ final class RejectionLists {
       RelationId source,
       EpochPlan.Replay replay,
       Stream<EpochResult.Reading> readings) {
-    long[] from = replay.judging().auditedFrom();
+    EpochPlan.Judging judging = replay.judging();
+    long[] from = judging.auditedFrom();
     if (from == null) {
       return null;
     }
@@ -60,7 +61,8 @@ final class RejectionLists {
             ? audit.owed()
             : before == null || list == null
                 ? RejectedOffsets.Tally.ZERO
-                : list.tallyFrom(from, before.origins());
+                : list.tallyFrom(
+                    from, before.origins(), judging.rejected(), judging.judgedBefore());
     return new ReplayAudit(
         from, readings.map(EpochResult.Reading::owed).reduce(owed, RejectedOffsets.Tally::plus));
   }
