@@ -13,6 +13,7 @@ import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Upserts;
@@ -39,6 +40,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -431,6 +433,14 @@ final class Engine {
     if (relation instanceof Relation.View view) {
       view.reads().forEach(id -> failOnErrors(catalog.get(id)));
     }
+  }
+
+  /** Returns the offsets that an upgrade would take a source to have rejected. */
+  RejectedOffsets storedRejections(String source) {
+    return shards.stream()
+        .map(shard -> anyLane().storedRejections(shard).get(relation(source).id()))
+        .filter(Objects::nonNull)
+        .reduce(RejectedOffsets.NONE, RejectedOffsets::plus);
   }
 
   HeapShard shard(int number) {

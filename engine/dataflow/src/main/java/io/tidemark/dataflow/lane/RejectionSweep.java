@@ -190,8 +190,13 @@ final class RejectionSweep {
       for (int row = 0; row < events.size(); row++) {
         int partition = (int) ((LongVector) events.column(1)).values[row];
         long offset = ((LongVector) events.column(2)).values[row];
+        String reason = ((BytesVector) events.column(3)).text(row);
         owners
             .of(((BytesVector) events.column(0)).text(row), Varints.read(after, 0))
+            .filter(id ->
+                sources.stream()
+                    .filter(source -> source.id().value() == id)
+                    .allMatch(source -> RejectionReasons.mayBeFrom(source, reason)))
             .forEach(source ->
                 found
                     .computeIfAbsent(source, _ -> new RejectedOffsets.Collector())

@@ -1,0 +1,55 @@
+package io.tidemark.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Release 0.1.0 left a dropped source's rejected events under a name that another may have now. */
+class StoredRejectionsTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "column \"q\": value \"3000000000\" is out of range for type integer",
+        "column \"q\": invalid input syntax for type integer: \"2.0\"",
+        "column \"at\": invalid input syntax for type date: \"noon\"",
+        "column \"code\": value too long for type character varying(3)",
+        "column \"gone\": numeric field overflow"
+      })
+  void anEventThatFailedInAColumnWhichTheSourceLacksIsNotItsOwn(String reason) {
+    assertThat(listed(reason)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "column \"q\": invalid input syntax for type bigint: \"2.0\"",
+        "column \"q\": invalid input syntax for type bigint: \"1\" is out of range for type integer",
+        "column \"q\": value \"30000000000000000000\" is out of range for type bigint",
+        "column \"at\": invalid input syntax for type timestamp with time zone: \"noon\"",
+        "column \"code\": value too long for type character varying(5)",
+        "column \"price\": invalid input syntax for type numeric: \"x\"",
+        "column \"price\": numeric field overflow",
+        "column \"sizes\": invalid input syntax for type integer: \"x\"",
+        "column \"extra\": invalid input syntax for type json: \"x\" is unexpected",
+        "column \"q\": x\": invalid input syntax for type integer: \"x\"",
+        "the record has no value"
+      })
+  void anyOtherMayBe(String reason) {
+    assertThat(listed(reason)).isOne();
+  }
+
+  private static long listed(String reason) {
+    Engine engine =
+        new Engine(2, 1)
+            .create(
+                """
+                CREATE SOURCE orders (q bigint, at timestamptz, code varchar(5), price numeric(4, 2),
+                  sizes int[], extra jsonb, "q"": x" int) WITH (connector = 'test')
+                """);
+    List<String> event = List.of("orders", "0", "1", reason, "{}");
+    engine.change(engine.relation("tidemark.rejections"), List.of(event), 1).commit();
+    return engine.storedRejections("orders").count();
+  }
+}
