@@ -27,10 +27,12 @@ final class RejectionReasons {
   /** Returns false only if the source cannot have given this reason. */
   static boolean mayBeFrom(Relation.Source source, String reason) {
     return !reason.startsWith(COLUMN)
-        || source.columns().stream().anyMatch(column -> {
-          String start = COLUMN + column.name() + "\": ";
-          return reason.startsWith(start) && fits(column.type(), reason.substring(start.length()));
-        });
+        || source.columns().stream()
+            .anyMatch(column -> {
+              String start = COLUMN + column.name() + "\": ";
+              return reason.startsWith(start)
+                  && fits(column.type(), reason.substring(start.length()));
+            });
   }
 
   private static boolean fits(SqlType type, String problem) {

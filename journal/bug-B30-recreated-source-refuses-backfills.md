@@ -1,0 +1,23 @@
+# B30: a source that was created again inherited its namesake's rejections
+
+**Found by** a tester of the fixes to the decoders.
+
+**How it showed.** Under release 0.1.0, a source with `q integer` rejected 3000000000, and was dropped and created again with
+`q bigint`. After the upgrade, every backfill of it failed with `55000`, although it had accepted all events.
+
+**Cause.** That release kept a dropped source's rejected events, under nothing but its name. The [fix for V23](bug-V23-upgrade-counts-rejected-events.md) put
+them on the list of whichever source had the name.
+
+**Fix.** Most reasons name a column and its type, and a source never loses a column or changes one. So an event that failed in a
+column or a type which the source lacks is left off its list. If the source has rejected that event too, it has a row of its own.
+
+**Not fixed.** Other reasons, such as `numeric field overflow` or an unknown Avro schema, fit both sources. Those backfills are
+still refused, since to let them pass could count a corrected event twice. `history = 'available'` for a new view and `'discard'`
+for a replacement get past that.
+
+**Test.** `StoredRejectionsTest`.
+
+**Tried in vain.** Nothing else tells the two apart. A row of 0.1.0 has no source id, epoch or time, that release counted no
+rejections, and both sources have read the same offsets.
+
+**Cost.** The wording of three old error messages is now relied on.
