@@ -36,6 +36,9 @@ public record RejectedOffsets(List<Span> spans, List<Long> listedFrom, long unli
   public record Tally(long count, long checksum) {
     public static final Tally ZERO = new Tally(0, 0);
 
+    /** Unsettles a comparison, without saying that either side has more events. */
+    public static final Tally DOUBT = new Tally(0, 1);
+
     /** The hash is stored, so it must never change. */
     static Tally of(int partition, long offset) {
       long bits = (offset + 1 + ((long) partition << 44)) * 0x9E3779B97F4A7C15L;

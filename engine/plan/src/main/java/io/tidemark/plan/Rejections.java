@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.Column;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
 
@@ -32,6 +33,18 @@ public final class Rejections {
     ((BytesVector) row[3]).add(asText(reason, MAX_REASON_CHARS));
     ((BytesVector) row[4]).add(asText(payload, MAX_PAYLOAD_CHARS));
     return new Batch(row, 1);
+  }
+
+  /** Returns how the reason begins if a field does not fit its column. */
+  public static String ofColumn(Column column) {
+    return "column \"" + column.name() + "\": ";
+  }
+
+  /** Returns whether a reason would not have held before one of the source's columns was added. */
+  public static boolean blamesAddedColumn(Relation.Source source, String reason) {
+    return source.columns().stream()
+        .skip(source.columns().size() - source.addedValues().size())
+        .anyMatch(column -> reason.startsWith(ofColumn(column)));
   }
 
   /** PostgreSQL's text cannot hold NUL. */

@@ -156,11 +156,15 @@ final class Backfills {
         .filter(audit -> !audit.getValue().owed().equals(RejectedOffsets.Tally.ZERO))
         .findFirst()
         .map(audit ->
-            ("\"%s\" would %s source %s %s, since a schema, a column or the release has changed;"
+            ("\"%s\" %s events that source %s %s, since a schema, a column or the release has changed;"
                     + " to count the events as they read today, create the view WITH (history = 'available') or replace it WITH (history = 'discard')")
                 .formatted(
                     catalog.get(view).name(),
-                    audit.getValue().owed().count() > 0 ? "count events that" : "lack events that",
+                    switch (Long.signum(audit.getValue().owed().count())) {
+                      case 1 -> "would count";
+                      case -1 -> "would lack";
+                      default -> "may lack";
+                    },
                     catalog.get(audit.getKey()).name(),
                     audit.getValue().owed().count() > 0 ? "has rejected" : "has accepted"));
   }

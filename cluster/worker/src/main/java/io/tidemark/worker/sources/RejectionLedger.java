@@ -25,7 +25,16 @@ final class RejectionLedger {
     replaying.forEach(view -> book(view, partition, offset, true));
   }
 
-  synchronized void addReplayed(RelationId view, int partition, long offset) {
+  /**
+   * Notes what a replay has rejected. Before the audit's start no tally tells whether the source
+   * did so too, and it may well have counted an event that fails only for an added column.
+   */
+  synchronized void addReplayed(
+      RelationId view, int partition, long offset, boolean forAddedColumn) {
+    long[] from = judging(view).auditedFrom();
+    if (forAddedColumn && from != null && !ReplayAudit.covers(from, partition, offset)) {
+      owed.merge(view, RejectedOffsets.Tally.DOUBT, RejectedOffsets.Tally::plus);
+    }
     book(view, partition, offset, false);
   }
 

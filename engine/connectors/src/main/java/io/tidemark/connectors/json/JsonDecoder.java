@@ -1,6 +1,7 @@
 package io.tidemark.connectors.json;
 
 import io.tidemark.connectors.json.JsonValue.Envelope;
+import io.tidemark.plan.Rejections;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -357,7 +358,7 @@ public final class JsonDecoder {
       }
     } catch (SqlException e) {
       takeBack(column);
-      return "column \"" + columns.get(column).name() + "\": " + e.getMessage();
+      return Rejections.ofColumn(columns.get(column)) + e.getMessage();
     }
     rows++;
     return null;

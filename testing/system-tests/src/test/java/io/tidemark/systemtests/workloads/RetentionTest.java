@@ -290,6 +290,34 @@ class RetentionTest {
         .hasMessageContaining("start_at");
   }
 
+  @Test
+  void anAddedColumnDropsNoEventOfAViewThatStartedAmongScatteredRejections() throws Exception {
+    kafka.createTopic("scattered", 1);
+    run(source("scattered", "scattered", "amount int", ""));
+    run("CREATE MATERIALIZED VIEW scattered_all AS SELECT count(*) FROM scattered");
+    send("scattered", "k", "malformed");
+    send("scattered", "k", "{\"amount\": 1000, \"channel\": \"web\", \"shop\": 3}");
+    long last = send("scattered", "k", "{\"amount\": \"much\"}");
+    // These lie further apart, so the first two rejections are the ones that share a span.
+    for (int i = 1; i <= 3 * 70; i++) {
+      last = send("scattered", "k", i % 3 == 0 ? "malformed" : "{\"amount\": 1}");
+    }
+    await("scattered", last);
+    expire("scattered", 1);
+    String view =
+        "CREATE OR REPLACE MATERIALIZED VIEW scattered_late %s AS SELECT sum(amount) FROM scattered WHERE amount > %d";
+    run(view.formatted("WITH (history = 'available')", 0));
+    run("ALTER SOURCE scattered ADD COLUMN shop int");
+    run(view.formatted("", -1));
+    assertThat(rows("TABLE scattered_late")).containsExactly("1140");
+
+    run("ALTER SOURCE scattered ADD COLUMN channel int");
+    assertThat(refusal(view.formatted("", -2))).contains("may lack events", "'discard'");
+    assertThat(rows("TABLE scattered_late")).containsExactly("1140");
+    run(view.formatted("WITH (history = 'discard')", -2));
+    assertThat(rows("TABLE scattered_late")).containsExactly("140");
+  }
+
   /** Makes a topic and a source of that name, with a sale of 950 and then one of 50. */
   private static void sales(String name) throws Exception {
     kafka.createTopic(name, 1);
