@@ -12,10 +12,10 @@ them on the list of whichever source had the name.
 column or a type which the source lacks is left off its list. If the source has rejected that event too, it has a row of its own.
 
 **Not fixed.** Other reasons, such as `numeric field overflow` or an unknown Avro schema, fit both sources. Those backfills are
-still refused, since to let them pass could count a corrected event twice. `history = 'available'` for a new view and `'discard'`
-for a replacement get past that.
+still refused, since to let them pass could count a corrected event twice. The error now names this possibility, and
+`history = 'available'` for a new view and `'discard'` for a replacement get past it.
 
-**Test.** `StoredRejectionsTest`.
+**Test.** `StoredRejectionsTest`. The error's new words were checked only by hand, in an upgrade from 0.1.0.
 
 **Tried in vain.** Nothing else tells the two apart. A row of 0.1.0 has no source id, epoch or time, that release counted no
 rejections, and both sources have read the same offsets.

@@ -156,7 +156,7 @@ final class Backfills {
         .filter(audit -> !audit.getValue().owed().equals(RejectedOffsets.Tally.ZERO))
         .findFirst()
         .map(audit ->
-            ("\"%s\" %s events that source %s %s, since a schema, a column or the release has changed;"
+            ("\"%s\" %s events that source %s %s, since a schema, a column or the release has changed%s;"
                     + " to count the events as they read today, create the view WITH (history = 'available') or replace it WITH (history = 'discard')")
                 .formatted(
                     catalog.get(view).name(),
@@ -166,7 +166,17 @@ final class Backfills {
                       default -> "may lack";
                     },
                     catalog.get(audit.getKey()).name(),
-                    audit.getValue().owed().count() > 0 ? "has rejected" : "has accepted"));
+                    audit.getValue().owed().count() > 0 ? "has rejected" : "has accepted",
+                    audit.getValue().owed().count() > 0 && mayHaveInherited(epoch, audit.getKey())
+                        ? ", unless it was a dropped source of that name that rejected them under release 0.1.0"
+                        : ""));
+  }
+
+  private static boolean mayHaveInherited(CommittedEpoch epoch, RelationId source) {
+    SourceProgress read = epoch.sources().get(source);
+    RejectedOffsets list = read == null ? null : read.rejected();
+    return list != null
+        && (!list.isListed() || list.spans().stream().anyMatch(RejectedOffsets.Span::doubtful));
   }
 
   /**
