@@ -14,7 +14,6 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogSchema;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
-import io.tidemark.sql.bind.catalog.SetFunctions;
 import io.tidemark.sql.grammar.SqlParser.NamedTableContext;
 import io.tidemark.sql.grammar.SqlParser.TypeContext;
 import io.tidemark.sql.logical.Exprs;
@@ -173,7 +172,7 @@ public final class CatalogTerms {
       return Optional.of(binding.typing().call(name, Expr.map(arguments, this::named)));
     }
     if (name.equals("array_lower") || name.equals("array_upper")) {
-      return Optional.of(SetFunctions.bound(name, arguments, binding.typing()));
+      return Optional.of(Subscripts.bound(name, arguments, binding.typing()));
     }
     Expr result = arguments.isEmpty() ? constant(name) : describing(name, arguments);
     if (result != null) {

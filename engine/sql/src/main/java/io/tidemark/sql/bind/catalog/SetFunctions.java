@@ -8,17 +8,15 @@ import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.OutputColumn;
-import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.LogicalNode;
-import io.tidemark.types.CatalogType;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Binds the functions that return rows in a query of the catalog, and the subscripts of keys. */
+/** Binds the functions that return rows in a query of the catalog. */
 public final class SetFunctions {
   private SetFunctions() {}
 
@@ -43,18 +41,6 @@ public final class SetFunctions {
     return Optional.ofNullable(rows).map(query -> query.materialized(binding));
   }
 
-  /** Binds {@code array_lower} or {@code array_upper}. */
-  public static Expr bound(String name, List<Expr> arguments, Typing typing) {
-    Expr bound = typing.call(name, arguments);
-    return startsAtZero(arguments.getFirst()) ? call("-", bound, integer(1)) : bound;
-  }
-
-  /** Binds a subscript, which for an int2vector starts at 0. */
-  public static Expr subscript(Expr array, Expr index, Typing typing) {
-    return typing.call(
-        "[]", array, startsAtZero(array) ? typing.call("+", index, integer(1)) : index);
-  }
-
   /** Binds a field of what {@code _pg_expandarray} returns, which here is an array of the two. */
   public static Expr field(Expr pair, String name, Binding binding) {
     int index = List.of("x", "n").indexOf(name);
@@ -62,9 +48,5 @@ public final class SetFunctions {
       throw SqlException.unsupported("selecting a field");
     }
     return call("[]", pair, integer(index + 1));
-  }
-
-  private static boolean startsAtZero(Expr array) {
-    return array.type().equals(CatalogType.INT2VECTOR.type());
   }
 }

@@ -9,6 +9,7 @@ import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.TypeBinder;
 import io.tidemark.sql.bind.Typing;
+import io.tidemark.sql.bind.Subscripts;
 import io.tidemark.sql.bind.catalog.SetFunctions;
 import io.tidemark.sql.grammar.SqlParser;
 import io.tidemark.sql.grammar.SqlParser.ArrayContext;
@@ -155,7 +156,7 @@ public final class ExpressionBinder {
         yield typing.call("array", bind(array.expressions()));
       }
       case SubscriptContext subscript ->
-          SetFunctions.subscript(bind(subscript.primary()), bind(subscript.expression()), typing);
+          Subscripts.subscript(bind(subscript.primary()), bind(subscript.expression()), typing);
       case ArraySubqueryContext array ->
           new Collecting(binding, "ARRAY(subquery)").array(singleColumn(array.query()));
       case ExistsContext exists -> binding.subqueries().exists(subquery(exists.query()).node());

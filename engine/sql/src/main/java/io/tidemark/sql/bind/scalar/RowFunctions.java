@@ -10,7 +10,7 @@ import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Terms;
 import io.tidemark.sql.bind.Typing;
-import io.tidemark.sql.bind.catalog.SetFunctions;
+import io.tidemark.sql.bind.Subscripts;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.LogicalNode;
@@ -200,8 +200,8 @@ public final class RowFunctions {
         expands
             ? List.of(Terms.integer(1), typing.call("cardinality", arguments))
             : List.of(
-                SetFunctions.bound("array_lower", arguments, typing),
-                SetFunctions.bound("array_upper", arguments, typing));
+                Subscripts.bound("array_lower", arguments, typing),
+                Subscripts.bound("array_upper", arguments, typing));
     Optional<Expr> position = inSelectList("generate_series", bounds, clause, binding);
     return expands
         ? inSelectList("unnest", arguments, clause, binding)
