@@ -69,6 +69,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [V30: a view was built as if the ALTER SOURCE before it had not run](bug-V30-view-after-alter-source.md)
 - [V31: tidemark.failures counted rows that were gone](bug-V31-failures-of-rows-that-are-gone.md)
 - [V32: the same text did not repair a view that an earlier release had planned wrongly](bug-V32-same-text-keeps-outdated-plan.md)
+- [V33: ADD COLUMN still dropped counted events, among scattered rejections](bug-V33-added-column-in-joined-span.md)
 
 ## Wrong answers from queries and sessions
 
@@ -221,6 +222,8 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [B26: an outdated retention stopped a source](bug-B26-outdated-retention-stops-source.md)
 - [B27: a clock jump stopped an upsert source at every gap](bug-B27-clock-jump-stops-upserts.md)
 - [B28: a nearly full disk refuses a short DELETE of wide rows](bug-B28-full-disk-refuses-short-delete.md)
+- [B29: a view that started late could not be replaced while its source rejected events](bug-B29-late-view-cannot-be-replaced.md)
+- [B30: a source that was created again inherited its namesake's rejections](bug-B30-recreated-source-refuses-backfills.md)
 
 ## Without a number
 
