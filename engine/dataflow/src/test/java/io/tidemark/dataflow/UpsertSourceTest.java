@@ -1,6 +1,7 @@
 package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -116,6 +117,8 @@ class UpsertSourceTest {
     send("a,1,0,10,0,f", "b,1,0,20,2,f");
     send("a,NULL,0,30,3,f,\\x02,f,20", "b,NULL,0,30,4,f,\\x02,f,20");
     send("a,NULL,0,40,5,f,\\x02,f,0");
+    assertThatThrownBy(() -> engine.lookUp("prices", "a")).hasMessageContaining("offset 5");
+    assertThat(engine.lookUp("prices", "b")).containsExactly("b,1");
     assertThat(engine.read("tidemark.rejected_events"))
         .map(row -> row.split(",", -1)[2])
         .containsExactly("3", "5");

@@ -7,6 +7,14 @@ public final class EventNotes {
 
   private EventNotes() {}
 
+  public static String nameOf(String source, int partition, long offset) {
+    return "source %s, partition %d, offset %d".formatted(source, partition, offset);
+  }
+
+  public static boolean isOfSource(String noted, String source) {
+    return eventOf(noted).startsWith("source " + source + ", ");
+  }
+
   public static String add(String text, String event) {
     return event.isEmpty() ? text : text + MARK + event;
   }

@@ -3,60 +3,85 @@ package io.tidemark.plan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Where compaction has removed records that an upsert source had not read. The record that replaced
- * such a one was in the log by then, and must not take values from a row that is older than the
- * hole.
+ * Where compaction or retention has removed records that an upsert source had not read. A record
+ * that may be the next one of such a record's key must not take values from a row that is older
+ * than the hole.
  */
 public record LogHoles(List<Hole> holes) {
   public static final LogHoles NONE = new LogHoles(List.of());
 
   /**
-   * The offsets from the first removed record up to where the log then ended.
+   * The offsets from the first removed record up to where the log then ended. After retention there
+   * is no end, since a key's next record may come at any time.
    *
    * @param wholeSinceMillis later than the times of the records before it
    */
-  public record Hole(int partition, long from, long to, long wholeSinceMillis) {}
+  public record Hole(int partition, long from, long to, long wholeSinceMillis) {
+    private static final long UNDATED = Long.MAX_VALUE;
 
-  /** Returns the holes of both. One that begins within another only extends that. */
-  public LogHoles plus(LogHoles more) {
-    if (more.holes.isEmpty()) {
-      return this;
+    /** Returns the hole before an offset, whose time the next fetch will tell. */
+    public static Hole ofRetention(int partition, long offset) {
+      return new Hole(partition, offset, Long.MAX_VALUE, UNDATED);
     }
-    List<Hole> all = new ArrayList<>();
-    for (Hole hole :
-        Stream.concat(holes.stream(), more.holes.stream())
-            .sorted(Comparator.comparingInt(Hole::partition).thenComparingLong(Hole::from))
-            .toList()) {
-      Hole last = all.isEmpty() ? null : all.getLast();
-      if (last != null && last.partition == hole.partition && hole.from < last.to) {
-        all.set(
-            all.size() - 1,
-            new Hole(last.partition, last.from, Math.max(last.to, hole.to), last.wholeSinceMillis));
-      } else {
-        all.add(hole);
+
+    public boolean isUndated() {
+      return wholeSinceMillis == UNDATED;
+    }
+
+    private boolean makesNeedless(Hole other, long position) {
+      if (partition != other.partition || isUndated()) {
+        return false;
       }
+      return other.isUndated()
+          ? from >= other.from && to == other.to
+          : from <= Math.max(other.from, position)
+              && to >= other.to
+              && wholeSinceMillis >= other.wholeSinceMillis;
     }
-    return new LogHoles(all);
+  }
+
+  /** Returns the holes of both. */
+  public LogHoles plus(LogHoles more) {
+    return more.holes.isEmpty()
+        ? this
+        : needed(Stream.concat(holes.stream(), more.holes.stream()), new long[0]);
   }
 
   /** Returns those that still matter to a source at these offsets. */
   public LogHoles after(long[] offsets) {
-    return new LogHoles(
-        holes.stream()
-            .filter(hole -> hole.partition >= offsets.length || hole.to > offsets[hole.partition])
-            .toList());
+    return needed(holes.stream(), offsets);
+  }
+
+  private static LogHoles needed(Stream<Hole> holes, long[] offsets) {
+    SortedMap<Integer, List<Hole>> byPartition = new TreeMap<>();
+    holes
+        .distinct()
+        .sorted(Comparator.comparingLong(Hole::from).thenComparingLong(Hole::to))
+        .forEach(hole -> {
+          long position = hole.partition < offsets.length ? offsets[hole.partition] : 0;
+          List<Hole> kept = byPartition.computeIfAbsent(hole.partition, _ -> new ArrayList<>());
+          if (hole.to > position
+              && kept.stream().noneMatch(other -> other.makesNeedless(hole, position))) {
+            kept.removeIf(other -> hole.makesNeedless(other, position));
+            kept.add(hole);
+          }
+        });
+    return new LogHoles(byPartition.values().stream().flatMap(List::stream).toList());
   }
 
   /** Returns a record's {@link Upserts#WHOLE_SINCE_MILLIS}. */
   public long wholeSinceMillis(int partition, long offset) {
+    long millis = Long.MIN_VALUE;
     for (Hole hole : holes) {
       if (hole.partition == partition && hole.from <= offset && offset < hole.to) {
-        return hole.wholeSinceMillis;
+        millis = Math.max(millis, hole.wholeSinceMillis);
       }
     }
-    return Long.MIN_VALUE;
+    return millis;
   }
 }

@@ -9,7 +9,16 @@ public final class Placeholders {
     return Upserts.feed(source);
   }
 
-  /** Returns the reason for rejecting an event whose placeholder stands for no known value. */
+  /** Returns why a read of a row's column fails, if a placeholder stood for no known value. */
+  public static String whyUnknown(String column) {
+    return "Debezium left out a value of column \"%s\" that the source never had or may have missed"
+        .formatted(column);
+  }
+
+  /**
+   * Returns the reason for listing as rejected an event whose placeholder stands for no known
+   * value.
+   */
   public static String whyIncomplete(String column) {
     return "column \"%s\": Debezium left out a value that the source never had or may have missed: set the table's REPLICA IDENTITY to FULL"
         .formatted(column);

@@ -2,6 +2,7 @@ package io.tidemark.worker.sources;
 
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.plan.EventNotes;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Rejections;
 import io.tidemark.plan.Relation;
@@ -53,8 +54,7 @@ record Ingestion(
   }
 
   private String nameOf(SourceReader.Position event) {
-    return "source %s, partition %d, offset %d"
-        .formatted(source.name(), event.partition(), event.offset());
+    return EventNotes.nameOf(source.name(), event.partition(), event.offset());
   }
 
   @Override

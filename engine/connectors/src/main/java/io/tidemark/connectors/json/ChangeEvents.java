@@ -103,6 +103,11 @@ public final class ChangeEvents {
     return keys.addFromRow(before, typed);
   }
 
+  /** Adds the key of the old row, or of the new one if there is no old one. */
+  public @Nullable String addKeyOfChangedRow(KeyDecoder keys) {
+    return keys.addFromRow(hasBefore() ? before : after, typed);
+  }
+
   private JsonValue plain(JsonValue row) throws UnreadableEvent {
     return typed ? row : connect.withoutSchema(row);
   }

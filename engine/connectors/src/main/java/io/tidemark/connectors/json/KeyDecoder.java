@@ -138,6 +138,17 @@ public final class KeyDecoder {
     }
   }
 
+  /** Adds the key's columns from an event that is a row, or returns why it cannot. */
+  public @Nullable String addFromEvent(byte[] bytes, int from, int length) {
+    int start = RegistryHeader.skip(bytes, from, from + length);
+    String problem = rows.scan(bytes, start, from + length);
+    try {
+      return problem != null ? problem : addScanned(JsonValue.ofEvent(bytes, start, from + length));
+    } catch (UnreadableEvent e) {
+      return e.reason();
+    }
+  }
+
   /** Returns the values of a column so far. */
   public Vector column(int index) {
     return rows.column(index);

@@ -152,7 +152,10 @@ final class FetchAnswers {
       if (!tombstones.allow(asked, fetched)) {
         return Next.GO_ON;
       }
-      holes.search(partition.index, asked.offset(), fetched, data.highWatermark());
+      // What was removed before the first fetch has taken its keys' earlier records with it.
+      if (!first) {
+        holes.search(partition.index, asked.offset(), fetched, data.highWatermark());
+      }
       synchronized (partitions) {
         if (isCurrent(asked)) {
           partition.append(fetched, data.lastStableOffset(), askedMillis, first);

@@ -22,7 +22,15 @@ final class HoleFinder {
 
   /** Looks through the batches that a fetch from an offset has brought. */
   synchronized void search(int partition, long offset, FetchedBatches fetched, long logEnd) {
-    if (!watching || !fetched.hasGapFrom(offset)) {
+    if (!watching || fetched.all().isEmpty()) {
+      return;
+    }
+    for (LogHoles.Hole hole : all.holes()) {
+      if (hole.isUndated() && hole.partition() == partition && hole.from() <= offset) {
+        add(partition, hole.from(), hole.to(), fetched.all().getFirst().maxTimestamp());
+      }
+    }
+    if (!fetched.hasGapFrom(offset)) {
       return;
     }
     long from = offset;
@@ -34,6 +42,10 @@ final class HoleFinder {
       }
       from = Math.max(from, batch.nextOffset());
     }
-    all = all.plus(new LogHoles(List.of(new LogHoles.Hole(partition, from, logEnd, millis + 1))));
+    add(partition, from, logEnd, millis);
+  }
+
+  private void add(int partition, long from, long to, long nextMillis) {
+    all = all.plus(new LogHoles(List.of(new LogHoles.Hole(partition, from, to, nextMillis + 1))));
   }
 }

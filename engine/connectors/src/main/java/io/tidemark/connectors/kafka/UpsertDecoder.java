@@ -6,7 +6,6 @@ import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.UnreadableEvent;
 import io.tidemark.connectors.json.ValueParser;
-import io.tidemark.plan.Placeholders;
 import io.tidemark.plan.Upserts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -70,11 +69,10 @@ final class UpsertDecoder implements RecordDecoder {
     addKeyAlone(partition, record);
   }
 
-  /** The record may have changed values that later updates leave out, so its key is told of it. */
+  /** The key's row is outdated by the record, so the key is told of it. */
   private void addKeyAlone(int partition, RecordCursor record) {
     int row = positions[Upserts.OFFSET].size;
-    if (record.keyLength < 0
-        || RecordColumns.addKey(record, keys) != null
+    if ((record.keyLength < 0 ? addKeyOfValue(record) : RecordColumns.addKey(record, keys)) != null
         || IntStream.range(0, keyColumns.length).anyMatch(key -> keys.column(key).isNull(row))) {
       keys.keepFirst(row);
       return;
@@ -86,6 +84,21 @@ final class UpsertDecoder implements RecordDecoder {
       inValue.setFrom(row, keys.column(position), row);
     }
     addPosition(partition, record, false, true);
+  }
+
+  /** Adds the key of a record that has it only in its value, or returns why it cannot. */
+  private @Nullable String addKeyOfValue(RecordCursor record) {
+    if (record.valueLength < 0) {
+      return "the record is empty";
+    } else if (changes == null) {
+      return keys.addFromEvent(record.bytes, record.valueStart, record.valueLength);
+    }
+    try {
+      var _ = changes.open(record.bytes, record.valueStart, record.valueStart + record.valueLength);
+      return changes.addKeyOfChangedRow(keys);
+    } catch (UnreadableEvent e) {
+      return e.reason();
+    }
   }
 
   /** Adds the record and returns null, or returns why it cannot be read. */
@@ -126,7 +139,9 @@ final class UpsertDecoder implements RecordDecoder {
       positions[Upserts.WHOLE_SINCE_MILLIS].addNull();
     } else {
       ((BytesVector) positions[Upserts.LEFT_OUT]).add(values.leftOut().toByteArray());
-      addNumber(Upserts.WHOLE_SINCE_MILLIS, record.wholeSinceMillis);
+      // A new row has no earlier values. It leaves some out if it comes from a change of the key.
+      boolean isNew = changes != null && !changes.isUpdate();
+      addNumber(Upserts.WHOLE_SINCE_MILLIS, isNew ? Long.MAX_VALUE : record.wholeSinceMillis);
     }
   }
 
@@ -147,7 +162,6 @@ final class UpsertDecoder implements RecordDecoder {
     } else if (record.valueLength >= 0 && changes != null) {
       if (!changes.open(record.bytes, record.valueStart, end)) {
         check(changes.addAfter(values));
-        check(changes.isUpdate() ? null : unknownValue());
         return false;
       } else if (record.keyLength < 0 && changes.hasBefore()) {
         keys.keepFirst(row);
@@ -156,12 +170,6 @@ final class UpsertDecoder implements RecordDecoder {
     }
     values.addNulls();
     return true;
-  }
-
-  /** Returns why a new row is incomplete, as it may be after a change of its key, or else null. */
-  private @Nullable String unknownValue() {
-    int column = values.leftOut().nextSetBit(0);
-    return column < 0 ? null : Placeholders.whyIncomplete(columns.get(column).name());
   }
 
   /** Debezium sends a change of the key as one update only if the records have no key. */

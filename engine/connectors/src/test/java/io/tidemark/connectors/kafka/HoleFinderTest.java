@@ -30,14 +30,28 @@ class HoleFinderTest {
   }
 
   @Test
+  void aHoleFromRetentionHasNoEndAndTheTimeOfTheNextRecord() {
+    LogHoles planned = new LogHoles(List.of(LogHoles.Hole.ofRetention(0, 5)));
+    finder.watch(planned, new long[] {5});
+    fetch(5, 7, 5, 6);
+    finder.watch(planned, new long[] {1000});
+    assertThat(planned.plus(finder.all()).wholeSinceMillis(0, 1000)).isEqualTo(51);
+  }
+
+  @Test
   void aHoleLastsToWhereTheLogEndedWhenItWasFound() {
     fetch(0, 3, 2);
     finder.watch(LogHoles.NONE, new long[] {3});
     fetch(3, 5, 3, 4);
     assertThat(finder.all()).isEqualTo(LogHoles.NONE);
     fetch(5, 20, 5, 7, 8);
+    assertThat(finder.all().holes()).containsExactly(new LogHoles.Hole(0, 6, 20, 71));
+    // What was read since then may have lost its successor to a further cleaning.
     fetch(9, 22, 12);
-    assertThat(finder.all().holes()).containsExactly(new LogHoles.Hole(0, 6, 22, 71));
+    assertThat(finder.all().wholeSinceMillis(0, 8)).isEqualTo(71);
+    assertThat(finder.all().wholeSinceMillis(0, 12)).isEqualTo(121);
+    finder.watch(LogHoles.NONE, new long[] {9});
+    assertThat(finder.all().holes()).containsExactly(new LogHoles.Hole(0, 9, 22, 121));
     finder.watch(LogHoles.NONE, new long[] {22});
     assertThat(finder.all()).isEqualTo(LogHoles.NONE);
   }

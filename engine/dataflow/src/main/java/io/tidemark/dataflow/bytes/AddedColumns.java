@@ -93,7 +93,10 @@ final class AddedColumns {
       int row = rows == null ? i : rows[i];
       long stored = 0;
       cursor[0] = cursors[i];
-      if (!from.nulls[row] && cursors[i] < from.starts[row] + from.lengths[row]) {
+      // No number starts with a zero byte, so that begins something else.
+      if (!from.nulls[row]
+          && cursors[i] < from.starts[row] + from.lengths[row]
+          && from.data[cursors[i]] != 0) {
         stored = Varints.read(from.data, cursors[i]);
         cursor[0] = Varints.skip(from.data, cursors[i]);
       }

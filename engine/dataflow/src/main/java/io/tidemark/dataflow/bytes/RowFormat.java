@@ -126,14 +126,22 @@ public final class RowFormat {
   /** Decodes some rows from their two strings. The columns are valid until the next decoding. */
   public Vector[] decode(
       BytesVector fromKeys, BytesVector fromRests, int @Nullable [] rows, int count) {
+    if (added != null) {
+      return decodeToEnds(fromKeys, fromRests, rows, count);
+    }
     clearColumns();
     keyCodec.decode(fromKeys, rows, count, keyColumns);
-    if (added == null) {
-      restCodec.decode(fromRests, rows, count, restColumns);
-    } else {
-      pointAt(fromRests, rows, count);
-      decodeRests(fromRests, rows, count);
-    }
+    restCodec.decode(fromRests, rows, count, restColumns);
+    return columns;
+  }
+
+  /** Does the same, and notes where each rest {@link #endOf ends}. */
+  public Vector[] decodeToEnds(
+      BytesVector fromKeys, BytesVector fromRests, int @Nullable [] rows, int count) {
+    clearColumns();
+    keyCodec.decode(fromKeys, rows, count, keyColumns);
+    pointAt(fromRests, rows, count);
+    decodeRests(fromRests, rows, count);
     return columns;
   }
 
@@ -161,7 +169,10 @@ public final class RowFormat {
     }
   }
 
-  /** Returns where the last {@link #decodeWhole} stopped reading one of its rows. */
+  /**
+   * Returns where the last {@link #decodeWhole} or {@link #decodeToEnds} stopped reading one of its
+   * rows.
+   */
   public int endOf(int row) {
     return cursors[row];
   }

@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.ViewFailure;
+import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.dataflow.layout.RowReader;
@@ -145,12 +146,17 @@ final class ActiveRoutes {
     }
   }
 
-  /** A formula that fails is no error for a view that does not read it, just as for a query. */
-  private void sendFailed(RowReader.FailedRow row, Vector @Nullable [] sound, int sign) {
+  /** A value that fails is no error for a view that does not read it, just as for a query. */
+  private void sendFailed(RowReader.FailedRow row, Vector @Nullable [] soundColumns, int sign) {
     long weight = sign * row.copies();
+    Vector[] sound = row.exists() ? row.known() : soundColumns;
     for (Route route : listening) {
       Sender sender = wiring.sender(route, 1);
-      if (sound == null || !route.edge().readsOnlyItsColumnsIn(route.task().graph().relation())) {
+      boolean goesByColumn =
+          row.exists()
+              ? route.edge().origin() instanceof Edge.Stored
+              : route.edge().readsOnlyItsColumnsIn(route.task().graph().relation());
+      if (sound == null || !goesByColumn) {
         sender.acceptFailed(row, weight);
       } else if (PartialPipeline.areKnown(route.edge().pipeline().columnsRead(), sound)) {
         sender.accept(new Batch(sound, 1, new long[] {weight}));

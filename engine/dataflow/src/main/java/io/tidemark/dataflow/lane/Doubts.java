@@ -5,7 +5,7 @@ import java.util.BitSet;
 
 /** What an upsert source has to remember about a row for the updates that leave values out. */
 final class Doubts {
-  /** The columns that a record which was not applied may have changed. */
+  /** The columns whose values are not known. */
   final BitSet outdated;
 
   /** The columns whose values come from another partition, in which later records may be unread. */

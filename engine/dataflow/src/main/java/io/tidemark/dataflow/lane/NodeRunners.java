@@ -265,8 +265,13 @@ record NodeRunners(
   /** Makes a runner that reads the rows of an edge again. */
   private NodeRunner rereading(RelationId view, Edge edge, Function<SentRows, NodeRunner> runner) {
     StageSchedule.Task producer = schedule.producer(view, edge).orElseThrow();
+    // Only a failed formula of an aggregate depends on the reader. Other rows say if they exist.
+    boolean goesByColumn =
+        producer.node() instanceof OperatorNode.Grouping
+            ? edge.readsOnlyItsColumnsIn(schedule.relationOf(view))
+            : edge.origin() instanceof Edge.Stored;
     StoredRows stored =
-        edge.readsOnlyItsColumnsIn(schedule.relationOf(view))
+        goesByColumn
             ? StoredRows.of(StoredLayout.of(producer.graph()), edge.pipeline().columnsRead())
             : rowsOf(producer);
     SentRows rows = new SentRows(view, stored, edge);

@@ -1,6 +1,8 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.layout.Flaw;
 import io.tidemark.expression.Evaluator;
+import io.tidemark.plan.EventNotes;
 import io.tidemark.plan.Placeholders;
 import io.tidemark.plan.Rejections;
 import io.tidemark.plan.Relation;
@@ -8,6 +10,8 @@ import io.tidemark.plan.Upserts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
@@ -23,13 +27,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies one key's records in turn, where some leave values out or were rejected. A value that is
  * left out is taken from the key's row only if no record in between can have changed it. Otherwise
- * the update is rejected, and the row stays as it was.
+ * it is unknown, as is all that a rejected record may have changed. The row then has a {@link
+ * Flaw}.
  */
 final class PartialUpdates {
   /** Stands for the key's stored record where a row of the batch is expected. */
   private static final int STORED = -1;
 
-  private final Relation source;
+  private static final String LAST_REJECTED = "the key's last record was rejected";
+
+  private final Relation.Source source;
   private final Consumer<Batch> rejections;
   private final int width;
   private final List<SqlType> storedTypes;
@@ -42,7 +49,8 @@ final class PartialUpdates {
    *
    * @param record one row of what is to be stored, or null if the stored record stays
    */
-  record Outcome(Vector @Nullable [] record, boolean isDeleted, Doubts doubts) {}
+  record Outcome(
+      Vector @Nullable [] record, @Nullable Flaw flaw, boolean isDeleted, Doubts doubts) {}
 
   /** A row of the batch, with the key's greatest time in its partition up to there. */
   private record Step(int row, long millis, long partition) {
@@ -54,7 +62,7 @@ final class PartialUpdates {
   }
 
   PartialUpdates(Relation source, Consumer<Batch> rejections) {
-    this.source = source;
+    this.source = (Relation.Source) source;
     this.rejections = rejections;
     width = source.columns().size();
     storedTypes = Upserts.eventTypes(source).subList(0, width + Upserts.OFFSET);
@@ -65,12 +73,14 @@ final class PartialUpdates {
    * Applies some rows of a batch to their key.
    *
    * @param stored by key, the decoded row or else the tombstone
+   * @param flaw that of the key's stored row
    */
   Outcome apply(
       Batch batch,
       List<Integer> rows,
       Vector[] stored,
       int key,
+      @Nullable Flaw flaw,
       BytesVector storedRows,
       BytesVector tombstones) {
     boolean hasRow = !storedRows.isNull(key);
@@ -81,6 +91,11 @@ final class PartialUpdates {
     }
     if (hasRow && !tombstones.isNull(key)) {
       state.doubts = new Doubts(tombstones.bytes(key));
+      source.primaryKey().forEach(state.doubts.outdated::clear);
+    }
+    if (flaw != null) {
+      state.error = flaw.error();
+      state.mayBeDeleted = !flaw.exists();
     }
     inOrder(batch.columns(), rows).forEach(state::take);
     return state.outcome();
@@ -117,6 +132,13 @@ final class PartialUpdates {
 
     private boolean hasRow;
     private boolean changed;
+
+    /** Whether the last record was rejected. */
+    private boolean mayBeDeleted;
+
+    /** Why the row was last found to lack something. */
+    private @Nullable SqlException error;
+
     private long owner = -1;
     private long millis = Long.MIN_VALUE;
     private Doubts doubts = new Doubts();
@@ -138,20 +160,26 @@ final class PartialUpdates {
       given.andNot(leftOut);
       if (!step.supersedes(owner, millis)) {
         lend(step, given);
-      } else if (field(columns, Upserts.UNREAD, step.row) != 0 || !isComplete(step.row, leftOut)) {
-        doubts.outdated.or(given);
-      } else {
-        if (step.partition != owner) {
-          doubts.borrowed.or(leftOut);
-          doubts.lender = owner;
-          doubts.lenderMillis = millis;
-        }
-        doubts.borrowed.and(leftOut);
-        doubts.outdated.clear();
-        give(step.row, given);
-        hasRow = field(columns, Upserts.TOMBSTONE, step.row) == 0;
-        owner = step.partition;
-        millis = Math.max(millis, step.millis);
+        return;
+      }
+      leftOut.stream().filter(column -> !isKnown(column, step.row)).forEach(doubts.outdated::set);
+      if (step.partition != owner) {
+        doubts.borrowed.or(leftOut);
+        doubts.lender = owner;
+        doubts.lenderMillis = millis;
+      }
+      doubts.borrowed.and(leftOut);
+      give(step.row, given);
+      owner = step.partition;
+      millis = Math.max(millis, step.millis);
+      mayBeDeleted = field(columns, Upserts.UNREAD, step.row) != 0;
+      if (mayBeDeleted) {
+        forget(given, step.row);
+        return;
+      }
+      hasRow = field(columns, Upserts.TOMBSTONE, step.row) == 0;
+      if (!doubts.outdated.isEmpty()) {
+        reportIncomplete(step.row);
       }
     }
 
@@ -163,40 +191,59 @@ final class PartialUpdates {
       }
       if (field(columns, Upserts.UNREAD, step.row) != 0
           || field(columns, Upserts.TOMBSTONE, step.row) != 0) {
-        doubts.outdated.or(given);
+        forget(given, step.row);
       } else {
         give(step.row, given);
-        doubts.outdated.andNot(given);
-        doubts.lender = step.partition;
-        doubts.lenderMillis = Math.max(doubts.lenderMillis, step.millis);
       }
+      doubts.lender = step.partition;
+      doubts.lenderMillis = Math.max(doubts.lenderMillis, step.millis);
     }
 
     private void give(int row, BitSet given) {
       given.stream().forEach(column -> givers[column] = row);
+      doubts.outdated.andNot(given);
       changed = true;
     }
 
-    /** Rejects an update unless the row has each value that it leaves out. */
-    private boolean isComplete(int row, BitSet leftOut) {
-      if (!leftOut.isEmpty() && millis < field(columns, Upserts.WHOLE_SINCE_MILLIS, row)) {
-        doubts.outdated.set(0, width);
-      }
-      int unknown =
-          leftOut.stream()
-              .filter(column -> !hasRow || doubts.outdated.get(column) || mayBeFilledIn(column))
-              .findFirst()
-              .orElse(-1);
-      if (unknown >= 0) {
-        rejections.accept(
-            Rejections.row(
-                source.name(),
-                (int) field(columns, Upserts.PARTITION, row),
-                field(columns, Upserts.OFFSET, row),
-                Placeholders.whyIncomplete(source.columns().get(unknown).name()),
-                ErrorLog.shortened(ErrorLog.describe(source.types(), batch, row))));
-      }
-      return unknown < 0;
+    /** Makes some columns unknown because of a record. */
+    private void forget(BitSet lost, int row) {
+      doubts.outdated.or(lost);
+      source.primaryKey().forEach(doubts.outdated::clear);
+      changed = true;
+      blame(row, mayBeDeleted ? LAST_REJECTED : Placeholders.whyUnknown(firstUnknown()));
+    }
+
+    /** Returns whether the row has the value that a record leaves out. */
+    private boolean isKnown(int column, int row) {
+      return hasRow
+          && millis >= field(columns, Upserts.WHOLE_SINCE_MILLIS, row)
+          && !mayBeFilledIn(column);
+    }
+
+    private void reportIncomplete(int row) {
+      blame(row, Placeholders.whyUnknown(firstUnknown()));
+      rejections.accept(
+          Rejections.row(
+              source.name(),
+              (int) field(columns, Upserts.PARTITION, row),
+              field(columns, Upserts.OFFSET, row),
+              Placeholders.whyIncomplete(firstUnknown()),
+              ErrorLog.shortened(ErrorLog.describe(source.types(), batch, row))));
+    }
+
+    private String firstUnknown() {
+      return source.columns().get(doubts.outdated.nextSetBit(0)).name();
+    }
+
+    private void blame(int row, String reason) {
+      String event =
+          EventNotes.nameOf(
+              source.name(),
+              (int) field(columns, Upserts.PARTITION, row),
+              field(columns, Upserts.OFFSET, row));
+      error =
+          new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, EventNotes.add(reason, event));
     }
 
     /** Returns whether the row has what ADD COLUMN gave it, which may never have been read. */
@@ -221,15 +268,35 @@ final class PartialUpdates {
 
     Outcome outcome() {
       if (!changed) {
-        return new Outcome(null, !hasRow, doubts);
+        return new Outcome(null, null, !hasRow, doubts);
       }
       Vector[] record = Batch.vectorsOf(storedTypes);
       for (int column = 0; column < width; column++) {
-        record[column].addFrom(vectorOf(column), rowOf(column));
+        if (doubts.outdated.get(column) || (!hasRow && !source.primaryKey().contains(column))) {
+          record[column].addNull();
+        } else {
+          record[column].addFrom(vectorOf(column), rowOf(column));
+        }
       }
       ((LongVector) record[width + Upserts.PARTITION]).add(owner);
       ((LongVector) record[width + Upserts.TIME_MILLIS]).add(millis);
-      return new Outcome(record, !hasRow, doubts);
+      return new Outcome(record, flawOf(record), !hasRow, doubts);
+    }
+
+    private @Nullable Flaw flawOf(Vector[] record) {
+      if (!hasRow || (!mayBeDeleted && doubts.outdated.isEmpty())) {
+        return null;
+      }
+      int[] keyColumns = source.primaryKey().stream().mapToInt(Integer::intValue).toArray();
+      return new Flaw(
+          error != null
+              ? error
+              : new SqlException(
+                  SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                  Placeholders.whyUnknown(firstUnknown())),
+          ErrorLog.shortened(ErrorLog.describe(storedTypes, new Batch(record, 1), 0, keyColumns)),
+          doubts.outdated,
+          !mayBeDeleted);
     }
   }
 }

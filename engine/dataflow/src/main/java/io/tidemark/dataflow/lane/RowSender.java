@@ -12,6 +12,7 @@ import io.tidemark.dataflow.pipeline.PartialPipeline;
 import io.tidemark.dataflow.pipeline.RowFailure;
 import io.tidemark.dataflow.topn.CandidateScreen;
 import io.tidemark.dataflow.topn.TopNPrefilter;
+import io.tidemark.plan.Expr;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -28,25 +29,31 @@ final class RowSender extends Sender {
   /** The columns that place a failed row in the view's table, or null if it cannot be stored. */
   private final @Nullable BitSet placing;
 
+  private final boolean indexesUpserts;
+  private final List<Expr.Literal> added;
   private final NodeInput input;
   private final @Nullable TopNPrefilter prefilter;
   private final @Nullable CandidateScreen screen;
   private final Supplier<ShardReader> shard;
 
-  RowSender(Route route, Destination destination, ErrorLog errors, Supplier<ShardReader> shard) {
+  RowSender(
+      Route route,
+      boolean indexesUpserts,
+      Destination destination,
+      ErrorLog errors,
+      Supplier<ShardReader> shard) {
     super(route.view(), route.edge().pipeline(), errors);
+    this.indexesUpserts = indexesUpserts;
     this.shard = shard;
     screen =
         route.direct() && route.task().node() instanceof OperatorNode.Sifting sifting
             ? new CandidateScreen(sifting.topN(), sifting.table())
             : null;
-    codec =
-        new CountedRows(
-            route.input().types(),
-            route.input().key(),
-            route.task().node() instanceof OperatorNode.Storing
-                ? route.task().graph().relation().addedValues()
-                : List.of());
+    added =
+        route.task().node() instanceof OperatorNode.Storing
+            ? route.task().graph().relation().addedValues()
+            : List.of();
+    codec = new CountedRows(route.input().types(), route.input().key(), added);
     this.destination = destination;
     input = route.input();
     prefilter =
@@ -102,6 +109,7 @@ final class RowSender extends Sender {
     confine(row, weight);
     BytesVector count = new BytesVector();
     Counts.append(count, weight);
-    destination.send(new CountedReader(input.types(), input.key()).encode(row), count);
+    CountedReader table = new CountedReader(input.types(), input.key(), added);
+    destination.send(indexesUpserts ? table.encodeAsFlawed(row) : table.encode(row), count);
   }
 }

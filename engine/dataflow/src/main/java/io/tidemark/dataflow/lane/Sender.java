@@ -39,7 +39,8 @@ abstract sealed class Sender permits RowSender, GroupSender {
     partial = edge;
     Vector[] known = edge.run(row.known());
     if (known != null) {
-      sendFailed(new RowReader.FailedRow(row.error(), row.key(), known, 1, row.exists()), weight);
+      boolean exists = row.exists() && edge.surelyKept();
+      sendFailed(new RowReader.FailedRow(row.error(), row.key(), known, 1, exists), weight);
     }
   }
 

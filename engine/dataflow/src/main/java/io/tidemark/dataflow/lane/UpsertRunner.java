@@ -7,6 +7,7 @@ import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.layout.Flaw;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
@@ -80,17 +81,31 @@ final class UpsertRunner implements NodeRunner {
     for (int key = 0; key < keys.size; key++) {
       known.addFrom(before.isNull(key) ? tombstones : before, key);
     }
-    Vector[] stored = format.decode(keys, known, null, keys.size);
+    Vector[] stored = format.decodeToEnds(keys, known, null, keys.size);
     Map<Integer, List<Integer>> partial = keysWithPartialUpdates(batch);
     Map<Integer, PartialUpdates.Outcome> outcomes = new HashMap<>();
     partial.forEach((key, rows) ->
-        outcomes.put(key, partialUpdates.apply(batch, rows, stored, key, before, tombstones)));
+        outcomes.put(
+            key,
+            partialUpdates.apply(
+                batch,
+                rows,
+                stored,
+                key,
+                Flaw.after(before, key, format.endOf(key)),
+                before,
+                tombstones)));
     BytesVector merged = new BytesVector();
     // The format lends out one vector for all its encodings, so these are copied first.
     for (int key = 0; !outcomes.isEmpty() && key < keys.size; key++) {
-      Vector[] record = outcomes.containsKey(key) ? outcomes.get(key).record() : null;
-      merged.addFrom(
-          record == null ? known : format.encodeRests(record, null, 1), record == null ? key : 0);
+      PartialUpdates.Outcome outcome = outcomes.get(key);
+      Vector[] record = outcome == null ? null : outcome.record();
+      if (outcome == null || record == null) {
+        merged.addFrom(known, key);
+      } else {
+        BytesVector rest = format.encodeRests(record, null, 1);
+        merged.addFrom(outcome.flaw() == null ? rest : outcome.flaw().appendedTo(rest), 0);
+      }
     }
     BytesVector after = winners(batch, stored, known);
     BytesVector beside = new BytesVector();

@@ -20,6 +20,7 @@ import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.dataflow.scratch.ScratchPool;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.storage.ShardReader;
@@ -243,6 +244,12 @@ final class Wiring {
     }
     return new RowSender(
         route,
+        route.task().graph().relation() instanceof Relation.View view
+            && view.isIndex()
+            && schedule
+                .producer(route.view(), route.edge())
+                .filter(task -> task.node() instanceof OperatorNode.Upserting)
+                .isPresent(),
         destination(route.task(), route.input(), route.channel(), route.direct()),
         errors.at(route.task()),
         () -> requireNonNull(shard));

@@ -3,6 +3,7 @@ package io.tidemark.dataflow.layout;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.SortKey;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
@@ -40,9 +41,9 @@ record CountedLayout(
 
   @Override
   public RowReader newReader(BitSet wanted) {
-    return RowReader.of(
-        relation,
-        new CountedReader(relation.types(), keyOrder, relation.addedValues()).wanting(wanted));
+    CountedReader reader = new CountedReader(relation.types(), keyOrder, relation.addedValues());
+    // A view that skips goes without all of a row that its earlier version has stored as failed.
+    return RowReader.of(relation, SkippedRows.areKept(relation) ? reader : reader.wanting(wanted));
   }
 
   @Override

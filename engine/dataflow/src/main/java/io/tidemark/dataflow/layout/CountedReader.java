@@ -20,7 +20,8 @@ import java.util.List;
 /**
  * Reads counted rows, among which some may have failed. Such a row has NULL in each column that is
  * not known, and is followed by its error, its name and the set of its known columns. That has one
- * more member if the row is sure to exist.
+ * more member if the row is sure to exist. In an upsert source's index, a {@link Flaw} follows
+ * instead.
  */
 public final class CountedReader implements RowReader {
   private static final List<SqlType> TRAILER = List.of(SqlType.TEXT, SqlType.TEXT, SqlType.BYTEA);
@@ -34,7 +35,7 @@ public final class CountedReader implements RowReader {
     this(types, key, List.of());
   }
 
-  /** Makes a reader of a table or an index, which has no failed rows if it has added columns. */
+  /** Makes a reader of a table or an index, given what older rows hold in added columns. */
   public CountedReader(List<SqlType> types, List<SortKey> key, List<Expr.Literal> added) {
     this.types = types;
     wanted = ExprTrees.allColumns(types.size());
@@ -50,16 +51,10 @@ public final class CountedReader implements RowReader {
   /** Returns the one stored key of a failed row. */
   public BytesVector encode(FailedRow row) {
     BitSet known = new BitSet();
-    Vector[] columns = Batch.vectorsOf(types);
-    for (int column = 0; column < columns.length; column++) {
+    for (int column = 0; column < types.size(); column++) {
       known.set(column, row.known()[column].size > 0);
-      if (known.get(column)) {
-        columns[column].addFrom(row.known()[column], 0);
-      } else {
-        columns[column].addNull();
-      }
     }
-    known.set(columns.length, row.exists());
+    known.set(types.size(), row.exists());
     Vector[] trailer = Batch.vectorsOf(TRAILER);
     ((BytesVector) trailer[0]).add(row.error().toText());
     ((BytesVector) trailer[1]).add(row.key());
@@ -67,14 +62,25 @@ public final class CountedReader implements RowReader {
     BytesVector tail = new BytesVector();
     RowCodec.of(TRAILER).encode(new Batch(trailer, 1), tail);
     BytesVector key = new BytesVector();
-    Words.appendJoined(
-        key,
-        codec.encodeRows(new Batch(columns, 1)),
-        0,
-        tail.data,
-        tail.starts[0],
-        tail.lengths[0]);
+    Words.appendJoined(key, encodeKnown(row), 0, tail.data, tail.starts[0], tail.lengths[0]);
     return key;
+  }
+
+  /** Does the same for an index of an upsert source, which may yet gain columns. */
+  public BytesVector encodeAsFlawed(FailedRow row) {
+    return Flaw.of(row).appendedTo(encodeKnown(row));
+  }
+
+  private BytesVector encodeKnown(FailedRow row) {
+    Vector[] columns = Batch.vectorsOf(types);
+    for (int column = 0; column < columns.length; column++) {
+      if (row.known()[column].size > 0) {
+        columns[column].addFrom(row.known()[column], 0);
+      } else {
+        columns[column].addNull();
+      }
+    }
+    return codec.encodeRows(new Batch(columns, 1));
   }
 
   @Override
@@ -105,6 +111,10 @@ public final class CountedReader implements RowReader {
   }
 
   private FailedRow failedRow(Batch rows, int row, byte[] data, int at) {
+    Flaw flaw = Flaw.at(data, at);
+    if (flaw != null) {
+      return flaw.of(types, rows, row);
+    }
     Vector[] trailer = Batch.vectorsOf(TRAILER);
     RowCodec.of(TRAILER).decodeAt(data, new int[] {at}, 1, trailer);
     Vector[] known = Batch.vectorsOf(types);

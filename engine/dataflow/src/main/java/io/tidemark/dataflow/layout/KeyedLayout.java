@@ -24,6 +24,9 @@ record KeyedLayout(Relation relation, TableId table, List<Integer> keyColumns, i
   @Override
   public RowReader newReader(BitSet wanted) {
     RowFormat format = newFormat();
+    if (Upserts.feed(relation)) {
+      return new UpsertReader(relation.types(), format, wanted);
+    }
     return new RowReader.OfSingleRows() {
       private int[] entries = {};
 
@@ -31,9 +34,7 @@ record KeyedLayout(Relation relation, TableId table, List<Integer> keyColumns, i
       public Batch read(BytesVector keys, BytesVector values) {
         entries = IntStream.range(0, values.size).filter(row -> !values.isNull(row)).toArray();
         return new Batch(
-            Arrays.copyOf(
-                format.decode(keys, values, entries, entries.length), relation.columns().size()),
-            entries.length);
+            format.decode(keys, values, entries, entries.length).clone(), entries.length);
       }
 
       @Override
@@ -68,9 +69,9 @@ record KeyedLayout(Relation relation, TableId table, List<Integer> keyColumns, i
   }
 
   private RowFormat newFormat() {
-    // An upsert source's added columns come after the place of the row's record.
+    // An upsert source's added columns and flaws come after the place of the row's record.
     List<SqlType> types =
-        Upserts.feed(relation) && !relation.addedValues().isEmpty()
+        Upserts.feed(relation)
             ? Upserts.eventTypes(relation).subList(0, relation.columns().size() + Upserts.OFFSET)
             : relation.types();
     return RowFormat.of(relation, types, keyColumns());

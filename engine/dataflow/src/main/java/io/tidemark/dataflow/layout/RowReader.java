@@ -80,11 +80,15 @@ public interface RowReader {
           view instanceof Relation.View index && index.isIndex()
               ? index.definition().inputs().getFirst().name()
               : view.name();
+      // An index knows no more of its relation than the name.
+      boolean isSource =
+          view instanceof Relation.Source || EventNotes.isOfSource(error.getMessage(), name);
       return new SqlException(
           error.state(),
-          "%s in materialized view \"%s\", row %s%s"
+          "%s in %s \"%s\", row %s%s"
               .formatted(
                   EventNotes.textOf(error.getMessage()),
+                  isSource ? "source" : "materialized view",
                   name,
                   key,
                   EventNotes.blame(error.getMessage())));

@@ -31,6 +31,7 @@ public final class PartialPipeline {
   private record Step(List<Formula> conditions, List<Formula> outputs) {}
 
   private final List<Step> steps;
+  private boolean surelyKept;
 
   public PartialPipeline(Pipeline pipeline) {
     steps =
@@ -53,12 +54,14 @@ public final class PartialPipeline {
   /** Returns the output, valid until the next call, or null if some condition surely drops it. */
   public Vector @Nullable [] run(Vector[] input) {
     Vector[] row = input;
+    surelyKept = true;
     for (Step step : steps) {
       for (Formula condition : step.conditions) {
         LongVector truth = (LongVector) condition.of(row);
         if (truth.size > 0 && (truth.isNull(0) || truth.values[0] == 0)) {
           return null;
         }
+        surelyKept &= truth.size > 0;
       }
       Vector[] outputs = new Vector[step.outputs.size()];
       for (int i = 0; i < outputs.length; i++) {
@@ -67,5 +70,10 @@ public final class PartialPipeline {
       row = outputs;
     }
     return row;
+  }
+
+  /** Returns whether all conditions were known to hold for the last output. */
+  public boolean surelyKept() {
+    return surelyKept;
   }
 }
