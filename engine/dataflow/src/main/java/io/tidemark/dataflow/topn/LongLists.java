@@ -140,8 +140,11 @@ public final class LongLists {
             .toArray();
     int from = 0;
     byte[] after = null;
-    for (RankSummary segment : segments.load(partition, state)) {
-      int to = from;
+    for (RankSummary segment : segments.load(partition, null, state)) {
+if (from == sorted.length) {
+break;
+}
+int to = from;
       while (to < sorted.length && Slices.compare(strings, sorted[to], segment.lastKey) <= 0) {
         to++;
       }
@@ -153,7 +156,7 @@ public final class LongLists {
       after = segment.lastKey;
     }
     // A retraction above may just have made room for a row after the last segment.
-    PartitionRanker.Position covered = endOf(partition, state);
+    PartitionRanker.Position covered = forgetsLosers && from < sorted.length ? endOf(partition, state) : PartitionRanker.Position.START;
     int[] tail =
         Arrays.stream(sorted, from, sorted.length)
             .filter(change ->
@@ -168,8 +171,7 @@ public final class LongLists {
   /** Returns the position after a partition's last segment. */
   private PartitionRanker.Position endOf(byte[] partition, ShardWriter state) {
     PartitionRanker.Position end = PartitionRanker.Position.START;
-    for (RankSummary segment : segments.load(partition, state)) {
-      end = segment.after(end);
+    for (RankSummary segment : segments.load(partition, null, state)) { end = segment.after(end);
     }
     return end;
   }
@@ -285,12 +287,13 @@ public final class LongLists {
 
   /** Brings a partition's output up to date, unless the allowance ends first. */
   private boolean update(byte[] partition, ShardWriter state) {
-    List<RankSummary> kept = new ArrayList<>();
+    List<RankSummary> lastLeading = new ArrayList<>();
+PartitionRanker.Position end = PartitionRanker.Position.START;
+boolean leads = true;
     PartitionRanker.Position lastStart = PartitionRanker.Position.START;
     PartitionRanker.Position start = PartitionRanker.Position.START;
     byte[] after = null;
-    for (RankSummary segment : segments.load(partition, state)) {
-      if (!looksTheSame(segment, start)) {
+    for (RankSummary segment : segments.load(partition, null, state)) { if (!looksTheSame(segment, start)) {
         if (!allowance.isLeft()) {
           return false;
         }
@@ -300,29 +303,43 @@ public final class LongLists {
         segments.save(segment, state);
         payForPage();
       }
-      kept.add(segment);
-      after = segment.lastKey;
+      leads &= segment.firstPlace(start) <= lastPlace;
+if (leads) {
+  lastLeading.clear();
+  lastLeading.add(segment);
+  lastStart = start;
+  end = segment.after(start);
+}
+after = segment.lastKey;
       start = segment.after(start);
     }
-    start = PartitionRanker.Position.START;
-    int leading = 0;
-    for (; leading < kept.size() && kept.get(leading).firstPlace(start) <= lastPlace; leading++) {
-      lastStart = start;
-      start = kept.get(leading).after(start);
+    if (!leads) {
+      deleteSegments(partition, lastKeyOf(lastLeading), state);
     }
-    kept.subList(leading, kept.size()).forEach(segment -> segments.delete(segment, state));
-    kept.subList(leading, kept.size()).clear();
-    if (!extend(partition, kept, lastStart, start, 1, state)
-        || (forgetsLosers && !forgetTail(partition, kept, state))) {
+    if (!extend(partition, lastLeading, lastStart, end, 1, state)
+        || (forgetsLosers && !forgetTail(partition, lastLeading, state))) {
       return false;
     }
-    if (isShort(
-        kept.stream().mapToLong(segment -> 2L * segment.distinctRows).sum(),
-        kept.stream()
-            .mapToLong(segment -> 2L * segment.distinctRows * segment.lastKey.length)
-            .sum())) {
-      kept.forEach(segment -> segments.delete(segment, state));
+    if (hasBecomeShort(partition, state)) {
+      deleteSegments(partition, null, state);
       segments.setLong(partition, false, state);
+    }
+    return true;
+  }
+
+  private void deleteSegments(byte[] partition, byte @Nullable [] after, ShardWriter state) {
+    segments.load(partition, after, state).forEach(segment -> segments.delete(segment, state));
+  }
+
+  private boolean hasBecomeShort(byte[] partition, ShardWriter state) {
+    long leaders = 0;
+    long bytes = 0;
+    for (RankSummary segment : segments.load(partition, null, state)) {
+      leaders += 2L * segment.distinctRows;
+      bytes += 2L * segment.distinctRows * segment.lastKey.length;
+      if (!isShort(leaders, bytes)) {
+        return false;
+      }
     }
     return true;
   }
@@ -340,6 +357,7 @@ public final class LongLists {
   /**
    * Covers the leaders after the last segment, and returns whether it has reached their end.
    *
+   * @param covered holds the last segment, if there is one
    * @param lastStart the position before the last segment
    * @param sign 1 to add them to the output, or 0 if they are there, which needs no allowance
    */
@@ -373,8 +391,7 @@ public final class LongLists {
         open.append(ranker, Counts.read(counts, taken++));
       }
       if (taken > 0) {
-        if (isNew) {
-          covered.add(open);
+        if (isNew) { covered.clear(); covered.add(open);
         } else {
           segments.delete(open, state);
         }

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.topn;
 
+import java.util.Iterator;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
@@ -44,22 +45,50 @@ record RankSummaryTable(TableId table, Rel.Ranking ranking) {
     return first(UNFINISHED, state);
   }
 
-  /** Returns a partition's segments in order. */
-  List<RankSummary> load(byte[] partition, ShardWriter state) {
-    List<RankSummary> segments = new ArrayList<>();
+  /**
+   * Returns a partition's segments in order. They are read page by page, since each has a whole row.
+   * Those that have been passed may be changed meanwhile.
+   *
+   * @param after the last key of the segment to start after, if not at the first
+   */
+  Iterable<RankSummary> load(byte[] partition, byte @Nullable [] after, ShardWriter state) {
     KeyRange range = KeyRange.prefixed(keyOf(SEGMENT, partition).bytes(0));
-    BytesVector keys = new BytesVector();
-    BytesVector values = new BytesVector();
-    byte[] after = null;
-    do {
-      boolean more = state.scanPage(table, range, after, PAGE_ROWS, keys, values);
-      for (int row = 0; row < keys.size; row++) {
-        ByteBuffer value = ByteBuffer.wrap(values.data, values.starts[row], values.lengths[row]);
-        segments.add(RankSummary.decode(ranking, withoutKind(keys, row), value));
+    return () -> new Pages(range, after == null ? null : keyOf(SEGMENT, after).bytes(0), state);
+  }
+
+  private final class Pages implements Iterator<RankSummary> {
+    private final KeyRange range;
+    private final ShardWriter state;
+    private final BytesVector keys = new BytesVector();
+    private final BytesVector values = new BytesVector();
+    private boolean more;
+    private int row;
+
+    Pages(KeyRange range, byte @Nullable [] after, ShardWriter state) {
+      this.range = range;
+      this.state = state;
+      read(after, 1);
+    }
+
+    private void read(byte @Nullable [] after, int rows) {
+      more = state.scanPage(table, range, after, rows, keys, values);
+      row = 0;
+    }
+
+    @Override
+    public boolean hasNext() {
+      if (row == keys.size && more) {
+        int rows = Math.clamp(ShardWriter.PAGE_BYTES / 2 / keys.lengths[row - 1], 1, PAGE_ROWS);
+        read(keys.bytes(row - 1), rows);
       }
-      after = more ? keys.bytes(keys.size - 1) : null;
-    } while (after != null);
-    return segments;
+      return row < keys.size;
+    }
+
+    @Override
+    public RankSummary next() {
+      ByteBuffer value = ByteBuffer.wrap(values.data, values.starts[row], values.lengths[row]);
+      return RankSummary.decode(ranking, withoutKind(keys, row++), value);
+    }
   }
 
   void save(RankSummary segment, ShardWriter state) {
