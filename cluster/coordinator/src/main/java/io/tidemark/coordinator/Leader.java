@@ -103,7 +103,6 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final PinTimers pinTimers;
   private final WriteTimers writeTimers;
   private final UnappliedRequests unapplied = new UnappliedRequests();
-  private final ViewFailures viewFailures;
 
   private Phase phase = new Recovering("this coordinator has taken the lead");
   private Stamp proposed;
@@ -126,7 +125,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     this.clock = platform.clock();
     pinTimers = new PinTimers(clock);
     writeTimers = new WriteTimers(clock);
-    viewFailures = new ViewFailures(clock);
+
     this.log = log;
     this.state = state;
     this.workers = workers;
@@ -497,7 +496,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   /** Rolls back at once, and without the view if it keeps failing. */
   void viewFailed(ToCoordinator.ViewFailed report) {
     if (phase instanceof Running && report.generation() == state.placement().generation()) {
-      viewFailures.judge(report, state.history().newestCatalog()).ifPresent(this::append);
+      pacing
+          .failures()
+          .judge(report, state.history().newestCatalog(), clock.nanos())
+          .ifPresent(this::append);
       recover("a view failed: " + report.reason());
     }
   }

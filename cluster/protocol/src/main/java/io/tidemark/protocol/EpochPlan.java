@@ -1,6 +1,7 @@
 package io.tidemark.protocol;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Caution;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededDeletes;
 import io.tidemark.plan.RejectedOffsets;
@@ -22,16 +23,17 @@ public record EpochPlan(
     int eventBudget,
     double freeDiskShare,
     List<Feed> feeds,
-    List<Load> loads) {
+    List<Load> loads,
+    Caution caution) {
   /** Makes a plan for warming up, which writes nothing to a disk. */
   public EpochPlan(
       Stamp stamp, @Nullable Catalog catalog, int eventBudget, List<Feed> feeds, List<Load> loads) {
-    this(stamp, catalog, eventBudget, 1, feeds, loads);
+    this(stamp, catalog, eventBudget, 1, feeds, loads, Caution.NONE);
   }
 
   /** Returns this plan for an epoch that will never close, so that readers stay where they are. */
   public EpochPlan withoutEvents() {
-    return new EpochPlan(stamp, catalog, 0, freeDiskShare, feeds, loads);
+    return new EpochPlan(stamp, catalog, 0, freeDiskShare, feeds, loads, caution);
   }
 
   /** Returns the largest {@linkplain Replay#budget budget} of a replay, or 0. */
@@ -44,7 +46,7 @@ public record EpochPlan(
   }
 
   public EpochPlan withCatalog(Catalog definitions) {
-    return new EpochPlan(stamp, definitions, eventBudget, freeDiskShare, feeds, loads);
+    return new EpochPlan(stamp, definitions, eventBudget, freeDiskShare, feeds, loads, caution);
   }
 
   /**

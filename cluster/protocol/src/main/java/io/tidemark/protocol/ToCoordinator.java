@@ -80,8 +80,12 @@ public sealed interface ToCoordinator {
     }
   }
 
-  /** Says, until the next generation begins, that a view or upsert source has ended this one. */
-  record ViewFailed(long generation, RelationId view, String reason, int operator)
+  /**
+   * Says, until the next generation begins, that a view or upsert source has ended this one.
+   *
+   * @param canHold whether the operator can keep its input for later
+   */
+  record ViewFailed(long generation, RelationId view, String reason, int operator, boolean canHold)
       implements ToCoordinator {}
 
   /** What holds each byte on a worker, sent every few seconds. */

@@ -382,7 +382,7 @@ public final class Worker {
     if (cause instanceof ViewFailure failure) {
       reportUntilRecovery(
           new ToCoordinator.ViewFailed(
-              failed, failure.view(), failure.reason(), failure.operator()));
+              failed, failure.view(), failure.reason(), failure.operator(), failure.canHold()));
     }
     // The pause keeps a failure that recurs from filling the log.
     control.schedule(

@@ -1,6 +1,7 @@
 package io.tidemark.dataflow;
 
 import io.tidemark.dataflow.pipeline.RowCost;
+import io.tidemark.plan.Caution;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
@@ -80,7 +81,11 @@ public interface Dataflow {
    * @param number tells whether a shard's last run was in the epoch before; 0 if that is not known
    * @param timeMicros the epoch's timestamp, which never falls
    */
-  record EpochContext(long number, long timeMicros, Backfill backfill) {
+  record EpochContext(long number, long timeMicros, Backfill backfill, Caution caution) {
+    public EpochContext(long number, long timeMicros, Backfill backfill) {
+      this(number, timeMicros, backfill, Caution.NONE);
+    }
+
     public EpochContext(long timeMicros, Backfill backfill) {
       this(0, timeMicros, backfill);
     }

@@ -16,18 +16,25 @@ public final class ViewFailure extends RuntimeException {
 
   private final int view;
   private final int operator;
+  private final boolean canHold;
 
   /**
    * Who is to blame.
    *
    * @param operator its position in the view's graph, counted from 1, or 0 for all of the view
+   * @param canHold whether the operator can keep its input for later
    */
-  public record Culprit(RelationId view, int operator) {}
+  public record Culprit(RelationId view, int operator, boolean canHold) {
+    public Culprit(RelationId view, int operator) {
+      this(view, operator, false);
+    }
+  }
 
   private ViewFailure(Culprit culprit, Throwable cause) {
     super(reasonFor(cause), cause);
     view = SkippedRows.viewOf(culprit.view).orElse(culprit.view).value();
     operator = view == culprit.view.value() ? culprit.operator : 0;
+    canHold = operator > 0 && culprit.canHold;
   }
 
   /**
@@ -53,6 +60,11 @@ public final class ViewFailure extends RuntimeException {
   /** Returns the {@link Culprit#operator}. */
   public int operator() {
     return operator;
+  }
+
+  /** Returns {@link Culprit#canHold}. */
+  public boolean canHold() {
+    return canHold;
   }
 
   public String reason() {

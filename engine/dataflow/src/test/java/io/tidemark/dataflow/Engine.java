@@ -13,6 +13,7 @@ import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.Caution;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -84,6 +85,7 @@ final class Engine {
   private long nextOffset;
   private long timeMicros;
   private long parcelBytes;
+  private Caution caution = Caution.NONE;
 
   Engine(int shardCount, long seed) {
     random = new Random(seed);
@@ -100,6 +102,12 @@ final class Engine {
   /** Lets lanes keep at least so much scratch memory, from the next definition on. */
   Engine keepScratch(long bytes) {
     minScratchBytes = bytes;
+    return this;
+  }
+
+  /** Slows these relations, and no others. */
+  Engine slow(String... names) {
+    caution = Caution.NONE.slowing(Arrays.stream(names).map(name -> relation(name).id()).toList());
     return this;
   }
 
@@ -268,6 +276,19 @@ final class Engine {
                 new ViewError(cause.view(), cause.state(), cause.message(), "", 1).delays(view));
   }
 
+  /** Returns whether an operator, perhaps of an upsert source, has put work off. */
+  boolean isBehind() {
+    return counted.stream().anyMatch(ViewError::passes);
+  }
+
+  /** Runs epochs until no view is building or behind. */
+  Engine catchUp() {
+    do {
+      commit();
+    } while (isBehind());
+    return this;
+  }
+
   /** Runs one epoch. */
   void step() {
     epoch++;
@@ -312,7 +333,7 @@ final class Engine {
   }
 
   private Dataflow.EpochContext context() {
-    return new Dataflow.EpochContext(epoch, timeMicros, this::phase);
+    return new Dataflow.EpochContext(epoch, timeMicros, this::phase, caution);
   }
 
   private Dataflow.Phase phase(RelationId view, int shard) {

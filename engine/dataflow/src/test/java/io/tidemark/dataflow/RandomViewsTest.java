@@ -60,6 +60,28 @@ class RandomViewsTest {
   }
 
   @ParameterizedTest
+  @MethodSource("seeds")
+  void viewsThatAreSlowedAtAnyTimeCatchUp(long seed) {
+    start(seed);
+    for (int epoch = 0; epoch < 3 * EPOCHS; epoch++) {
+      if (epoch < 8 && random.nextBoolean()) {
+        engine.create("CREATE MATERIALIZED VIEW v%d AS %s".formatted(epoch, queries.query(2)));
+        relations.add("v" + epoch);
+      }
+      engine.slow(relations.stream().filter(_ -> random.nextInt(4) > 0).toArray(String[]::new));
+      changeInputs(4, 9);
+      engine.at(engine.now().plusMillis(500L * random.nextInt(5))).step();
+      if (epoch % 4 == 3) {
+        for (Relation.View view : engine.catchUp().catalog().views().toList()) {
+          if (compareByValue(view) > MAX_VIEW_ROWS) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "SELECT k, count(DISTINCT v) c, sum(DISTINCT v) s, min(v), max(t), count(DISTINCT t) d FROM %s GROUP BY k",
@@ -97,6 +119,14 @@ class RandomViewsTest {
         compareByText("v");
         compareByText("downstream");
       }
+      engine.slow("v", "downstream");
+      for (int epoch = 0; epoch < 6; epoch++) {
+        changeInputs(60, 40);
+        engine.step();
+      }
+      engine.catchUp();
+      compareByText("v");
+      compareByText("downstream");
     }
   }
 

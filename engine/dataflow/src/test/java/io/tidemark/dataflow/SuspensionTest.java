@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.plan.Relation;
+import io.tidemark.types.RelationId;
+import java.time.Instant;
 import java.util.Collections;
+import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operators of a suspended view that do not depend on the failed one keep their totals. */
 class SuspensionTest {
@@ -105,6 +110,64 @@ class SuspensionTest {
     assertThat(shop.commit().read("joined")).containsExactly("1,1050,32", "2,7,1");
     assertThat(shop.insert("e", "2").insert("orders", "1,1").commit().read("joined"))
         .containsExactly("1,1051,32", "2,7,32");
+  }
+
+  /** Holds each operator in turn, in the middle of its input, and resumes without any history. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, sum(n) FROM orders GROUP BY k",
+        "SELECT k, n FROM orders",
+        "SELECT k, n FROM orders ORDER BY n DESC LIMIT 2000",
+        "SELECT DISTINCT ON (k) k, n FROM orders ORDER BY k, n DESC",
+        "SELECT k, count(DISTINCT n) FROM orders WHERE to_timestamp(n) > now() GROUP BY k",
+        "SELECT k, n FROM orders WHERE n > (SELECT avg(n) FROM orders)",
+        "SELECT o.k, sum(o.n * t.n) FROM orders o JOIN t ON t.k = o.k WHERE o.n <> t.n GROUP BY 1",
+        "SELECT k, n + c FROM orders JOIN (SELECT k, count(*) c FROM t GROUP BY k) g USING (k)",
+        "SELECT k, s + c FROM (SELECT k, count(*) c FROM orders JOIN t USING (k) WHERE t.n <> orders.n GROUP BY k) l"
+            + " FULL JOIN (SELECT k, sum(n) s FROM orders GROUP BY k) r USING (k)"
+      })
+  void aHeldOperatorGoesOnFromWhereItStopped(String query) {
+    for (int operator = 0; ; operator++) {
+      Engine shop =
+          new Engine(2, operator)
+              .create(
+                  Sql.source("orders", "k bigint, n bigint")
+                      + "CREATE TABLE t (k bigint, n bigint)")
+              .create("CREATE MATERIALIZED VIEW v (k, n) AS " + query)
+              .create(
+                  "CREATE MATERIALIZED VIEW above AS SELECT v.n, count(*) FROM v JOIN orders USING (k) GROUP BY 1")
+              .create("CREATE MATERIALIZED VIEW twin (k, n) AS " + query)
+              .create(
+                  "CREATE MATERIALIZED VIEW beside AS SELECT v.n, count(*) FROM twin v JOIN orders USING (k) GROUP BY 1")
+              .insert("orders", "1,1000", "2,20")
+              .insert("t", "1,2", "2,3")
+              .commit();
+      RelationId id = shop.relation("v").id();
+      List<StageSchedule.Task> tasks =
+          new StageSchedule(shop.catalog(), 2)
+              .tasks().stream().filter(task -> task.view().equals(id)).toList();
+      if (operator == tasks.size()) {
+        return;
+      }
+      if (!tasks.get(operator).culprit().canHold()) {
+        continue;
+      }
+      shop.adopt(shop.catalog().suspending(id, "it has failed", operator + 1, true));
+      shop.insert("orders", "1,50", "3,2000").insert("t", "3,5", "1,9").step();
+      shop.insert("orders", "2,7").delete("t", "1,2", "3,5").at(Instant.ofEpochSecond(30)).step();
+      shop.replace("ALTER MATERIALIZED VIEW v RESUME")
+          .insert("orders", "2,900")
+          .catchUp()
+          .publish();
+      for (String name : List.of("v", "above")) {
+        assertThat(((Relation.View) shop.relation(name)).backfills())
+            .doesNotContain(shop.relation("orders").id());
+      }
+      shop.insert("orders", "1,60").insert("t", "2,4").catchUp();
+      assertThat(shop.read("v")).isNotEmpty().isEqualTo(shop.read("twin"));
+      assertThat(shop.read("above")).isEqualTo(shop.read("beside"));
+    }
   }
 
   @Test

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param granted see {@link Grants}
  * @param failedOperators for each suspended view that is not stopped as a whole, the positions of
  *     the operators that have failed, counted from 1. Those that do not depend on them go on.
+ * @param heldOperators for such a view, the operators that have failed but keep their input for
+ *     later. Those that depend on them go on too, and so lose nothing.
  * @param earlierVersions for each relation that has replaced another, the ids of its earlier
  *     versions, the latest first
  */
@@ -40,6 +42,7 @@ public record Catalog(
     SortedMap<RelationId, String> suspended,
     SortedMap<String, List<RelationId>> granted,
     SortedMap<RelationId, List<Integer>> failedOperators,
+    SortedMap<RelationId, List<Integer>> heldOperators,
     SortedMap<RelationId, List<RelationId>> earlierVersions) {
   public static final int FIRST_USER_ID = 1000;
   public static final Catalog EMPTY = new Catalog(0, FIRST_USER_ID, List.of());
@@ -51,6 +54,8 @@ public record Catalog(
     userRelations = RelationList.of(userRelations);
     failedOperators = new TreeMap<>(failedOperators);
     failedOperators.keySet().retainAll(suspended.keySet());
+    heldOperators = new TreeMap<>(heldOperators);
+    heldOperators.keySet().retainAll(failedOperators.keySet());
   }
 
   /** Makes a catalog without builds or users. */
@@ -61,6 +66,7 @@ public record Catalog(
         userRelations,
         List.of(),
         List.of(),
+        Collections.emptySortedMap(),
         Collections.emptySortedMap(),
         Collections.emptySortedMap(),
         Collections.emptySortedMap(),
@@ -171,6 +177,7 @@ public record Catalog(
             suspended,
             granted,
             failedOperators,
+            heldOperators,
             earlierVersions);
     return relations.stream().anyMatch(Relation.View.class::isInstance)
         ? added
@@ -192,6 +199,7 @@ public record Catalog(
         suspendedExcept(build.replaces()),
         grants().after(build.replaces(), successors(build)).byUser(),
         failedOperators,
+        heldOperators,
         earlierVersionsAfter(build.replaces(), successors(build)));
   }
 
@@ -206,6 +214,7 @@ public record Catalog(
         suspended,
         granted,
         failedOperators,
+        heldOperators,
         earlierVersions);
   }
 
@@ -225,6 +234,7 @@ public record Catalog(
         suspended,
         granted,
         failedOperators,
+        heldOperators,
         earlierVersions);
   }
 
@@ -240,6 +250,7 @@ public record Catalog(
         suspendedExcept(gone),
         grants().after(gone, Map.of()).byUser(),
         failedOperators,
+        heldOperators,
         earlierVersionsAfter(gone, Map.of()));
   }
 
@@ -265,6 +276,7 @@ public record Catalog(
         suspended,
         granted,
         failedOperators,
+        heldOperators,
         earlierVersions);
   }
 
@@ -275,6 +287,11 @@ public record Catalog(
 
   /** Does the same for a failure of one operator, counted from 1, or with 0 of all. */
   public Catalog suspending(RelationId view, String reason, int operator) {
+    return suspending(view, reason, operator, false);
+  }
+
+  /** Does the same for an operator that perhaps keeps its input for later. */
+  public Catalog suspending(RelationId view, String reason, int operator, boolean holds) {
     SortedMap<RelationId, String> all = new TreeMap<>(suspended);
     SortedMap<RelationId, List<Integer>> failed = new TreeMap<>(failedOperators);
     String inherited =
@@ -288,11 +305,38 @@ public record Catalog(
         failed.remove(each.id());
       }
     }
-    failed.computeIfPresent(
-        view,
-        (_, earlier) -> Stream.concat(earlier.stream(), Stream.of(operator)).distinct().toList());
+    SortedMap<RelationId, List<Integer>> held = new TreeMap<>(heldOperators);
+    if (holds) {
+      held.putIfAbsent(view, List.of());
+    }
+    (holds ? held : failed)
+        .computeIfPresent(
+            view,
+            (_, earlier) ->
+                Stream.concat(earlier.stream(), Stream.of(operator)).distinct().toList());
     return new Catalog(
-        version + 1, nextId, userRelations, builds, users, all, granted, failed, earlierVersions);
+        version + 1,
+        nextId,
+        userRelations,
+        builds,
+        users,
+        all,
+        granted,
+        failed,
+        held,
+        earlierVersions);
+  }
+
+  /** Returns whether an operator, counted from 1, keeps its input for later. */
+  public boolean holds(RelationId view, int operator) {
+    return heldOperators.getOrDefault(view, List.of()).contains(operator);
+  }
+
+  /** Returns whether a suspension has cost a view rows, which no held operator has kept. */
+  public boolean hasMissedRows(RelationId id) {
+    return suspended.containsKey(id)
+        && (!List.of().equals(failedOperators.get(id))
+            || ((Relation.View) get(id)).reads().stream().anyMatch(this::hasMissedRows));
   }
 
   /** Returns false for a view that is suspended with all its operators. */
@@ -353,6 +397,7 @@ public record Catalog(
         suspended,
         grants.byUser(),
         failedOperators,
+        heldOperators,
         earlierVersions);
   }
 
@@ -372,6 +417,7 @@ public record Catalog(
         suspended,
         granted,
         failedOperators,
+        heldOperators,
         earlierVersions);
   }
 

@@ -68,6 +68,12 @@ public record KeptState(
         .findFirst();
   }
 
+  /** Returns whether an error says that one of the kept operators is behind. */
+  public boolean isDelayedBy(ViewError error) {
+    return error.delays(predecessor)
+        && kept.stream().anyMatch(each -> each.earlierOperator + 1 == error.operator());
+  }
+
   public Optional<Kept> of(int operator) {
     return kept.stream().filter(each -> each.operator == operator).findAny();
   }

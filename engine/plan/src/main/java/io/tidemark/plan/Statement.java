@@ -163,21 +163,32 @@ public sealed interface Statement {
    * @param replaced the ids of the old versions, in the same order
    * @param discards whether the new versions may lack events that the old ones have counted
    * @param repeats whether the view has this definition already
+   * @param resumes whether its held operators may go on, instead of being built again
    */
   record Replace(
-      List<Relation> versions, List<RelationId> replaced, boolean discards, boolean repeats)
+      List<Relation> versions,
+      List<RelationId> replaced,
+      boolean discards,
+      boolean repeats,
+      boolean resumes)
       implements Ddl {
+    public Replace(
+        List<Relation> versions, List<RelationId> replaced, boolean discards, boolean repeats) {
+      this(versions, replaced, discards, repeats, false);
+    }
+
     @Override
     public Ddl renumbered(UnaryOperator<RelationId> ids) {
       return new Replace(
           versions.stream().map(version -> version.renumbered(ids)).toList(),
           replaced.stream().map(ids).toList(),
           discards,
-          repeats);
+          repeats,
+          resumes);
     }
 
     public Replace with(List<Relation> otherVersions) {
-      return new Replace(otherVersions, replaced, discards, repeats);
+      return new Replace(otherVersions, replaced, discards, repeats, resumes);
     }
   }
 

@@ -176,9 +176,10 @@ public record ViewError(
     }
     return new SqlException(
         state,
-        "%s in materialized view \"%s\"%s"
+        "%s in %s\"%s\"%s"
             .formatted(
                 message,
+                passes() ? "" : "materialized view ",
                 viewName,
                 example.isEmpty()
                     ? ""

@@ -329,6 +329,7 @@ class WritesTest {
             before.suspended(),
             before.granted(),
             before.failedOperators(),
+            before.heldOperators(),
             before.earlierVersions()));
     byte[] late = client.request("INSERT INTO notes VALUES ('a')");
 

@@ -41,7 +41,7 @@ class SettingAsideTest {
     await(session().write("INSERT INTO notes VALUES ($1, 7)", 1));
     RelationId index = await(session().latest()).catalog().find("by_topic").orElseThrow().id();
     for (long generation = 0; generation < 6; generation++) {
-      report(new ToCoordinator.ViewFailed(generation, index, "it is broken", 1));
+      report(new ToCoordinator.ViewFailed(generation, index, "it is broken", 1, false));
     }
 
     await(session().write("INSERT INTO notes VALUES ($1, 7)", 2));

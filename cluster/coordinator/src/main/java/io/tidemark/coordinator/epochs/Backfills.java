@@ -7,6 +7,7 @@ import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.KeptState;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
@@ -251,6 +252,7 @@ final class Backfills {
       handovers.tick(build);
       if (views.stream().allMatch(view -> isLevel(view, epoch))
           && views.stream().allMatch(view -> hasDrained(catalog, view, epoch))
+          && views.stream().noneMatch(view -> isResuming(catalog, view, epoch))
           && handovers.losesNothing(catalog, build, epoch)) {
         finished.addAll(views);
         if (build.transaction() == null || !build.transaction().writes()) {
@@ -259,6 +261,14 @@ final class Backfills {
         log.accept(new CommitLogRecord.FinishBuild(build.id(), null));
       }
     }
+  }
+
+  /** Returns whether operators that a view keeps of a suspended one have yet to catch up. */
+  private static boolean isResuming(Catalog catalog, RelationId view, CommittedEpoch epoch) {
+    KeptState state = ((Relation.View) catalog.get(view)).inheritance();
+    return state != null
+        && catalog.suspended().containsKey(state.predecessor())
+        && epoch.errors().stream().anyMatch(state::isDelayedBy);
   }
 
   private boolean isLevel(RelationId view, CommittedEpoch epoch) {

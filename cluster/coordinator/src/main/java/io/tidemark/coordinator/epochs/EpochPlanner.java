@@ -131,7 +131,14 @@ final class EpochPlanner {
             pacing.eventsPerLane(workers.worstStrain(), feeds),
             workers.worstStrain().freeDiskShare(),
             feeds,
-            loads),
+            loads,
+            pacing
+                .failures()
+                .caution(
+                    catalog,
+                    state.history().latest().errors(),
+                    id -> state.whyStopped(id) != null,
+                    clock.nanos())),
         catalog,
         new TreeMap<>(sources));
   }

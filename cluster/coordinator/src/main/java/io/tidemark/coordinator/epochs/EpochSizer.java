@@ -31,6 +31,7 @@ public final class EpochSizer {
   private static final double LEAST_USEFUL_SHARE = 0.1;
 
   private final BackfillPacing builds = new BackfillPacing();
+  private final ViewFailures failures = new ViewFailures();
   private final DiskPacing liveOnDisk = new DiskPacing();
   private final DiskPacing replaysOnDisk = new DiskPacing();
   private int eventsPerLane = 100_000;
@@ -78,6 +79,11 @@ public final class EpochSizer {
         new Decision("events_per_lane", null, eventsPerLane(worst, List.of())),
         new Decision("backfill_events_per_lane", null, replayBudget(worst, Set.of())),
         new Decision("backfill_shards", null, builds.shardsPerLoad()));
+  }
+
+  /** Returns which views take their input in smaller steps than an epoch. */
+  public ViewFailures failures() {
+    return failures;
   }
 
   BackfillPacing builds() {

@@ -53,6 +53,7 @@ record CatalogDelta(
             later.suspended(),
             granted,
             later.failedOperators(),
+            later.heldOperators(),
             versions),
         relationRuns,
         buildRuns,
@@ -82,6 +83,7 @@ record CatalogDelta(
         own.suspended(),
         granted,
         own.failedOperators(),
+        own.heldOperators(),
         versions.equals(earlier.earlierVersions()) ? earlier.earlierVersions() : versions);
   }
 

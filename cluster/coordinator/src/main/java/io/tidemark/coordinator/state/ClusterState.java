@@ -203,8 +203,12 @@ public final class ClusterState {
       case CommitLogRecord.FinishBuild finish -> finishBuild(finish, replies);
       case CommitLogRecord.StopSource stop ->
           stoppedSources.putIfAbsent(stop.source(), stop.reason());
-      case CommitLogRecord.SuspendView(RelationId view, String reason, int operator) ->
-          suspend(view, reason, operator, replies);
+      case CommitLogRecord.SuspendView(
+              RelationId view,
+              String reason,
+              int operator,
+              boolean holds) ->
+          suspend(view, reason, operator, holds, replies);
       case CommitLogRecord.AgePins(var seconds) -> history.age(seconds);
       case CommitLogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
     }
@@ -226,7 +230,7 @@ public final class ClusterState {
     }
     for (RelationId view : Soundness.danglingViews(history.newestCatalog())) {
       history.define(Soundness.withoutDanglingScans(history.newestCatalog(), view));
-      suspend(view, "its plan reads a relation that no longer exists", 0, replies);
+      suspend(view, "its plan reads a relation that no longer exists", 0, false, replies);
     }
     history.define(CatalogGuard.withFootprints(history.newestCatalog()));
   }
@@ -447,7 +451,8 @@ public final class ClusterState {
     }
   }
 
-  private void suspend(RelationId id, String reason, int operator, List<Reply> replies) {
+  private void suspend(
+      RelationId id, String reason, int operator, boolean holds, List<Reply> replies) {
     Catalog before = history.newestCatalog();
     List<RelationId> stopping = before.withDependents(id).stream().map(Relation::id).toList();
     List<RelationId> doomed =
@@ -470,7 +475,7 @@ public final class ClusterState {
     }
     Catalog catalog = history.newestCatalog();
     if (catalog.find(id).isPresent() && catalog.runsOperatorsOf(id)) {
-      history.define(catalog.suspending(id, reason, operator));
+      history.define(catalog.suspending(id, reason, operator, holds));
     }
     // The epochs under way are rolled back, so no writes of theirs can commit.
     for (Build build : catalog.builds()) {

@@ -92,8 +92,10 @@ public sealed interface CommitLogRecord {
    * Stops keeping a view up to date, and those over it, and fails the builds that they are in.
    *
    * @param operator the one that has failed, counted from 1, or 0 to stop them all
+   * @param holds whether that one keeps its input for later
    */
-  record SuspendView(RelationId view, String reason, int operator) implements CommitLogRecord {}
+  record SuspendView(RelationId view, String reason, int operator, boolean holds)
+      implements CommitLogRecord {}
 
   /** How release 0.2.0 logged a request to resume a source, with the events that it must skip. */
   record SkipGaps(Submitted request, RelationId source, SourceGaps gaps)

@@ -8,13 +8,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the views that keep holding epochs up, and makes them fail so that they are suspended. It
+ * Finds the views that hold epochs up, so that they are slowed, and makes those fail that go on. It
  * goes by CPU time, so a busy machine, a pause or a slow disk counts against no view. Safe from any
  * thread.
  */
@@ -57,14 +58,24 @@ public final class Overruns {
     };
   }
 
+  /** Returns the views that have lately held up an epoch. */
+  public synchronized List<RelationId> recent() {
+    forgetOldOnes(clock.nanos());
+    return List.copyOf(endsByView.keySet());
+  }
+
+  private void forgetOldOnes(long now) {
+    endsByView.values().forEach(ends -> ends.removeIf(end -> now - end > REMEMBERED_NANOS));
+    endsByView.values().removeIf(Deque::isEmpty);
+  }
+
   private synchronized void judge(ViewFailure.Culprit culprit, long startNanos, long cpuNanos) {
     RelationId view = culprit.view();
     if (cpuNanos <= OVERRUN_NANOS) {
       return;
     }
     long now = clock.nanos();
-    endsByView.values().forEach(ends -> ends.removeIf(end -> now - end > REMEMBERED_NANOS));
-    endsByView.values().removeIf(Deque::isEmpty);
+    forgetOldOnes(now);
     Deque<Long> ends = endsByView.computeIfAbsent(view, _ -> new ArrayDeque<>());
     // Lanes that worked at the same time held up the same epoch.
     if (ends.isEmpty() || startNanos - ends.getLast() >= 0) {

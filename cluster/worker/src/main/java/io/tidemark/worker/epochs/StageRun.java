@@ -54,7 +54,10 @@ final class StageRun {
     this.writes = writes;
     this.epochContext =
         new Dataflow.EpochContext(
-            epoch.stamp().epoch(), epoch.timeMicros, epoch.program.backfill(epoch.plan));
+            epoch.stamp().epoch(),
+            epoch.timeMicros,
+            epoch.program.backfill(epoch.plan),
+            epoch.plan.caution().slowing(context.lanes().getFirst().overruns().recent()));
   }
 
   /** Describes the shard that has been running longest. Safe from any thread. */

@@ -6,6 +6,7 @@ import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Placeholders;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.RelationId;
@@ -46,7 +47,36 @@ public final class StageSchedule {
     }
 
     public ViewFailure.Culprit culprit() {
-      return new ViewFailure.Culprit(view(), index + 1);
+      return new ViewFailure.Culprit(
+          view(), index + 1, node() instanceof OperatorNode.Joining || canQueue());
+    }
+
+    /**
+     * Returns whether the node's input can wait in a queue. A join has a backlog instead. A node
+     * that reads its input's table again must keep step with that.
+     */
+    public boolean canQueue() {
+      return switch (node()) {
+        case OperatorNode.Joining _,
+            OperatorNode.Sifting _,
+            OperatorNode.Thresholding _,
+            OperatorNode.Resifting _ ->
+            false;
+        case OperatorNode.Ranking ranking when !ranking.table().ordered() -> false;
+        case OperatorNode.Top _ -> !findsItsRowsInGroups();
+        default -> view().value() >= Catalog.FIRST_USER_ID && SkippedRows.viewOf(view()).isEmpty();
+      };
+    }
+
+    /** Returns whether an aggregate of the view keeps a ranking's input in order for it. */
+    public boolean findsItsRowsInGroups() {
+      return node().inputs().getFirst().edges().getFirst().origin()
+              instanceof Edge.Upstream(int below)
+          && graph.nodes().get(below) instanceof OperatorNode.Grouping grouping
+          && grouping.table().ordered()
+          && !(graph.relation() instanceof Relation.View view
+              && view.inheritance() != null
+              && !view.inheritance().mayShareGroups(below, index));
     }
 
     /** Returns the channel in which an aggregate gets rows that were not combined. */
@@ -72,6 +102,7 @@ public final class StageSchedule {
   private final BitSet stopped = new BitSet();
   private final Map<RelationId, StoppedOperators> stoppedByView = new HashMap<>();
   private final Map<Edge.Origin, PathPushdown> pushdowns = new HashMap<>();
+  private final Catalog catalog;
   private int channelCount;
 
   public StageSchedule(Catalog catalog, int shardCount) {
@@ -80,6 +111,7 @@ public final class StageSchedule {
 
   /** Makes a schedule that compiles only the views that differ from an earlier one's. */
   public StageSchedule(Catalog catalog, int shardCount, @Nullable StageSchedule earlier) {
+    this.catalog = catalog;
     graphs = new ViewGraphs(catalog, shardCount);
     if (earlier != null) {
       graphs.reuse(earlier.graphs);
@@ -92,7 +124,8 @@ public final class StageSchedule {
             add(
                 graph,
                 firstStage(graph, catalog),
-                new StoppedOperators(catalog, graph.relation().id(), graph.nodes(), List.of())));
+                new StoppedOperators(
+                    catalog, graph.relation().id(), graph.nodes(), List.of(), true)));
     pushDownPaths();
     tasks.stream().filter(task -> !follows(task) && !isStopped(task)).forEach(this::addRoutes);
     tasksByStage =
@@ -160,6 +193,31 @@ public final class StageSchedule {
   /** Returns whether a task of a suspended view, or one that follows it, gets no rows any more. */
   public boolean isStopped(Task task) {
     return stopped.get(task.number());
+  }
+
+  /** Returns whether a task has failed and keeps its input, until a new version keeps the task. */
+  public boolean isHeld(Task task) {
+    return catalog.holds(task.view(), task.index() + 1) && followersOf(task).isEmpty();
+  }
+
+  /** Returns whether a task belongs to one of some views, or passes its rows to one. */
+  public boolean serves(Task task, List<RelationId> views) {
+    return views.contains(task.view())
+        || routesFrom(task).stream().map(Route::view).anyMatch(views::contains)
+        || followersOf(task).stream().anyMatch(follower -> serves(follower, views));
+  }
+
+  /**
+   * Returns the task that answers for a route's work. That is the one that it comes from, unless a
+   * new version could load that one's rows. Holding it then costs no state, and spares the work.
+   */
+  public Task answeringFor(Route route) {
+    return Optional.of(route.edge())
+        .filter(edge -> edge.origin() instanceof Edge.Upstream)
+        .flatMap(edge -> producer(route.view(), edge))
+        .filter(
+            producer -> !StateReuse.canBeLoaded(producer.node()) && producer.culprit().canHold())
+        .orElse(route.task());
   }
 
   private StoppedOperators stoppedIn(Task task) {

@@ -56,7 +56,8 @@ public final class StateReuse {
       int shardCount,
       Relation.View old,
       List<ViewError> errors,
-      boolean cautious) {
+      boolean cautious,
+      boolean heldGoOn) {
     this.catalog = catalog;
     this.shardCount = shardCount;
     this.old = old;
@@ -65,7 +66,7 @@ public final class StateReuse {
     oldCompiler = compile(old);
     oldNodes = oldCompiler.nodes();
     oldErrors = errors.stream().filter(error -> error.view().equals(old.id())).toList();
-    stopped = new StoppedOperators(catalog, old.id(), oldNodes, oldErrors);
+    stopped = new StoppedOperators(catalog, old.id(), oldNodes, oldErrors, heldGoOn);
     failures = new KeptFailures(catalog, old, oldNodes, oldErrors);
   }
 
@@ -88,16 +89,35 @@ public final class StateReuse {
       return ddl;
     }
     Build build = catalog.builds().getLast();
-    Heirs heirs = heirs(catalog, build, shardCount, errors, false);
-    if (heirs.tookRisks) {
-      Heirs cautious = heirs(catalog, build, shardCount, errors, true);
-      heirs = cautious.replays <= heirs.replays ? cautious : heirs;
+    Heirs heirs = safestHeirs(catalog, build, shardCount, errors, false);
+    // Building a held operator again is better if it takes no history: its cause may have gone.
+    if (heirs.replays > 0
+        && !catalog.heldOperators().isEmpty()
+        && ddl.parts().stream()
+            .anyMatch(part -> part instanceof Statement.Replace replace && replace.resumes())) {
+      Heirs resumed = safestHeirs(catalog, build, shardCount, errors, true);
+      heirs = resumed.replays < heirs.replays ? resumed : heirs;
     }
     return withVersions(ddl, heirs.catalog, build);
   }
 
+  private static Heirs safestHeirs(
+      Catalog staged, Build build, int shardCount, List<ViewError> errors, boolean heldGoOn) {
+    Heirs heirs = heirs(staged, build, shardCount, errors, false, heldGoOn);
+    if (!heirs.tookRisks) {
+      return heirs;
+    }
+    Heirs cautious = heirs(staged, build, shardCount, errors, true, heldGoOn);
+    return cautious.replays <= heirs.replays ? cautious : heirs;
+  }
+
   private static Heirs heirs(
-      Catalog staged, Build build, int shardCount, List<ViewError> errors, boolean cautious) {
+      Catalog staged,
+      Build build,
+      int shardCount,
+      List<ViewError> errors,
+      boolean cautious,
+      boolean heldGoOn) {
     Catalog catalog = staged;
     long replays = 0;
     boolean tookRisks = false;
@@ -106,7 +126,7 @@ public final class StateReuse {
       RelationId oldId = build.predecessorOf(view.id()).orElse(null);
       if (oldId != null && catalog.runsOperatorsOf(oldId)) {
         Relation.View old = (Relation.View) catalog.get(oldId);
-        StateReuse reuse = new StateReuse(catalog, shardCount, old, errors, cautious);
+        StateReuse reuse = new StateReuse(catalog, shardCount, old, errors, cautious, heldGoOn);
         Relation.View heir = reuse.heirOf(view);
         replays += reuse.replaysOf(heir);
         tookRisks |= reuse.tookRisks;
@@ -308,7 +328,7 @@ public final class StateReuse {
     return !(cautious && risky);
   }
 
-  private static boolean canBeLoaded(OperatorNode node) {
+  static boolean canBeLoaded(OperatorNode node) {
     return node instanceof OperatorNode.Grouping
         || node instanceof OperatorNode.Listing
         || holdsOnlyRows(node);

@@ -45,6 +45,16 @@ public record ViewGraph(
     return new TableId(own.relation(), own.part() + 4 * PARTS, false);
   }
 
+  /** Returns the table in which the input of a node with this table waits. */
+  public static TableId queueTable(TableId own) {
+    return new TableId(own.relation(), own.part() + 5 * PARTS, true);
+  }
+
+  /** Returns the table that says since when input has waited there. */
+  public static TableId queueLagTable(TableId own) {
+    return new TableId(own.relation(), own.part() + 6 * PARTS, false);
+  }
+
   /** Returns the table that sums up the long lists of a top-N with this table. */
   public static TableId segmentTable(TableId own) {
     return new TableId(own.relation(), own.part() + 2 * PARTS, true);

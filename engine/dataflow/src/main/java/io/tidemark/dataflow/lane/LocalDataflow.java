@@ -3,6 +3,7 @@ package io.tidemark.dataflow.lane;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.exchange.BlockDecoder;
+import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.OperatorNode;
@@ -45,6 +46,8 @@ public final class LocalDataflow implements Dataflow {
   private final ActiveRoutes activeRoutes;
   private final Map<Integer, ActiveRoutes.Follower> followers = new HashMap<>();
   private final RejectionSweep rejectionSweep;
+  private boolean inStage;
+  private long stageStartNanos;
 
   /** Other threads read this without waiting, and may see an earlier task. */
   private StageSchedule.@Nullable Task running;
@@ -123,8 +126,13 @@ public final class LocalDataflow implements Dataflow {
   @Override
   public void runStage(
       int stage, int shard, List<byte[]> parcels, ShardWriter state, EpochContext epoch) {
+    if (!inStage) {
+      inStage = true;
+      stageStartNanos = wiring.limits.fanOut().nanos();
+    }
     wiring.enterStage(state);
     wiring.limits.accounts().enter(epoch.number(), stage);
+    wiring.limits.fanOut().slow(epoch.caution().slowed(), wiring.limits.slowedBytes(shardCount));
     open(parcels);
     due.clear();
     index.addPending(stage, shard, epoch, due);
@@ -192,11 +200,13 @@ public final class LocalDataflow implements Dataflow {
                 state,
                 hasRecords(task),
                 () -> hearersOfDeletions(task, shard, state, epoch, true));
-    if ((task.node() instanceof OperatorNode.Grouping && unloadBlocks(task))
+    boolean held = schedule.isHeld(task) || epoch.caution().halted().contains(task.view());
+    boolean slowed = isSlowed(task, epoch);
+    boolean queued = ((held || slowed) && task.canQueue()) || InputQueue.exists(task, state);
+    if ((task.node() instanceof OperatorNode.Grouping && unloadBlocks(task, queued))
         || hasRecords(task)
-        || task.node().runsWithoutInput(shard)
-        || hasBacklog(task, state)) {
-      run(task, shard, state, epoch);
+        || (!held && (queued || task.node().runsWithoutInput(shard) || hasBacklog(task, state)))) {
+      run(task, new NodeRunner.Turn(shard, state, epoch, true, held), queued);
     }
     if (task.view().equals(SystemRelations.REJECTED_EVENTS.id())) {
       sweeping |=
@@ -209,7 +219,11 @@ public final class LocalDataflow implements Dataflow {
       loaderOf(task, shard, state, epoch).advance(() -> NodeRunners.rowsOf(task));
     }
     wakeReadersOf(task);
-    return sweeping || hasBacklog(task, state);
+    return sweeping || hasBacklog(task, state) || (queued && InputQueue.exists(task, state));
+  }
+
+  private boolean isSlowed(StageSchedule.Task task, EpochContext epoch) {
+    return !epoch.caution().slowed().isEmpty() && schedule.serves(task, epoch.caution().slowed());
   }
 
   private void wakeReadersOf(StageSchedule.Task task) {
@@ -249,15 +263,16 @@ public final class LocalDataflow implements Dataflow {
 
   /**
    * Gives an aggregate the rows that came in blocks, and returns whether there were any. If they
-   * might not fit one pass they become records first, which also shrinks those of a hot key.
+   * might not fit one pass, or have to queue, they become records first, which also shrinks those
+   * of a hot key.
    */
-  private boolean unloadBlocks(StageSchedule.Task task) {
+  private boolean unloadBlocks(StageSchedule.Task task, boolean queued) {
     if (wiring.inbox.isEmpty(task.blockChannel())) {
       return false;
     }
     Records blocks = wiring.inbox.take(task.blockChannel());
     long rows = BlockDecoder.rowCount(blocks) + wiring.inbox.size(task.firstChannel());
-    if (Passes.isOneEnough(rows)) {
+    if (Passes.isOneEnough(rows) && !queued) {
       wiring.unload(blocks, (GroupingRunner) wiring.runner(task, (int) rows));
     } else {
       wiring.unload(blocks, wiring.directCombiner(task, 2 * BlockReceiver.BATCH_ROWS));
@@ -275,7 +290,10 @@ public final class LocalDataflow implements Dataflow {
     return false;
   }
 
-  private void run(StageSchedule.Task task, int shard, ShardWriter state, EpochContext epoch) {
+  private void run(StageSchedule.Task task, NodeRunner.Turn turn, boolean queued) {
+    int shard = turn.shard();
+    ShardWriter state = turn.state();
+    EpochContext epoch = turn.epoch();
     List<Records> inputs = new ArrayList<>();
     for (int input = 0; input < task.node().inputs().size(); input++) {
       inputs.add(wiring.inbox.take(task.firstChannel() + input));
@@ -293,15 +311,39 @@ public final class LocalDataflow implements Dataflow {
         activeRoutes.add(follower);
       }
     }
-    Passes.forEach(
-        task,
-        inputs,
-        shardCount,
-        (pass, isLast) ->
-            wiring
-                .runner(task, Passes.recordCount(pass))
-                .run(new NodeRunner.Turn(shard, state, epoch, isLast), pass, activeRoutes));
+    if (queued) {
+      runThroughQueue(task, inputs, turn);
+    } else {
+      Passes.forEach(
+          task, inputs, shardCount, (pass, isLast) -> runOn(task, pass, turn.with(state, isLast)));
+    }
     wiring.settle();
+  }
+
+  private void runOn(StageSchedule.Task task, List<Records> records, NodeRunner.Turn turn) {
+    wiring.runner(task, Passes.recordCount(records)).run(turn, records, activeRoutes);
+  }
+
+  /** A task that is no longer slowed takes more than comes, so that its queue ends. */
+  private void runThroughQueue(
+      StageSchedule.Task task, List<Records> inputs, NodeRunner.Turn turn) {
+    InputQueue queue = new InputQueue(task, turn.state());
+    queue.add(inputs);
+    boolean hasWork =
+        !queue.isEmpty()
+            || task.node().runsWithoutInput(turn.shard())
+            || hasBacklog(task, turn.state());
+    if (hasWork && !turn.isHeld()) {
+      boolean alone = task.node().inputs().getFirst().placement().equals(Distribution.singleton());
+      new SmallSteps(wiring, () -> wiring.limits.fanOut().nanos() - stageStartNanos, turn.state())
+          .take(
+              queue,
+              wiring.limits.slowedBytes(alone ? 1 : shardCount)
+                  + 2 * inputs.stream().mapToLong(Records::bytes).sum(),
+              isSlowed(task, turn.epoch()) ? 0 : 2L * Passes.recordCount(inputs),
+              (step, state) -> runOn(task, step, turn.with(state, true)));
+    }
+    queue.save(turn.timeMicros(), wiring.errors.at(task)::addCondition);
   }
 
   private void loadTablesAndConstants(ShardWriter state, EpochContext epoch) {
@@ -361,6 +403,7 @@ public final class LocalDataflow implements Dataflow {
 
   @Override
   public Output flush() {
+    inStage = false;
     return wiring.flush();
   }
 }

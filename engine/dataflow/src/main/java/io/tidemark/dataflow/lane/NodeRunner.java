@@ -18,8 +18,14 @@ interface NodeRunner {
    * Some or all keys of one shard in one epoch.
    *
    * @param isLast whether no other keys follow
+   * @param isHeld whether a join must put all its changes off
    */
-  record Turn(int shard, ShardWriter state, Dataflow.EpochContext epoch, boolean isLast) {
+  record Turn(
+      int shard, ShardWriter state, Dataflow.EpochContext epoch, boolean isLast, boolean isHeld) {
+    Turn with(ShardWriter otherState, boolean nowLast) {
+      return new Turn(shard, otherState, epoch, nowLast, isHeld);
+    }
+
     long timeMicros() {
       return epoch.timeMicros();
     }

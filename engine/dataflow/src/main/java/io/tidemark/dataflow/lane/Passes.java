@@ -3,7 +3,6 @@ package io.tidemark.dataflow.lane;
 import io.tidemark.dataflow.exchange.Partitioner;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Edge;
-import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.StageSchedule;
 import java.util.ArrayList;
@@ -58,16 +57,10 @@ final class Passes {
     }
     // A shard's keys share the first bits of their hashes, so passes go by the bits after those.
     int parts = Math.multiplyExact(shardCount, passes);
-    boolean splitsPartitions = passes > passesByCount && ranksInAnyOrder(task);
+    boolean finely = passes > passesByCount;
     List<int[][]> rowsByInput =
         IntStream.range(0, inputs.size())
-            .mapToObj(i ->
-                rowsByPass(
-                    splitsPartitions
-                        ? Partitioner.byWholeKey(parts)
-                        : partitioner(node, node.inputs().get(i), parts),
-                    inputs.get(i),
-                    passes))
+            .mapToObj(i -> rowsByPass(partitioner(task, i, finely, parts), inputs.get(i), passes))
             .toList();
     for (int number = 0; number < passes; number++) {
       List<Records> chosen = new ArrayList<>();
@@ -105,8 +98,14 @@ final class Passes {
     return rows;
   }
 
-  private static Partitioner partitioner(OperatorNode node, NodeInput input, int parts) {
-    return switch (node) {
+  /**
+   * Returns what gives those of an input's records the same part that the node must see together.
+   *
+   * @param finely whether to split even a ranking's partitions, if it can do with that
+   */
+  static Partitioner partitioner(StageSchedule.Task task, int input, boolean finely, int parts) {
+    return switch (task.node()) {
+      case OperatorNode.Top _ when finely && ranksInAnyOrder(task) -> Partitioner.byWholeKey(parts);
       case OperatorNode.Grouping _,
           OperatorNode.Storing _,
           OperatorNode.Appending _,
@@ -115,7 +114,7 @@ final class Passes {
           OperatorNode.Unnesting _,
           OperatorNode.Expiring _ ->
           Partitioner.byWholeKey(parts);
-      default -> Wiring.byShardColumns(input, parts);
+      default -> Wiring.byShardColumns(task.node().inputs().get(input), parts);
     };
   }
 }

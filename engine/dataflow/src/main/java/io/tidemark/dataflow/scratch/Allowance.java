@@ -30,6 +30,7 @@ public final class Allowance {
   private final FanOutBudget budget;
   private final boolean inflates;
   private final RelationId view;
+  private boolean slowed;
   private long freeBytes;
   private long turnBytes;
   private long turnNanos;
@@ -52,13 +53,14 @@ public final class Allowance {
 
   public void beginTurn() {
     freeBytes = 0;
-    turnBytes = MAX_TURN_BYTES;
+    slowed = budget.isSlowed(view);
+    turnBytes = slowed ? budget.slowedTurnBytes() : MAX_TURN_BYTES;
     turnNanos = 0;
     paidNanos = budget.nanos();
   }
 
   public void countInput(long bytes) {
-    long room = HeapGuard.isCrowded() ? 0 : MAX_FREE_GROWTH_BYTES;
+    long room = slowed || HeapGuard.isCrowded() ? 0 : MAX_FREE_GROWTH_BYTES;
     freeBytes += Math.min(FREE_GROWTH * bytes, 2 * bytes + room);
   }
 
@@ -68,7 +70,7 @@ public final class Allowance {
   }
 
   public boolean isLeft() {
-    if (inflates && HeapGuard.hasTakenMuch()) {
+    if ((inflates && HeapGuard.hasTakenMuch()) || (slowed && !budget.hasTime(view, turnNanos))) {
       return false;
     }
     return freeBytes > 0 || (available() > 0 && budget.hasTime(view, turnNanos));
@@ -80,7 +82,7 @@ public final class Allowance {
   }
 
   public boolean tryPay(long bytes) {
-    if (inflates && bytes > MAX_INFLATED_BYTES) {
+    if ((inflates || slowed) && bytes > MAX_INFLATED_BYTES) {
       return false;
     }
     long excess = Math.max(0, bytes - freeBytes);
@@ -96,9 +98,11 @@ public final class Allowance {
   public boolean pay(long bytes) {
     long nanos = budget.nanos() - paidNanos;
     paidNanos += nanos;
-    if (bytes > freeBytes) {
+    if (bytes > freeBytes || slowed) {
       turnNanos += nanos;
       budget.spendTime(view, nanos);
+    }
+    if (bytes > freeBytes) {
       budget.spend(view, bytes - freeBytes);
       turnBytes -= bytes - freeBytes;
     }

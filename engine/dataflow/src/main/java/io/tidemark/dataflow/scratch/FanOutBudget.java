@@ -3,6 +3,7 @@ package io.tidemark.dataflow.scratch;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -29,6 +30,10 @@ public final class FanOutBudget {
   private int lanesAtWork;
   private volatile Predicate<RelationId> inflating = _ -> false;
 
+  private volatile Slowed slowed = new Slowed(List.of(), 0);
+
+  private record Slowed(List<RelationId> views, long turnBytes) {}
+
   /** Makes a budget for which no time passes. */
   public FanOutBudget(long totalBytes) {
     this(totalBytes, () -> 0);
@@ -42,6 +47,21 @@ public final class FanOutBudget {
   /** Names the views in which the size of an operator's output says little about its cost. */
   public void distrust(Predicate<RelationId> views) {
     inflating = views;
+  }
+
+  /** Names the views whose operators may emit only so much in a turn, and must watch the time. */
+  public void slow(List<RelationId> views, long turnBytes) {
+    if (!views.equals(slowed.views)) {
+      slowed = new Slowed(views, turnBytes);
+    }
+  }
+
+  boolean isSlowed(RelationId view) {
+    return slowed.views.contains(view);
+  }
+
+  long slowedTurnBytes() {
+    return slowed.turnBytes;
   }
 
   boolean inflates(RelationId view) {
@@ -58,7 +78,7 @@ public final class FanOutBudget {
 
   /** Tells whether a view's burst may go on in a turn that has spent this long on it. */
   synchronized boolean hasTime(RelationId view, long turnNanos) {
-    return spentByView.getOrDefault(view, 0L) < UNTIMED_BYTES
+    return (spentByView.getOrDefault(view, 0L) < UNTIMED_BYTES && !isSlowed(view))
         || (turnNanos < TURN_NANOS
             && nanosByView.getOrDefault(view, 0L) < TURN_NANOS * Math.max(1, lanesAtWork));
   }

@@ -29,6 +29,14 @@ public record MemoryLimits(
         new ViewAccounts());
   }
 
+  /**
+   * Returns about how much a slowed operator may do in a shard and an epoch, if it works in so
+   * many. One shard may get the rows of them all.
+   */
+  public long slowedBytes(int shards) {
+    return Math.min(4 * loadBytes, Runtime.getRuntime().maxMemory() / 16 / Math.max(4, shards));
+  }
+
   public static MemoryLimits ofThisProcess(LongSupplier clockNanos) {
     long heap = Runtime.getRuntime().maxMemory();
     return new MemoryLimits(

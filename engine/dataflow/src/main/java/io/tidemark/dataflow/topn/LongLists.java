@@ -141,10 +141,10 @@ public final class LongLists {
     int from = 0;
     byte[] after = null;
     for (RankSummary segment : segments.load(partition, null, state)) {
-if (from == sorted.length) {
-break;
-}
-int to = from;
+      if (from == sorted.length) {
+        break;
+      }
+      int to = from;
       while (to < sorted.length && Slices.compare(strings, sorted[to], segment.lastKey) <= 0) {
         to++;
       }
@@ -156,7 +156,10 @@ int to = from;
       after = segment.lastKey;
     }
     // A retraction above may just have made room for a row after the last segment.
-    PartitionRanker.Position covered = forgetsLosers && from < sorted.length ? endOf(partition, state) : PartitionRanker.Position.START;
+    PartitionRanker.Position covered =
+        forgetsLosers && from < sorted.length
+            ? endOf(partition, state)
+            : PartitionRanker.Position.START;
     int[] tail =
         Arrays.stream(sorted, from, sorted.length)
             .filter(change ->
@@ -171,7 +174,8 @@ int to = from;
   /** Returns the position after a partition's last segment. */
   private PartitionRanker.Position endOf(byte[] partition, ShardWriter state) {
     PartitionRanker.Position end = PartitionRanker.Position.START;
-    for (RankSummary segment : segments.load(partition, null, state)) { end = segment.after(end);
+    for (RankSummary segment : segments.load(partition, null, state)) {
+      end = segment.after(end);
     }
     return end;
   }
@@ -288,12 +292,13 @@ int to = from;
   /** Brings a partition's output up to date, unless the allowance ends first. */
   private boolean update(byte[] partition, ShardWriter state) {
     List<RankSummary> lastLeading = new ArrayList<>();
-PartitionRanker.Position end = PartitionRanker.Position.START;
-boolean leads = true;
+    PartitionRanker.Position end = PartitionRanker.Position.START;
+    boolean leads = true;
     PartitionRanker.Position lastStart = PartitionRanker.Position.START;
     PartitionRanker.Position start = PartitionRanker.Position.START;
     byte[] after = null;
-    for (RankSummary segment : segments.load(partition, null, state)) { if (!looksTheSame(segment, start)) {
+    for (RankSummary segment : segments.load(partition, null, state)) {
+      if (!looksTheSame(segment, start)) {
         if (!allowance.isLeft()) {
           return false;
         }
@@ -304,13 +309,13 @@ boolean leads = true;
         payForPage();
       }
       leads &= segment.firstPlace(start) <= lastPlace;
-if (leads) {
-  lastLeading.clear();
-  lastLeading.add(segment);
-  lastStart = start;
-  end = segment.after(start);
-}
-after = segment.lastKey;
+      if (leads) {
+        lastLeading.clear();
+        lastLeading.add(segment);
+        lastStart = start;
+        end = segment.after(start);
+      }
+      after = segment.lastKey;
       start = segment.after(start);
     }
     if (!leads) {
@@ -391,7 +396,9 @@ after = segment.lastKey;
         open.append(ranker, Counts.read(counts, taken++));
       }
       if (taken > 0) {
-        if (isNew) { covered.clear(); covered.add(open);
+        if (isNew) {
+          covered.clear();
+          covered.add(open);
         } else {
           segments.delete(open, state);
         }

@@ -1,15 +1,13 @@
 package io.tidemark.dataflow.topn;
 
-import java.util.Iterator;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +44,8 @@ record RankSummaryTable(TableId table, Rel.Ranking ranking) {
   }
 
   /**
-   * Returns a partition's segments in order. They are read page by page, since each has a whole row.
-   * Those that have been passed may be changed meanwhile.
+   * Returns a partition's segments in order. They are read page by page, since each has a whole
+   * row. Those that have been passed may be changed meanwhile.
    *
    * @param after the last key of the segment to start after, if not at the first
    */

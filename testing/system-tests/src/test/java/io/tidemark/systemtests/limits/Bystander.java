@@ -48,6 +48,20 @@ final class Bystander implements AutoCloseable {
     return run(sql, statement);
   }
 
+  /** Does the same once the views that a query reads have worked off their bursts. */
+  String runAfterBursts(String query) throws SQLException, InterruptedException {
+    while (true) {
+      try {
+        return run(query);
+      } catch (SQLException e) {
+        if (!e.getSQLState().equals("57P03")) {
+          throw e;
+        }
+        Thread.sleep(100);
+      }
+    }
+  }
+
   static String run(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       if (!statement.execute(sql)) {

@@ -84,7 +84,7 @@ class FailingViewsTest extends SmallClusterTest {
   }
 
   @Test
-  void aViewThatWouldFillTheHeapInSmallPiecesIsSuspendedAndNoOther() throws SQLException {
+  void aViewThatWouldFillTheHeapInSmallPiecesIsSlowed() throws Exception {
     small.run("CREATE TABLE scores (id int PRIMARY KEY, points int)");
     small.run("CREATE TABLE scale (factor int)");
     small.run("INSERT INTO scores SELECT n, 1 FROM generate_series(1, 40000) n");
@@ -93,12 +93,7 @@ class FailingViewsTest extends SmallClusterTest {
     small.run("CREATE MATERIALIZED VIEW chart AS SELECT id, repeat('*', points) FROM scaled");
     small.run("INSERT INTO scale VALUES (8000)");
 
-    while (small.run("SELECT suspended FROM tidemark.relations WHERE name = 'chart'") == null) {
-      small.run("INSERT INTO scores SELECT max(id) + 1, 0 FROM scores");
-    }
-    small.assertFails("SELECT id FROM chart", "55000", "has no room for");
-    assertThat(small.run("SELECT suspended FROM tidemark.relations WHERE name = 'scaled'"))
-        .isNull();
+    assertThat(small.runAfterBursts("SELECT count(*) FROM chart")).isEqualTo("40000");
     small.run("DROP TABLE scores, scale CASCADE");
   }
 
@@ -111,15 +106,7 @@ class FailingViewsTest extends SmallClusterTest {
         "CREATE MATERIALIZED VIEW lines AS SELECT id, repeat('-', n - id % 2) AS line FROM marks, width");
     small.run("INSERT INTO width VALUES (8000)");
 
-    while (true) {
-      try {
-        assertThat(small.run("SELECT sum(length(line)) FROM lines")).isEqualTo("71995500");
-        break;
-      } catch (SQLException e) {
-        assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("57P03");
-        Thread.sleep(100);
-      }
-    }
+    assertThat(small.runAfterBursts("SELECT sum(length(line)) FROM lines")).isEqualTo("71995500");
     small.run("DROP TABLE marks, width CASCADE");
   }
 

@@ -93,7 +93,7 @@ final class Replacements {
     Statement.Replace same =
         (Statement.Replace)
             of((Relation.Derived) bindAgain((Relation.Derived) old, catalog, old), null, catalog);
-    return new Statement.Replace(same.versions(), same.replaced(), false, true);
+    return new Statement.Replace(same.versions(), same.replaced(), false, true, true);
   }
 
   /** An earlier release may have planned the same text wrongly, or kept state that did not fit. */

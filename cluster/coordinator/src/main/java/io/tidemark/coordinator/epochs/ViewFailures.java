@@ -1,0 +1,95 @@
+package io.tidemark.coordinator.epochs;
+
+import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Caution;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides what becomes of a view that fails, which rolls all views back. It is slowed, until it has
+ * kept up for a minute. If it fails meanwhile it is suspended, and an upsert source is stopped.
+ */
+public final class ViewFailures {
+  private static final Logger LOG = LoggerFactory.getLogger(ViewFailures.class);
+  private static final long REMEMBERED_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** When each slowed view last failed or was behind. */
+  private final SortedMap<RelationId, Long> slowed = new TreeMap<>();
+
+  private final Set<RelationId> stoppedSources = new HashSet<>();
+
+  /** The generation of each view's last failure, which several workers may report. */
+  private final Map<RelationId, Long> generations = new HashMap<>();
+
+  /** Notes a failure, and returns the record that sets its view aside if that is due. */
+  public Optional<CommitLogRecord> judge(
+      ToCoordinator.ViewFailed report, Catalog catalog, long nowNanos) {
+    generations.values().removeIf(generation -> generation != report.generation());
+    RelationId id = report.view();
+    Relation relation = catalog.find(id).orElse(null);
+    if (generations.put(id, report.generation()) != null
+        || relation == null
+        || id.value() < Catalog.FIRST_USER_ID) {
+      return Optional.empty();
+    }
+    if (slowed.put(id, nowNanos) == null) {
+      LOG.warn("Slowing {} down, because it has failed: {}", relation.name(), report.reason());
+      return Optional.empty();
+    }
+    LOG.error("Setting {} aside, because it keeps failing: {}", relation.name(), report.reason());
+    if (relation instanceof Relation.Source) {
+      stoppedSources.add(id);
+      return Optional.of(new CommitLogRecord.StopSource(id, report.reason()));
+    }
+    slowed.remove(id);
+    // An operator that fails although it is held, and is not being resumed, has to go without rows.
+    boolean heldInVain = catalog.holds(id, report.operator()) && !isResuming(id, catalog);
+    return Optional.of(
+        new CommitLogRecord.SuspendView(
+            id, report.reason(), report.operator(), report.canHold() && !heldInVain));
+  }
+
+  /** Returns the next epoch's caution, given the errors of the last that has committed. */
+  Caution caution(
+      Catalog catalog, List<ViewError> errors, Predicate<RelationId> isStopped, long nowNanos) {
+    if (slowed.isEmpty()) {
+      return Caution.NONE;
+    }
+    slowed.keySet().removeIf(id -> catalog.find(id).isEmpty());
+    slowed.replaceAll((id, nanos) -> isBehind(catalog.get(id), errors, catalog) ? nowNanos : nanos);
+    slowed.values().removeIf(nanos -> nowNanos - nanos > REMEMBERED_NANOS);
+    stoppedSources.retainAll(slowed.keySet());
+    return new Caution(
+        List.copyOf(slowed.keySet()), stoppedSources.stream().filter(isStopped).sorted().toList());
+  }
+
+  /** The backlog of a held operator lasts for as long as its view is suspended. */
+  private static boolean isBehind(Relation relation, List<ViewError> errors, Catalog catalog) {
+    return errors.stream()
+        .filter(error -> error.passes() && !error.isLargeWrite())
+        .map(ViewError::view)
+        .filter(
+            behind -> !catalog.heldOperators().containsKey(behind) || isResuming(behind, catalog))
+        .anyMatch(
+            behind -> behind.equals(relation.id()) || relation.dependencies().contains(behind));
+  }
+
+  private static boolean isResuming(RelationId id, Catalog catalog) {
+    return catalog.views().anyMatch(view -> view.building() && view.follows(id));
+  }
+}
