@@ -202,6 +202,32 @@ class DurabilityTest extends StoreStory {
   }
 
   @Test
+  void theFilesOfAMissingManifestStayAndServeOnceItIsBack() {
+    Rows.put(shard(), STOCK, "filler", "x".repeat(100_000));
+    commit();
+    settle();
+    Rows.put(shard(), STOCK, "lamp", "5");
+    commit();
+    Disk folder = node.machine.disk().root().folder("shards");
+    assertThat(FileKind.SEGMENT.list(folder)).isNotEmpty();
+    byte[] manifest = folder.readAll("manifest");
+    node.machine.kill();
+    folder.delete("manifest");
+
+    node.machine.start();
+    settle();
+    assertThat(node.store.shards().isEmpty()).isTrue();
+
+    node.machine.kill();
+    folder.list().forEach(name -> folder.rename(name, name.replace(".lost", "")));
+    folder.replace("manifest", manifest);
+    node.machine.start();
+    assertThat(shard()).isNotNull();
+    assertThat(stockOf("lamp")).isEqualTo("5");
+    assertThat(stockOf("filler")).hasSize(100_000);
+  }
+
+  @Test
   void anyDamagedByteLeavesTheReplicaOlderOrMissingButNeverWrong() {
     Rows.put(shard(), STOCK, "filler", "x".repeat(20_000));
     commit();

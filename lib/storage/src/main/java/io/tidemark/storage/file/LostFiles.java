@@ -2,10 +2,12 @@ package io.tidemark.storage.file;
 
 import io.tidemark.runtime.Disk;
 import java.util.List;
+import java.util.Set;
 
 /**
- * The files of a store whose manifest was destroyed. They might be the last of some shard, so they
- * are kept under other names until the cluster has shown that it can do without them.
+ * The files of a store whose manifest was destroyed or missing. They might be the last of some
+ * shard, so they are kept under other names until the cluster has shown that it can do without
+ * them.
  */
 public final class LostFiles {
   private static final String SUFFIX = ".lost";
@@ -19,13 +21,23 @@ public final class LostFiles {
     this.names = folder.list().stream().filter(name -> name.endsWith(SUFFIX)).toList();
   }
 
-  static void setAside(Disk folder) {
+  /** Tells whether there were any files. */
+  static boolean setAside(Disk folder) {
+    Set<String> taken = Set.copyOf(folder.list());
+    boolean any = false;
     for (FileKind kind : FileKind.values()) {
       for (long number : kind.list(folder)) {
-        folder.rename(kind.fileName(number), kind.fileName(number) + SUFFIX);
+        String name = kind.fileName(number) + SUFFIX;
+        // Numbers start again after a loss, so an earlier one may have left this name.
+        while (taken.contains(name)) {
+          name += SUFFIX;
+        }
+        folder.rename(kind.fileName(number), name);
+        any = true;
       }
     }
     folder.syncFolder();
+    return any;
   }
 
   /** Deletes them once epochs commit again, which takes a replica of every shard. */

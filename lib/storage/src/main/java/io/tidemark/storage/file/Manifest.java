@@ -32,6 +32,7 @@ public final class Manifest {
   private final Object saveLock = new Object();
   private final Map<Integer, Base> bases = new TreeMap<>();
   private final List<Long> obsoleteSegments = new ArrayList<>();
+  private long savedOldestPosition;
   private long lastId;
   private long replicaChanges;
   private long savedReplicaChanges;
@@ -51,7 +52,10 @@ public final class Manifest {
         new WriteAheadLog(folder, stored.stream().mapToLong(Base::logPosition).max().orElse(0));
   }
 
-  /** Reads the manifest and opens the log. A destroyed manifest names no replicas. */
+  /**
+   * Reads the manifest and opens the log. One that is missing or destroyed names no replicas, but
+   * is no proof that the other files are useless.
+   */
   public static Manifest open(Disk folder) {
     // A killed process may have left a rename that a power cut would still undo.
     folder.syncFolder();
@@ -66,6 +70,8 @@ public final class Manifest {
             "The manifest is destroyed, so this node starts without copies: {}", e.getMessage());
         LostFiles.setAside(folder);
       }
+    } else if (LostFiles.setAside(folder)) {
+      LOG.error("The manifest is missing, so this node starts without copies");
     }
     return new Manifest(folder, stored);
   }
@@ -151,7 +157,15 @@ public final class Manifest {
         savedReplicaChanges = changes;
       }
       obsolete.forEach(id -> folder.delete(FileKind.SEGMENT.fileName(id)));
-      log.deleteBefore(oldestPosition);
+      savedOldestPosition = oldestPosition;
+      trimLog();
+    }
+  }
+
+  /** Deletes the log's files that no restart needs, and that nothing holds any more. */
+  public void trimLog() {
+    synchronized (saveLock) {
+      log.deleteBefore(savedOldestPosition);
     }
   }
 

@@ -6,6 +6,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class WriteAheadLog {
   private static final String DRAFT = "log.draft";
   private static final int COPY_BYTES = 1 << 20;
+  private static final int FREE_BYTES_PER_HELD_BYTE = 4;
 
   private final Disk folder;
   private final NavigableSet<Long> fileStarts;
+  private final Queue<Long> holds = new ConcurrentLinkedQueue<>();
   private volatile long fileBytes = Long.MAX_VALUE;
   private volatile long end;
 
@@ -138,14 +142,23 @@ public final class WriteAheadLog {
     return new LogReader(folder, List.copyOf(fileStarts));
   }
 
-  /** Deletes the files that hold only records before the position. */
+  /**
+   * Keeps the records from a position on, for as long as the disk can spare the room. Returns what
+   * ends that. It must not run at the same time as {@link #deleteBefore}.
+   */
+  public Runnable hold(long position) {
+    holds.add(position);
+    return () -> holds.remove(position);
+  }
+
+  /** Deletes the files that hold only records before the position, unless they are held. */
   public void deleteBefore(long position) {
     changeFiles(() -> {
       if (isFull()) {
         startFile();
       }
     });
-    Long kept = fileStarts.floor(position);
+    Long kept = fileStarts.floor(firstHeld(position));
     for (long start : kept == null ? List.<Long>of() : List.copyOf(fileStarts.headSet(kept))) {
       fileStarts.remove(start);
       folder.delete(FileKind.LOG.fileName(start));
@@ -159,6 +172,14 @@ public final class WriteAheadLog {
         file = null;
       }
     }
+  }
+
+  private long firstHeld(long position) {
+    if (holds.isEmpty()) {
+      return position;
+    }
+    long spareBytes = (folder.freeBytes() - folder.reservedBytes()) / FREE_BYTES_PER_HELD_BYTE;
+    return holds.stream().filter(held -> position - held <= spareBytes).reduce(position, Math::min);
   }
 
   /** A sync after a failed one can succeed without saving anything, so a failure must last. */
