@@ -44,8 +44,8 @@ public interface Shard {
    * after {@code theirHead} if this replica still has them, and otherwise the whole shard.
    *
    * @param theirHead the other replica's head, a committed stamp
-   * @param committed a stamp that this replica holds. The export ends at a committed epoch no
-   *     earlier.
+   * @param committed a stamp that this replica holds, or one before its horizon. The export ends at
+   *     a committed epoch no earlier.
    */
   Export export(Stamp theirHead, Stamp committed);
 
@@ -71,7 +71,9 @@ public interface Shard {
     /**
      * Takes the next chunk of an export.
      *
-     * @throws NoRoom if a segment does not fit. The import can then only be closed.
+     * @throws NoRoom if a segment does not fit, even in place of the outdated replica, which is
+     *     then empty. The import can only be closed.
+     * @throws UnsoundImport if the segments are damaged
      */
     void accept(byte[] chunk);
 

@@ -4,7 +4,12 @@ import static io.tidemark.storage.Rows.STOCK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.runtime.Disk;
+import io.tidemark.storage.file.FileKind;
+import io.tidemark.storage.format.Frame;
+import io.tidemark.storage.node.StoreLimits;
 import io.tidemark.types.Stamp;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -84,6 +89,89 @@ class TransferTest extends StoreStory {
     settle();
     TestNode.transfer(shard(), target, next);
     assertThat(Rows.scan(target.snapshot(next), STOCK)).hasSize(25_000);
+  }
+
+  @Test
+  void aSoundBlockAtAWrongPlaceIsNotSentAndIsWrittenAgainFromMemory() {
+    Stamp latest = fill();
+    Disk folder = node.machine.disk().root().folder("shards");
+    String name = FileKind.SEGMENT.fileName(FileKind.SEGMENT.list(folder).last());
+    byte[] bytes = folder.readAll(name);
+    int first = Frame.length(bytes, 0);
+    int second = Frame.length(bytes, first);
+    folder.replace(
+        name,
+        ByteBuffer.allocate(bytes.length)
+            .put(bytes, first, second)
+            .put(bytes, 0, first)
+            .put(bytes, first + second, bytes.length - first - second)
+            .array());
+    assertThatThrownBy(() -> TestNode.transfer(shard(), target, latest))
+        .hasMessageContaining("cannot be exported");
+    assertThat(other.sync()).isTrue();
+
+    Stamp next = commit();
+    settle();
+    TestNode.transfer(shard(), target, next);
+    assertThat(Rows.scan(target.snapshot(next), STOCK)).hasSize(25_000);
+  }
+
+  @Test
+  void aSegmentThatFailsTheReceiversCheckEndsOnlyTheImport() {
+    Stamp latest = fill();
+    Shard ofAnotherShard = other.store.create(1);
+    assertThatThrownBy(() -> TestNode.transfer(shard(), ofAnotherShard, latest))
+        .isNotInstanceOf(StorageFailure.class)
+        .hasMessageContaining("belongs elsewhere");
+    assertThat(other.sync()).isTrue();
+    assertThat(other.machine.disk().usedBytes()).isLessThan(1000);
+  }
+
+  @Test
+  void anOutdatedReplicaMakesRoomForItsSuccessor() {
+    TestNode.transfer(shard(), target, fill());
+    other.sync();
+    other.machine.disk().setCapacity(other.machine.disk().usedBytes() * 3 / 2);
+    Stamp latest = fill();
+
+    TestNode.transfer(shard(), target, latest);
+    assertThat(other.sync()).isTrue();
+    assertThat(Rows.scan(target.snapshot(latest), STOCK)).hasSize(25_000);
+  }
+
+  @Test
+  void aTransferThatOutlastsTheLogEndsCloseToTheLatestCommit() {
+    Stamp latest = fill();
+    try (Shard.Export export = shard().export(Stamp.ORIGIN, latest);
+        Shard.Import receiver = target.beginImport()) {
+      receiver.accept(export.next());
+      latest = fill();
+      for (byte[] chunk = export.next(); chunk != null; chunk = export.next()) {
+        receiver.accept(chunk);
+      }
+      receiver.finish();
+    }
+    assertThat(target.head()).isEqualTo(latest);
+    assertThat(Rows.scan(target.snapshot(latest), STOCK))
+        .isEqualTo(Rows.scan(shard().snapshot(latest), STOCK));
+
+    fill();
+    assertThat(node.store.usage().logBytes()).isLessThan(5_000_000);
+  }
+
+  @Test
+  void aSmallReplicaIsSentWithoutTheManyEpochsThatLeftItUnchanged() {
+    TestNode quiet = new TestNode(simulation, "c", new StoreLimits(1 << 30, 1 << 30, 0));
+    Shard source = quiet.store.create(0);
+    Rows.put(source, STOCK, "lamp", "5");
+    for (int epoch = 1; epoch <= 20_000; epoch++) {
+      Stamp stamp = source.seal(new Stamp(1, epoch)).stamp();
+      quiet.store.retain(new Retention(stamp, epoch, new long[0], _ -> false));
+    }
+    settle();
+
+    assertThat(TestNode.transfer(source, target, source.head())).isLessThan(1000);
+    assertThat(Rows.scan(target.snapshot(source.head()), STOCK)).isEqualTo(Map.of("lamp", "5"));
   }
 
   /** Writes so much that the rows end up in a segment, and the start of the log is deleted. */

@@ -8,6 +8,7 @@ import io.tidemark.storage.file.FileKind;
 import io.tidemark.storage.segment.Segment;
 import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.storage.shard.Checkpoint;
+import io.tidemark.storage.shard.DiskRoom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,15 +24,27 @@ final class Checkpointer {
   private record Unsaved(Base base, SegmentStack stack) {}
 
   private final NodeFiles files;
+  private final DiskRoom room;
   private final AtomicLong writtenBytes = new AtomicLong();
   private final List<Unsaved> unsaved = new ArrayList<>();
 
   Checkpointer(NodeFiles files) {
     this.files = files;
+    this.room = files::hasRoomFor;
   }
 
   long writtenBytes() {
     return writtenBytes.get();
+  }
+
+  /** Tells whether the disk has room for some checkpoint of the replica. */
+  boolean fits(StoredReplica replica) {
+    return fitsWhole(replica)
+        || (replica.state.isSpilled() && room.fitsRows(replica.state.unsavedBytes(), 0));
+  }
+
+  boolean fitsWhole(StoredReplica replica) {
+    return room.fitsRows(replica.state.wholeBytes(), replica.state.stack().fileBytes());
   }
 
   /**
@@ -42,7 +55,7 @@ final class Checkpointer {
   void write(StoredReplica replica, Checkpoint.Reason reason, Runnable whileFrozen) {
     files.attempt(() -> {
       List<Long> created = new ArrayList<>();
-      try (Checkpoint checkpoint = replica.state.freeze(reason, files::hasRoomFor)) {
+      try (Checkpoint checkpoint = replica.state.freeze(reason, room)) {
         if (checkpoint.isWhole()) {
           replica.needsRewrite = false;
           replica.rewrittenAtCollections = replica.state.size().collections();

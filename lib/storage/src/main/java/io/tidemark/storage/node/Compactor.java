@@ -3,7 +3,6 @@ package io.tidemark.storage.node;
 import io.tidemark.runtime.Loop;
 import io.tidemark.storage.file.LogReader;
 import io.tidemark.storage.shard.Checkpoint;
-import io.tidemark.storage.shard.DiskRoom;
 import io.tidemark.storage.shard.Size;
 import java.util.Comparator;
 import java.util.List;
@@ -31,7 +30,7 @@ final class Compactor {
   private static final long MAX_LOG_FILE_BYTES = 64 << 20;
 
   private final NodeFiles files;
-  private final DiskRoom room;
+
   private final Checkpointer checkpointer;
   private final Loop loop;
   private final Supplier<List<StoredReplica>> replicas;
@@ -50,7 +49,7 @@ final class Compactor {
       Supplier<List<StoredReplica>> replicas,
       LogAllowance logAllowance) {
     this.files = files;
-    this.room = files::hasRoomFor;
+
     this.checkpointer = checkpointer;
     this.loop = loop;
     this.replicas = replicas;
@@ -106,7 +105,7 @@ final class Compactor {
     int written = 0;
     for (StoredReplica replica : oldestFirst(all)) {
       boolean isItsTurn = logged - pacedUpTo >= step;
-      if (isDue(replica, isItsTurn, allowance) && fits(replica)) {
+      if (isDue(replica, isItsTurn, allowance) && checkpointer.fits(replica)) {
         pacedUpTo += isItsTurn ? step : 0;
         checkpoint(replica, allowance);
         if (++written == CHECKPOINTS_PER_SAVE) {
@@ -142,18 +141,8 @@ final class Compactor {
         && replica.tail().position() - replica.neededFrom > allowance / 2;
   }
 
-  /** A write that fails would take the store out of service, and with it the commit of a DROP. */
-  private boolean fits(StoredReplica replica) {
-    return fitsWhole(replica)
-        || (replica.state.isSpilled() && room.fitsRows(replica.state.unsavedBytes(), 0));
-  }
-
-  private boolean fitsWhole(StoredReplica replica) {
-    return room.fitsRows(replica.state.wholeBytes(), replica.state.stack().fileBytes());
-  }
-
   private boolean rewrites(StoredReplica replica) {
-    return replica.needsRewrite && fitsWhole(replica);
+    return replica.needsRewrite && checkpointer.fitsWhole(replica);
   }
 
   private boolean isStuck(StoredReplica replica, long allowance) {

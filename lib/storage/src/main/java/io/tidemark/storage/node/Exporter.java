@@ -12,20 +12,38 @@ import io.tidemark.storage.file.LogRecord;
 import io.tidemark.storage.format.Frame;
 import io.tidemark.storage.format.FrameFile;
 import io.tidemark.storage.format.Output;
+import io.tidemark.storage.segment.SegmentStack;
+import io.tidemark.storage.shard.Checkpoint;
 import io.tidemark.storage.shard.EpochState;
 import io.tidemark.types.Stamp;
 import java.io.ByteArrayOutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a replica from its files: the deltas that the receiver lacks, or else its segments as well.
+ * What commits meanwhile follows in further rounds. Otherwise the log could have lost it by the end
+ * of a long transfer, and the receiver would start from the segments again and again.
  */
 final class Exporter implements Shard.Export {
   private static final int CHUNK_BYTES = 1 << 20;
 
+  /** A receiver that gains no ground on the commits still gets to the end of an export. */
+  private static final int MOST_ROUNDS = 16;
+
+  /** What sending any segment costs, as so many bytes of it. */
+  private static final int SEGMENT_COST_BYTES = 1 << 20;
+
+  /** What sending an empty delta costs. Its record is found among those of all other replicas. */
+  private static final int EPOCH_COST_BYTES = 256;
+
+  private static final int EPOCH_COST_BYTES_PER_REPLICA = 8;
+
+  private final NodeStore store;
   private final NodeFiles files;
   private final StoredReplica replica;
   private final Stamp theirHead;
@@ -40,10 +58,14 @@ final class Exporter implements Shard.Export {
   private @Nullable LogReader log;
 
   private @Nullable TransferPart part;
+  private Runnable releaseLog = () -> {};
   private boolean started;
+  private int rounds;
+  private long roundBytes;
 
-  Exporter(NodeFiles files, StoredReplica replica, Stamp theirHead, StoredReplica.Logged end) {
-    this.files = files;
+  Exporter(NodeStore store, StoredReplica replica, Stamp theirHead, StoredReplica.Logged end) {
+    this.store = store;
+    this.files = store.files;
     this.replica = replica;
     this.theirHead = theirHead;
     this.end = end;
@@ -68,6 +90,8 @@ final class Exporter implements Shard.Export {
   public void close() {
     started = true;
     part = null;
+    releaseLog.run();
+    releaseLog = () -> {};
     if (log != null) {
       log.close();
       log = null;
@@ -78,22 +102,24 @@ final class Exporter implements Shard.Export {
 
   /** Follows the log back from the end, to the receiver's head or else to the segment. */
   private TransferPart plan() {
-    files.write(files.log::write);
-    files.manifest.withBase(replica.shard, replica.id, this::openFiles);
+    boolean isFarBehind = costsMoreThanTheSegments(theirHead, end.stamp());
+    if (isFarBehind) {
+      replica.ifUnclaimed(this::openNewSegments);
+    }
+    if (base == null) {
+      openFiles(UnaryOperator.identity());
+    }
     Base start = requireNonNull(base);
     if (start.stamp().epoch() > end.stamp().epoch()) {
       end = new StoredReplica.Logged(start.stamp(), EpochState.NOT_LOGGED);
     }
-    long oldestUseful = Math.min(theirHead.epoch(), start.stamp().epoch());
-    StoredReplica.Logged at = end;
-    while (!at.stamp().equals(theirHead) && at.stamp().epoch() > oldestUseful) {
-      LogRecord.Append record = find(at);
-      if (record == null) {
-        break;
-      }
-      deltas.addFirst(at);
-      at = new StoredReplica.Logged(record.predecessor(), record.previous());
-    }
+    StoredReplica.Logged at =
+        followBack(
+            end,
+            theirHead,
+            isFarBehind
+                ? start.stamp().epoch()
+                : Math.min(theirHead.epoch(), start.stamp().epoch()));
     if (at.stamp().equals(theirHead)) {
       return TransferPart.DELTAS;
     }
@@ -104,18 +130,95 @@ final class Exporter implements Shard.Export {
     return segments.isEmpty() ? TransferPart.EMPTY : TransferPart.SEGMENT;
   }
 
-  private void openFiles(@Nullable Base current) {
-    if (current == null) {
-      throw new EpochGone("this copy of shard %d has been removed".formatted(replica.shard));
+  /**
+   * Queues the deltas back to a head or an epoch, as far as the log has them. Returns their start.
+   */
+  private StoredReplica.Logged followBack(StoredReplica.Logged last, Stamp head, long oldestEpoch) {
+    StoredReplica.Logged at = last;
+    while (!at.stamp().equals(head) && at.stamp().epoch() > oldestEpoch) {
+      LogRecord.Append record = find(at);
+      if (record == null) {
+        break;
+      }
+      deltas.addFirst(at);
+      at = new StoredReplica.Logged(record.predecessor(), record.previous());
     }
-    base = current;
-    log = files.log.openReader();
-    for (long id : current.segments()) {
-      segments.add(new FrameFile(files.folder, FileKind.SEGMENT.fileName(id)));
+    return at;
+  }
+
+  /** A transfer takes a time that follows the replica's size, however many epochs have gone by. */
+  private boolean costsMoreThanTheSegments(Stamp after, Stamp last) {
+    long epochBytes = EPOCH_COST_BYTES + (long) EPOCH_COST_BYTES_PER_REPLICA * store.replicaCount();
+    return (last.epoch() - after.epoch()) * epochBytes
+        > SEGMENT_COST_BYTES + replica.state.stack().fileBytes() + replica.state.size().liveBytes();
+  }
+
+  /** Gives the claimed replica a checkpoint if that pays. It can be sent before it is durable. */
+  private void openNewSegments() {
+    if (costsMoreThanTheSegments(stampOf(replica.state.stack()), replica.tail().stamp())
+        && store.checkpointer.fits(replica)) {
+      store.checkpointer.write(replica, Checkpoint.Reason.TRIM_LOG, () -> {});
     }
+    SegmentStack stack = replica.state.stack();
+    openFiles(
+        _ -> new Base(replica.shard, replica.id, stack.ids(), stampOf(stack), replica.neededFrom));
+  }
+
+  private static Stamp stampOf(SegmentStack stack) {
+    return stack.segments().isEmpty() ? Stamp.ORIGIN : stack.newest().horizon();
+  }
+
+  private void openFiles(UnaryOperator<Base> fromSaved) {
+    openLog(saved -> {
+      Base start = fromSaved.apply(saved);
+      base = start;
+      releaseLog = files.log.hold(start.logPosition());
+      for (long id : start.segments()) {
+        segments.add(new FrameFile(files.folder, FileKind.SEGMENT.fileName(id)));
+      }
+    });
+  }
+
+  /** Opens the log as it is now, and runs an action before any file can be deleted. */
+  private void openLog(Consumer<Base> withSavedBase) {
+    files.write(files.log::write);
+    files.manifest.withBase(
+        replica.shard,
+        replica.id,
+        saved -> {
+          if (saved == null) {
+            throw new EpochGone("this copy of shard %d has been removed".formatted(replica.shard));
+          }
+          if (log != null) {
+            log.close();
+          }
+          log = files.log.openReader();
+          withSavedBase.accept(saved);
+        });
+  }
+
+  /** Queues what has committed during a round that took several chunks. */
+  private void planNextRound() {
+    Stamp committed = store.retention().committed();
+    if (roundBytes > CHUNK_BYTES
+        && ++rounds < MOST_ROUNDS
+        && committed.epoch() > end.stamp().epoch()
+        && replica.state.find(committed) != null) {
+      StoredReplica.Logged next = replica.committedFrom(committed);
+      openLog(_ -> {});
+      if (followBack(next, end.stamp(), end.stamp().epoch()).stamp().equals(end.stamp())) {
+        end = next;
+      } else {
+        deltas.clear();
+      }
+    }
+    roundBytes = 0;
   }
 
   private byte[] chunk(TransferPart planned) {
+    if (planned == TransferPart.DELTAS && deltas.isEmpty()) {
+      planNextRound();
+    }
     TransferPart sent =
         planned == TransferPart.DELTAS && deltas.isEmpty() ? TransferPart.END : planned;
     out.clear();
@@ -132,6 +235,7 @@ final class Exporter implements Shard.Export {
           }
         };
     Frame.end(out, 0);
+    roundBytes += out.size();
     return out.take();
   }
 
@@ -140,8 +244,10 @@ final class Exporter implements Shard.Export {
     ByteArrayOutputStream frames = new ByteArrayOutputStream();
     boolean ended = false;
     while (!ended && frames.size() < CHUNK_BYTES) {
+      long position = file.position();
       byte[] frame = file.next();
-      ended = Frame.TRAILER.isKindOf(frame);
+      ended = !file.hasNext();
+      requireInPlace(frame, position, ended);
       frames.writeBytes(frame);
     }
     out.bytes(frames.toByteArray());
@@ -150,6 +256,14 @@ final class Exporter implements Shard.Export {
       out.number(segments.size());
     }
     return segments.isEmpty() ? TransferPart.DELTAS : TransferPart.SEGMENT;
+  }
+
+  /** Only the sender can write a damaged segment again, so it checks what the receiver will. */
+  private static void requireInPlace(byte[] frame, long position, boolean isLast) {
+    if (Frame.TRAILER.isKindOf(frame) != isLast
+        || (Frame.BLOCK.isKindOf(frame) && Frame.BLOCK.open(frame).number() != position)) {
+      throw new StorageFailure("the frame at byte %d is out of place".formatted(position), null);
+    }
   }
 
   private TransferPart writeDeltas() {

@@ -4,10 +4,12 @@ import io.tidemark.runtime.Disk;
 import io.tidemark.storage.NoRoom;
 import io.tidemark.storage.Shard;
 import io.tidemark.storage.StorageFailure;
+import io.tidemark.storage.UnsoundImport;
 import io.tidemark.storage.file.FileKind;
 import io.tidemark.storage.file.LogRecord;
 import io.tidemark.storage.format.Frame;
 import io.tidemark.storage.format.Input;
+import io.tidemark.storage.shard.ShardState;
 import io.tidemark.storage.shard.Spiller;
 import io.tidemark.types.Stamp;
 import java.nio.ByteBuffer;
@@ -16,9 +18,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes in an export. Segments are written beside the old replica, which stays until all are there.
+ * Takes in an export. Segments are written beside the old replica, which stays until all are there
+ * unless the disk cannot hold both.
  */
 final class Importer implements Shard.Import {
+  /** One sync of a whole segment would hold up the log's syncs, and all other transfers. */
+  private static final int MAX_UNSYNCED_BYTES = 16 << 20;
+
   private final NodeStore store;
   private final NodeFiles files;
   private final NodeShard target;
@@ -27,6 +33,7 @@ final class Importer implements Shard.Import {
   private final List<Long> segments = new ArrayList<>();
 
   private Disk.@Nullable File file;
+  private long syncedBytes;
   private @Nullable Stamp end;
 
   Importer(NodeStore store, NodeShard target) {
@@ -42,10 +49,7 @@ final class Importer implements Shard.Import {
     switch (TransferPart.BY_CODE.get(in.smallNumber())) {
       case EMPTY -> replaceReplica();
       case SEGMENT -> {
-        // A write that failed would take the store's other replicas out of service too.
-        if (!files.hasRoomFor(chunk.length, 0)) {
-          throw new NoRoom("the disk has no room for a replica of shard " + target.replica.shard);
-        }
+        requireRoom(chunk.length);
         files.write(() -> acceptSegment(in));
       }
       case DELTAS -> acceptDeltas(in);
@@ -70,8 +74,22 @@ final class Importer implements Shard.Import {
     segments.clear();
   }
 
+  /** A write that failed would take the store's other replicas out of service too. */
+  private void requireRoom(int bytes) {
+    if (!files.hasRoomFor(bytes, 0) && target.replica.state.stack().fileBytes() > 0) {
+      // The sender holds a later committed epoch, so nothing can go on from this replica's.
+      store.replace(target, new ShardState(target.replica.shard, store.budget));
+      store.checkpointer.save();
+      files.write(files.manifest::save);
+    }
+    if (!files.hasRoomFor(bytes, 0)) {
+      throw new NoRoom("the disk has no room for a replica of shard " + target.replica.shard);
+    }
+  }
+
   private void acceptSegment(Input in) {
     if (file == null) {
+      syncedBytes = 0;
       segments.add(files.manifest.newId());
       file = files.folder.create(FileKind.SEGMENT.fileName(segments.getLast()));
     }
@@ -79,8 +97,11 @@ final class Importer implements Shard.Import {
       throw incomplete();
     }
     file.append(ByteBuffer.wrap(in.bytes()));
-    if (in.hasMore()) {
+    if (in.hasMore() || file.size() - syncedBytes >= MAX_UNSYNCED_BYTES) {
       file.sync();
+      syncedBytes = file.size();
+    }
+    if (in.hasMore()) {
       file.close();
       file = null;
       if (in.number() == 0) {
@@ -90,15 +111,21 @@ final class Importer implements Shard.Import {
   }
 
   private void replaceReplica() {
-    store.replace(
-        target,
-        Spiller.open(
-            target.replica.shard,
-            store.budget,
-            files::hasRoomFor,
-            files.openStack(segments.reversed())));
+    store.replace(target, openSegments());
     segments.clear();
     store.evictor.keepUp();
+  }
+
+  private ShardState openSegments() {
+    try {
+      return Spiller.open(
+          target.replica.shard,
+          store.budget,
+          files::hasRoomFor,
+          files.openStack(segments.reversed()));
+    } catch (StorageFailure e) {
+      throw files.failure() == null ? new UnsoundImport(e) : e;
+    }
   }
 
   private void acceptDeltas(Input in) {

@@ -65,7 +65,7 @@ final class NodeShard implements Shard {
     boolean theyAreAhead =
         theirHead.epoch() > committed.epoch() && source.state.find(theirHead) != null;
     return new Exporter(
-        store.files, source, theirHead, source.committedFrom(theyAreAhead ? theirHead : committed));
+        store, source, theirHead, source.committedFrom(theyAreAhead ? theirHead : committed));
   }
 
   @Override

@@ -198,6 +198,10 @@ final class NodeStore implements Store {
     }
   }
 
+  int replicaCount() {
+    return replicas.size();
+  }
+
   Retention retention() {
     return retention;
   }
@@ -287,6 +291,7 @@ final class NodeStore implements Store {
       }
     }
     files.attempt(() -> lostFiles.noteCommitted(retention.committed().epoch()));
+    files.attempt(files.manifest::trimLog);
     evictor.keepUp();
     evictor.reload();
     segmentBytes = usage().segmentBytes();
