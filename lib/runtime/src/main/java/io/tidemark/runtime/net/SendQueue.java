@@ -2,26 +2,70 @@ package io.tidemark.runtime.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /** The messages that wait for one connection. Any thread adds; only the connection's loop takes. */
 final class SendQueue {
+  /** A backlog that lasts this long is no burst: the peer is slow, paused or cut off. */
+  static final long BURST_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** So much may always wait, so that no peer's backlog costs another its small messages. */
+  private static final long OWN_BYTES = 64 << 10;
+
+  private static final int LIMITS_FOR_SLOW_PEERS = 4;
+
+  private static final Backlog OF_PROCESS = new Backlog(Runtime.getRuntime().maxMemory() / 16);
+
+  /**
+   * What waits in all queues. Beyond the limit, nothing is added for peers that take nothing, and
+   * beyond a few times that, nothing for those that never catch up.
+   */
+  record Backlog(AtomicLong bytes, long limitBytes) {
+    Backlog(long limitBytes) {
+      this(new AtomicLong(), limitBytes);
+    }
+  }
+
   private final Queue<MessageFrame> frames = new ConcurrentLinkedQueue<>();
   private final AtomicLong waitingBytes = new AtomicLong();
   private final long maxWaitingBytes;
+  private final Backlog backlog;
+  private final LongSupplier nanos;
+
+  /**
+   * Whether the peer has yet to take all that was offered. Clearing the queue does not end that.
+   */
+  private volatile boolean isBehind;
+
+  private volatile long behindSinceNanos;
+  private volatile long untakenSinceNanos;
 
   SendQueue(long maxWaitingBytes) {
+    this(maxWaitingBytes, OF_PROCESS, System::nanoTime);
+  }
+
+  SendQueue(long maxWaitingBytes, Backlog backlog, LongSupplier nanos) {
+    this.backlog = backlog;
+    this.nanos = nanos;
     this.maxWaitingBytes = maxWaitingBytes;
   }
 
   /** Adds the frame unless too much waits already. An empty outbox takes a frame of any size. */
   boolean offer(MessageFrame frame) {
-    if (waitingBytes.get() >= maxWaitingBytes) {
+    long waiting = waitingBytes.get();
+    if (waiting >= maxWaitingBytes || (waiting >= OWN_BYTES && isOverItsShare())) {
       return false;
     }
-    waitingBytes.addAndGet(frame.sizeBytes());
+    if (!isBehind) {
+      behindSinceNanos = nanos.getAsLong();
+      untakenSinceNanos = behindSinceNanos;
+      isBehind = true;
+    }
+    count(frame.sizeBytes());
     return frames.add(frame);
   }
 
@@ -35,6 +79,8 @@ final class SendQueue {
     while (!frames.isEmpty() && frames.element().writeTo(chunk)) {
       removeFirst();
     }
+    untakenSinceNanos = nanos.getAsLong();
+    isBehind = !frames.isEmpty();
     return chunk;
   }
 
@@ -55,6 +101,21 @@ final class SendQueue {
   }
 
   private void removeFirst() {
-    waitingBytes.addAndGet(-frames.remove().sizeBytes());
+    count(-frames.remove().sizeBytes());
+  }
+
+  private boolean isOverItsShare() {
+    long all = backlog.bytes.get();
+    if (all < backlog.limitBytes || !isBehind) {
+      return false;
+    }
+    long sinceNanos =
+        all < LIMITS_FOR_SLOW_PEERS * backlog.limitBytes ? untakenSinceNanos : behindSinceNanos;
+    return nanos.getAsLong() - sinceNanos > BURST_NANOS;
+  }
+
+  private void count(long bytes) {
+    waitingBytes.addAndGet(bytes);
+    backlog.bytes.addAndGet(bytes);
   }
 }
