@@ -36,6 +36,8 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   private final Transfers transfers;
   private final TransferPace pace;
   private final ApplyQueue applying;
+  private final long roomBytes;
+  private final EarlyDeltas.Room earlyRoom;
   private final SortedMap<Integer, ReplicaProgress> replicas = new TreeMap<>();
   private Placement placement;
   private Stamp committed;
@@ -58,6 +60,11 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
     this.transfers = transfers;
     pace = new TransferPace(context.clock());
     applying = new ApplyQueue(context, this::applied);
+    roomBytes =
+        Math.min(
+            ReplicaLimits.MAX_UNSYNCED_BYTES,
+            context.store().memoryBudgetBytes() / ReplicaLimits.STORE_BYTES_PER_UNSYNCED_BYTE);
+    earlyRoom = new EarlyDeltas.Room(roomBytes);
     committed = placement.base();
     dueEpoch = committed.epoch();
     nextDueEpoch = dueEpoch;
@@ -129,15 +136,12 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
 
   /** Takes deltas from their leader. */
   public void receive(List<Delta> deltas) {
-    long room =
-        Math.min(
-            ReplicaLimits.MAX_UNSYNCED_BYTES,
-            context.store().memoryBudgetBytes() / ReplicaLimits.STORE_BYTES_PER_UNSYNCED_BYTE);
+
     List<ReplicaProgress> touched = new ArrayList<>();
     for (Delta delta : deltas) {
       ReplicaProgress replica = replicas.get(delta.shard());
-      if (replica != null && (unsyncedBytes < room || replica.inSync)) {
-        replica.early.put(delta.stamp().epoch(), delta);
+      if (replica != null && (unsyncedBytes < roomBytes || replica.inSync)) {
+        replica.early.add(delta);
         touched.add(replica);
       }
     }
@@ -209,7 +213,8 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   }
 
   private ReplicaProgress track(int shard, Shard stored) {
-    ReplicaProgress replica = new ReplicaProgress(shard, stored.head(), context.clock().nanos());
+    ReplicaProgress replica =
+        new ReplicaProgress(shard, stored.head(), earlyRoom, context.clock().nanos());
     replicas.put(shard, replica);
     return replica;
   }
@@ -233,6 +238,7 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
             && replica.applied.epoch() < dueEpoch
             && placement.shards().get(replica.shard).inSync().size() >= ShardPlacement.REPLICAS;
     if (obsolete) {
+      replica.early.dropThrough(Long.MAX_VALUE);
       context.store().remove(replica.shard);
     }
     return obsolete;
@@ -257,10 +263,11 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
           runs.add(run);
         }
         // A transfer will bring all that is committed by the time it starts.
-        replica.early.headMap(Math.max(replica.queued.epoch(), dueEpoch), true).clear();
+        replica.early.dropThrough(Math.max(replica.queued.epoch(), dueEpoch));
       }
-      while (replica.early.size() > ReplicaLimits.MAX_EARLY_DELTAS) {
-        replica.early.pollFirstEntry();
+      // Commits wait for a replica that is in sync, so only a few epochs can gather for it.
+      if (!replica.inSync) {
+        replica.early.trim();
       }
     }
     applying.add(runs);

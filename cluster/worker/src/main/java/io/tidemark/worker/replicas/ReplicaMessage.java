@@ -15,6 +15,9 @@ public sealed interface ReplicaMessage {
   /** Asks for the next chunk. */
   record More(long transfer) implements ReplicaMessage {}
 
+  /** Says that the receiver is still at it, however long its disk or the link takes. */
+  record StillWanted(long transfer) implements ReplicaMessage {}
+
   /** A chunk, or null after the last. */
   record Chunk(long transfer, byte @Nullable [] bytes) implements ReplicaMessage {}
 

@@ -1,17 +1,13 @@
 package io.tidemark.worker.replicas;
 
-import io.tidemark.storage.Delta;
 import io.tidemark.types.Stamp;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the control loop knows of one local replica of a shard. */
 final class ReplicaProgress {
   final int shard;
 
-  /** Deltas that cannot be applied yet, by epoch. */
-  final NavigableMap<Long, Delta> early = new TreeMap<>();
+  final EarlyDeltas early;
 
   /** The head once the lanes have applied all that they were given. */
   Stamp queued;
@@ -31,7 +27,8 @@ final class ReplicaProgress {
 
   long retryNanos;
 
-  ReplicaProgress(int shard, Stamp head, long nowNanos) {
+  ReplicaProgress(int shard, Stamp head, EarlyDeltas.Room room, long nowNanos) {
+    early = new EarlyDeltas(room);
     this.shard = shard;
     this.queued = head;
     this.applied = head;

@@ -8,6 +8,7 @@ import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.NoRoom;
 import io.tidemark.storage.Shard;
 import io.tidemark.storage.StorageFailure;
+import io.tidemark.storage.UnsoundImport;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import io.tidemark.worker.context.WorkerContext;
@@ -15,10 +16,15 @@ import io.tidemark.worker.replicas.ReplicaMessage.Begin;
 import io.tidemark.worker.replicas.ReplicaMessage.Chunk;
 import io.tidemark.worker.replicas.ReplicaMessage.More;
 import io.tidemark.worker.replicas.ReplicaMessage.Refused;
+import io.tidemark.worker.replicas.ReplicaMessage.StillWanted;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +40,20 @@ public final class Transfers {
   private final Loop loop;
   private final RandomGenerator random;
   private final SortedMap<Long, Sending> sending = new TreeMap<>();
-  private final SortedMap<Long, Receiving> receiving = new TreeMap<>();
+
+  /** The control loop reads it too. */
+  private final SortedMap<Long, Receiving> receiving = new ConcurrentSkipListMap<>();
+
+  /** How long new transfers wait for a chunk. */
+  private long patienceNanos = ReplicaLimits.TRANSFER_PATIENCE_NANOS;
+
+  /** The transfers whose chunk did not come in time, with how long each was waited for. */
+  private final SequencedMap<Long, Long> givenUp = new LinkedHashMap<>();
+
+  /** It belongs to the control loop. */
+  private long remindedNanos;
+
+  private final AtomicBoolean isExpiring = new AtomicBoolean();
 
   private static final class Sending {
     final Shard.Export export;
@@ -46,13 +65,19 @@ public final class Transfers {
   }
 
   private static final class Receiving {
+    final NodeId sender;
+
     final Shard shard;
+    final long patienceNanos;
     final Consumer<Stamp> whenDone;
     Shard.@Nullable Import intake;
     boolean isRefused;
     long usedNanos;
 
-    Receiving(Shard shard, Consumer<Stamp> whenDone) {
+    Receiving(NodeId sender, Shard shard, long patienceNanos, Consumer<Stamp> whenDone) {
+      this.sender = sender;
+
+      this.patienceNanos = patienceNanos;
       this.shard = shard;
       this.whenDone = whenDone;
     }
@@ -63,6 +88,7 @@ public final class Transfers {
     this.context = context;
     this.loop = loop;
     this.random = random;
+    remindedNanos = context.clock().nanos();
   }
 
   /**
@@ -75,7 +101,8 @@ public final class Transfers {
             loop,
             () -> {
               long transfer = random.nextLong();
-              Receiving incoming = new Receiving(context.shard(shard), whenDone);
+              Receiving incoming =
+                  new Receiving(from, context.shard(shard), patienceNanos, whenDone);
               incoming.usedNanos = context.clock().nanos();
               receiving.put(transfer, incoming);
               send(from, new Begin(transfer, shard, incoming.shard.head(), committed));
@@ -92,47 +119,78 @@ public final class Transfers {
               switch (message) {
                 case Begin begin -> begin(from, begin);
                 case More(long transfer) -> sendChunk(from, transfer);
+                case StillWanted(long transfer) -> keepSending(transfer);
                 case Chunk chunk -> accept(from, chunk);
                 case Refused(long transfer) -> endReceiving(transfer);
               }
             });
   }
 
-  /** Gives up transfers whose other side is silent. */
+  /**
+   * Gives up transfers whose other side is silent, and keeps this side from seeming so. It runs on
+   * the control loop, so that the time which this node's own disk takes counts against nobody.
+   */
   void expire() {
-    context
-        .scope()
-        .run(
-            loop,
-            () -> {
-              long now = context.clock().nanos();
-              endWhere(usedNanos -> now - usedNanos > ReplicaLimits.TRANSFER_PATIENCE_NANOS);
-            });
+    long now = context.clock().nanos();
+    if (now - remindedNanos >= ReplicaLimits.STILL_WANTED_NANOS) {
+      remindedNanos = now;
+      receiving.forEach((transfer, incoming) -> send(incoming.sender, new StillWanted(transfer)));
+    }
+    if (isExpiring.compareAndSet(false, true)) {
+      context.scope().run(loop, () -> endSilentAt(now));
+    }
   }
 
   /** Ends all transfers. Must run on the loop. */
   public void close() {
-    endWhere(_ -> true);
+    List.copyOf(sending.keySet()).forEach(this::endSending);
+    List.copyOf(receiving.keySet()).forEach(this::endReceiving);
   }
 
-  private void endWhere(Predicate<Long> byLastUse) {
+  private void endSilentAt(long nanos) {
+    isExpiring.set(false);
     new TreeMap<>(sending)
         .forEach((transfer, outgoing) -> {
-          if (byLastUse.test(outgoing.usedNanos)) {
+          if (nanos - outgoing.usedNanos > ReplicaLimits.TRANSFER_PATIENCE_NANOS) {
             endSending(transfer);
           }
         });
     new TreeMap<>(receiving)
         .forEach((transfer, incoming) -> {
-          if (byLastUse.test(incoming.usedNanos)) {
+          if (nanos - incoming.usedNanos > incoming.patienceNanos) {
             endReceiving(transfer);
+            if (!incoming.isRefused) {
+              givenUp.put(transfer, incoming.patienceNanos);
+            }
           }
         });
+    while (givenUp.size() > ReplicaLimits.GIVEN_UP_REMEMBERED) {
+      givenUp.pollFirstEntry();
+    }
+  }
+
+  private void keepSending(long transfer) {
+    Sending outgoing = sending.get(transfer);
+    if (outgoing != null) {
+      outgoing.usedNanos = context.clock().nanos();
+    }
+  }
+
+  /** A chunk that comes late shows a slow sender or link. One that is lost never comes. */
+  private void learnFromLateChunk(long transfer) {
+    Long waitedNanos = givenUp.remove(transfer);
+    if (waitedNanos != null) {
+      patienceNanos =
+          Math.clamp(2 * waitedNanos, patienceNanos, ReplicaLimits.LONGEST_TRANSFER_PATIENCE_NANOS);
+    }
   }
 
   private void begin(NodeId to, Begin begin) {
     Shard shard = context.store().shard(begin.shard());
-    if (shard != null && shard.snapshot(begin.committed()) != null) {
+    // After a slow loop or link, the epoch that is asked for may have been collected already.
+    if (shard != null
+        && (shard.snapshot(begin.committed()) != null
+            || shard.horizon().epoch() > begin.committed().epoch())) {
       try {
         sending.put(begin.transfer(), new Sending(shard.export(begin.head(), begin.committed())));
       } catch (EpochGone e) {
@@ -167,6 +225,7 @@ public final class Transfers {
 
   private void accept(NodeId from, Chunk chunk) {
     Receiving incoming = receiving.get(chunk.transfer());
+    learnFromLateChunk(chunk.transfer());
     if (incoming == null || incoming.isRefused) {
       return;
     }
@@ -176,14 +235,17 @@ public final class Transfers {
     if (chunk.bytes() == null) {
       incoming.intake.finish();
       endReceiving(chunk.transfer());
+      if (receiving.isEmpty()) {
+        patienceNanos = Math.max(ReplicaLimits.TRANSFER_PATIENCE_NANOS, patienceNanos / 2);
+      }
     } else {
       // Asked for first, so that the sender reads while this node writes.
       send(from, new More(chunk.transfer()));
       try {
         incoming.intake.accept(chunk.bytes());
         incoming.usedNanos = context.clock().nanos();
-      } catch (NoRoom e) {
-        LOG.warn("A transfer is put off: {}", e.getMessage());
+      } catch (NoRoom | UnsoundImport e) {
+        LOG.warn("A transfer from {} is put off: {}", from, e.getMessage());
         // Left to expire, which also spaces the attempts.
         incoming.intake.close();
         incoming.intake = null;
