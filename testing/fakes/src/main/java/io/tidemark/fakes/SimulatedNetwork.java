@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -32,6 +33,7 @@ public final class SimulatedNetwork {
   private final Set<Link> cuts = new HashSet<>();
   private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
   private Predicate<Envelope> dropped = envelope -> false;
+  private Function<Envelope, Duration> extraDelay = envelope -> Duration.ZERO;
   private long minDelayNanos = 50_000;
   private long maxDelayNanos = 1_000_000;
   private double lossRate;
@@ -48,6 +50,11 @@ public final class SimulatedNetwork {
   public void setDelay(Duration min, Duration max) {
     minDelayNanos = min.toNanos();
     maxDelayNanos = max.toNanos();
+  }
+
+  /** Adds to each message's delay, as a far or slow link does. Replaces the last call. */
+  public void delay(Function<Envelope, Duration> extra) {
+    extraDelay = extra;
   }
 
   /** Loses this fraction of the messages. */
@@ -114,11 +121,12 @@ public final class SimulatedNetwork {
       return;
     }
     scheduler.after(
-        nextDelayNanos(new Connection(link, channel)), () -> arrive(link, channel, bytes));
+        nextDelayNanos(new Connection(link, channel), extraDelay.apply(envelope)),
+        () -> arrive(link, channel, bytes));
   }
 
-  private long nextDelayNanos(Connection connection) {
-    long delay = random.nextLong(minDelayNanos, maxDelayNanos + 1);
+  private long nextDelayNanos(Connection connection, Duration extra) {
+    long delay = extra.toNanos() + random.nextLong(minDelayNanos, maxDelayNanos + 1);
     if (random.nextDouble() < lateRate) {
       return delay + random.nextLong(maxLateNanos + 1);
     }

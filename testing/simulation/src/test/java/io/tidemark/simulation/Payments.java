@@ -20,7 +20,11 @@ final class Payments {
   final SimulatedCluster cluster;
 
   Payments(SimulatedCluster.Shape shape) {
-    cluster = new SimulatedCluster(simulation, shape, Map.of());
+    this(shape, Map.of());
+  }
+
+  Payments(SimulatedCluster.Shape shape, Map<String, EventLog> logs) {
+    cluster = new SimulatedCluster(simulation, shape, logs);
     simulation.runFor(Duration.ofSeconds(2));
     outcome(session(0).define("CREATE TABLE payments (id BIGINT)"));
   }
@@ -64,16 +68,15 @@ final class Payments {
 
   /** Returns the nodes that a condition on {@code tidemark.nodes} picks. */
   int[] nodesWhere(String condition) {
-    Session session = session(0);
-    return outcome(
-            session
-                .latest()
-                .thenCompose(snapshot ->
-                    session.query("SELECT name FROM tidemark.nodes WHERE " + condition, snapshot)))
-        .orElseThrow()
-        .stream()
+    return query("SELECT name FROM tidemark.nodes WHERE " + condition).stream()
         .mapToInt(name -> Integer.parseInt(name.substring(1)))
         .toArray();
+  }
+
+  List<String> query(String sql) {
+    Session session = session(0);
+    return outcome(session.latest().thenCompose(snapshot -> session.query(sql, snapshot)))
+        .orElseThrow();
   }
 
   SimulatedNode node(int number) {

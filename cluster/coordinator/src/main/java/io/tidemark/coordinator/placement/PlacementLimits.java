@@ -43,6 +43,9 @@ public final class PlacementLimits {
    */
   public static final Duration REBUILD_AFTER = Duration.ofSeconds(20);
 
+  /** A worker that has taken in no newer placement for this long cannot be given replicas. */
+  public static final Duration DEAF = Duration.ofSeconds(5);
+
   /** A worker that has been loading its replicas for this long is taken to hang, and to be down. */
   public static final Duration LONGEST_LOAD = Duration.ofMinutes(5);
 

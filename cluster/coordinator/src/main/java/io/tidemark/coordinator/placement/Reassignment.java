@@ -25,10 +25,14 @@ final class Reassignment {
   private final Map<NodeId, Long> downSinceNanos = new HashMap<>();
   private SortedMap<NodeId, ReplicaPlacer.Site> sites = new TreeMap<>();
   private final Set<NodeId> known = new HashSet<>();
+  private final Map<NodeId, Outdated> outdated = new HashMap<>();
   private long joinedNanos;
 
   /** Assignments that are right for the sites. */
   private List<List<NodeId>> settled = List.of();
+
+  /** Since when a worker has reported this version of the placement, although there is a newer. */
+  private record Outdated(long incarnation, long version, long sinceNanos) {}
 
   Reassignment(Clock clock, WorkerHeartbeats workers, LeavingNodes leavers, ReliableWorkers trust) {
     this.clock = clock;
@@ -40,11 +44,12 @@ final class Reassignment {
 
   /** Returns the assigned workers that each shard should have now. */
   List<List<NodeId>> assigned(Placement placement, ReplicaIndex replicas) {
+    noteOutdated(placement);
     // A worker that is loading its replicas will be up sooner than they could be rebuilt.
-    downSinceNanos.keySet().removeIf(node -> workers.isUp(node) || workers.isLoading(node));
+    downSinceNanos.keySet().removeIf(node -> isPresent(node) || workers.isLoading(node));
     Set<NodeId> awaited = new HashSet<>();
     for (NodeId node : replicas.assignedNodes()) {
-      if (!workers.isUp(node)
+      if (!isPresent(node)
           && !leavers.isDeparting(node)
           && downNanos(node) < PlacementLimits.REBUILD_AFTER.toNanos()) {
         awaited.add(node);
@@ -69,7 +74,7 @@ final class Reassignment {
   private List<List<NodeId>> unblock(
       Placement placement, ReplicaIndex replicas, List<NodeId> usable) {
     Predicate<NodeId> isExpected =
-        node -> workers.isUp(node) || downNanos(node) < PlacementLimits.GATHER.toNanos();
+        node -> isPresent(node) || downNanos(node) < PlacementLimits.GATHER.toNanos();
     // A shard whose replicas were all put on one machine is settled, and blocked all the same.
     IntStream suspects =
         replicas.lacksReplicas()
@@ -91,6 +96,29 @@ final class Reassignment {
     List<List<NodeId>> assigned = new ArrayList<>(replicas.assigned());
     IntStream.of(blocked).forEach(shard -> assigned.set(shard, spread.get(shard)));
     return assigned;
+  }
+
+  private void noteOutdated(Placement placement) {
+    outdated.keySet().removeIf(node -> !workers.isUp(node));
+    for (NodeId node : workers.up()) {
+      WorkerStatus status = workers.status(node);
+      Outdated last = outdated.get(node);
+      if (status.placementVersion() >= placement.version()) {
+        outdated.remove(node);
+      } else if (last == null
+          || last.incarnation() != status.incarnation()
+          || last.version() != status.placementVersion()) {
+        outdated.put(
+            node, new Outdated(status.incarnation(), status.placementVersion(), clock.nanos()));
+      }
+    }
+  }
+
+  /** A worker that is heard, but that no placement reaches, is as useless as one that is down. */
+  private boolean isPresent(NodeId node) {
+    Outdated stuck = outdated.get(node);
+    return workers.isUp(node)
+        && (stuck == null || clock.nanos() - stuck.sinceNanos() < PlacementLimits.DEAF.toNanos());
   }
 
   private long downNanos(NodeId node) {
@@ -115,7 +143,7 @@ final class Reassignment {
    * others, and those that are to go, unless commits cannot do without them.
    */
   private List<NodeId> usable(Placement placement) {
-    List<NodeId> up = workers.up();
+    List<NodeId> up = workers.up().stream().filter(this::isPresent).toList();
     List<NodeId> staying = up.stream().filter(node -> !leavers.isDeparting(node)).toList();
     List<NodeId> sound =
         staying.stream()

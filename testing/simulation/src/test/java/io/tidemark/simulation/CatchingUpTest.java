@@ -1,0 +1,77 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.fakes.SimulatedNetwork.Envelope;
+import io.tidemark.protocol.WorkerGroups;
+import io.tidemark.runtime.Channel;
+import io.tidemark.simulation.SimulatedCluster.Shape;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** Replicas get in sync although they are slow or far, or else they move to a worker that can. */
+class CatchingUpTest {
+  private static final int SHARDS = 6;
+
+  @Test
+  void aReceiverWhoseStepsTakeSecondsGetsInSync() {
+    Payments payments = withoutTheLastNodesDisk();
+    payments.node(2).slowLoops("copy"::equals, Duration.ofSeconds(10));
+    payments.start(2);
+    assertAllGetInSync(payments, Duration.ofMinutes(15));
+  }
+
+  @Test
+  void aReceiverWhoseChunksTakeSecondsToArriveGetsInSync() {
+    Payments payments = withoutTheLastNodesDisk();
+    NodeId receiver = payments.node(2).id();
+    delay(
+        payments,
+        envelope -> envelope.channel() == Channel.COPY && envelope.to().equals(receiver),
+        Duration.ofSeconds(5));
+    payments.start(2);
+    assertAllGetInSync(payments, Duration.ofMinutes(2));
+  }
+
+  @Test
+  void theReplicasOfAWorkerThatCannotReceiveAreRebuiltElsewhere() {
+    Payments payments = new Payments(new Shape(9, SHARDS, WorkerGroups.GROUPED_FROM, 2));
+    NodeId deaf = payments.node(3).id();
+    payments.simulation.network().dropIf(envelope -> envelope.to().equals(deaf));
+    assertThat(payments.pay(0, 1)).isTrue();
+    payments.simulation.runFor(Duration.ofSeconds(40));
+    assertThat(payments.query("SELECT sum(copies_in_sync) FROM tidemark.nodes WHERE name <> 'n3'"))
+        .containsExactly(String.valueOf(3 * SHARDS));
+
+    payments.simulation.network().heal();
+    payments.simulation.runFor(Duration.ofSeconds(20));
+    assertThat(payments.nodesWhere("copies_in_sync > 0")).contains(3);
+  }
+
+  private static Payments withoutTheLastNodesDisk() {
+    Payments payments = new Payments(new Shape(3, 1, WorkerGroups.GROUPED_FROM, 1));
+    payments.outcome(payments.session(0).define("CREATE TABLE t (body text)"));
+    for (int i = 0; i < 12; i++) {
+      String sql = "INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, $1)";
+      assertThat(payments.outcome(payments.session(0).write(sql, 1000))).isPresent();
+    }
+    payments.simulation.runFor(Duration.ofSeconds(30));
+    payments.kill(2);
+    payments.disk(2).wipe();
+    return payments;
+  }
+
+  private static void assertAllGetInSync(Payments payments, Duration limit) {
+    Duration end = payments.simulation.now().plus(limit);
+    do {
+      assertThat(payments.simulation.now()).isLessThan(end);
+      payments.simulation.runFor(Duration.ofSeconds(5));
+    } while (payments.nodesWhere("copies_in_sync = 1").length < 3);
+  }
+
+  private static void delay(Payments payments, Predicate<Envelope> which, Duration delay) {
+    payments.simulation.network().delay(envelope -> which.test(envelope) ? delay : Duration.ZERO);
+  }
+}
