@@ -8,7 +8,7 @@ was true.
 **Cause.** All of a list's items got one type. The format's letters passed for any characters. RE2's flag folds all of Unicode.
 
 **Fix.** Where floats meet other types, each item with a column is compared by itself. Formats know `A.D.` and `B.C.`. `AsciiCase`
-spells out both cases in the pattern, though not yet for `substring`. A stored plan must take back what it stored, so `Revisions`
+spells out both cases wherever a flag holds in the pattern. A stored plan must take back what it stored, so `Revisions`
 gives the changed functions new names, and stored views keep the old meaning until they are replaced.
 
 **Test.** `agreeing.sql`, `RevisionsTest`.

@@ -1,5 +1,7 @@
 package io.tidemark.expression.function;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import com.google.re2j.Pattern;
 import java.util.regex.Matcher;
 
@@ -8,7 +10,8 @@ import java.util.regex.Matcher;
  * collation C, whereas RE2's own flag folds all of Unicode.
  */
 final class AsciiCase {
-  private static final String FLAG = "(?i)";
+  private static final java.util.regex.Pattern FLAG =
+      java.util.regex.Pattern.compile("\\(\\?[msU]*i");
   private static final String LETTERS = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
 
   /** The parts of a valid pattern. Those in no group stay as they are. */
@@ -18,25 +21,56 @@ final class AsciiCase {
           (?sx) \\[ (?<negation>\\^?+) (?<members> \\]?+ (?: \\[:\\^?[a-z]+:\\] | \\\\. | [^\\]] )*+ ) \\]
           | (?<single> [a-zA-Z] | \\\\x (?: \\{[^}]*+\\} | .. ) )
           | \\\\Q (?<quoted> .*? ) (?: \\\\E | \\z )
-          | \\\\[pP] (?: \\{[^}]*+\\} | . ) | \\\\. | \\(\\? [^:)>]*+\
+          | \\\\[pP] (?: \\{[^}]*+\\} | . ) | \\\\.
+          | \\(\\? (?<flags> [imsU-]*+ ) (?<scope> [:)] )
+          | (?<open> \\( (?: \\? [^:)>]*+ )? ) | (?<close> \\) )\
           """);
 
-  private AsciiCase() {}
+  /** Whether case is ignored in each group that is open, the innermost first. */
+  private final Deque<Boolean> ignores = new ArrayDeque<>();
 
-  /** Returns whether a pattern itself says to ignore case. */
-  static boolean isAskedFor(String source) {
-    return source.startsWith(FLAG);
+  private AsciiCase(boolean ignored) {
+    ignores.push(ignored);
   }
 
-  /** Takes a pattern that RE2 accepts. */
-  static String ignoredIn(String source) {
-    return PART.matcher(isAskedFor(source) ? source.substring(FLAG.length()) : source)
-        .replaceAll(part -> Matcher.quoteReplacement(inBothCases(part)));
+  /** Returns whether a pattern itself may say to ignore case, anywhere in it. */
+  static boolean isAskedFor(String source) {
+    return FLAG.matcher(source).find();
+  }
+
+  /**
+   * Takes a pattern that RE2 accepts, and returns one without the flag.
+   *
+   * @param ignored whether case is ignored where the pattern does not say
+   */
+  static String spelledOut(String source, boolean ignored) {
+    AsciiCase state = new AsciiCase(ignored);
+    return PART.matcher(source).replaceAll(part -> Matcher.quoteReplacement(state.next(part)));
+  }
+
+  private String next(java.util.regex.MatchResult part) {
+    if (part.group("flags") != null) {
+      return withoutFlag(part.group("flags"), part.group("scope"));
+    }
+    if (part.group("open") != null) {
+      ignores.push(ignores.getFirst());
+    } else if (part.group("close") != null) {
+      ignores.pop();
+    }
+    return ignores.getFirst() ? inBothCases(part) : part.group();
+  }
+
+  /** Flags hold to the end of their group, which is a new one if a colon follows them. */
+  private String withoutFlag(String flags, String scope) {
+    boolean before = scope.equals(":") ? ignores.getFirst() : ignores.pop();
+    int at = flags.lastIndexOf('i');
+    ignores.push(at < 0 ? before : flags.lastIndexOf('-', at) < 0);
+    return "(?" + flags.replace("i", "").replaceFirst("-$", "") + scope;
   }
 
   private static String inBothCases(java.util.regex.MatchResult part) {
     if (part.group("quoted") != null) {
-      return ignoredIn(Pattern.quote(part.group("quoted")));
+      return spelledOut(Pattern.quote(part.group("quoted")), true);
     }
     if (part.group("single") != null) {
       return "[" + inBothCases(part.group()) + "]";

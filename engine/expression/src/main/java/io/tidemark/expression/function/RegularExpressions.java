@@ -34,14 +34,15 @@ final class RegularExpressions {
   /** With these, or with groups among alternatives, RE2 chooses other parts than PostgreSQL. */
   private static final Pattern NOT_GREEDY = Pattern.compile("[*+?}]\\?");
 
-  static final Overload SUBSTRING =
-      new Overload(
-          List.of(SqlType.TEXT, SqlType.TEXT),
-          SqlType.TEXT,
-          true,
-          () -> Arguments.kernel(new Part()));
-
   private RegularExpressions() {}
+
+  static Overload substring(boolean revised) {
+    return new Overload(
+        List.of(SqlType.TEXT, SqlType.TEXT),
+        SqlType.TEXT,
+        true,
+        () -> Arguments.kernel(new Part(revised)));
+  }
 
   /** A row's text, which fails the row once a pattern has read too much of it. */
   private static final class MeteredText implements CharSequence {
@@ -86,6 +87,7 @@ final class RegularExpressions {
   }
 
   static void register(FunctionRegistry registry) {
+    registry.add(Revisions.name("substring", true), substring(true));
     for (boolean revised : List.of(false, true)) {
       for (String operator : List.of("~", "!~", "~*", "!~*")) {
         registry.add(
@@ -143,17 +145,25 @@ final class RegularExpressions {
 
   /** Gives what the first group matches, or what the whole pattern does if it has none. */
   private static final class Part implements Arguments.Formula {
+    private final boolean revised;
+    private String lastSource = "";
     private Pattern last = Pattern.compile("");
+
+    Part(boolean revised) {
+      this.revised = revised;
+    }
 
     @Override
     public @Nullable String apply(Arguments arguments) {
       String source = arguments.text(1);
-      if (!source.equals(last.pattern())) {
-        Pattern next = compile(source, Pattern.DOTALL | Pattern.LONGEST_MATCH);
+      if (!source.equals(lastSource)) {
+        int flags = Pattern.DOTALL | Pattern.LONGEST_MATCH;
+        Pattern next = revised ? compileForAscii(source, flags) : compile(source, flags);
         if (NOT_GREEDY.matcher(source).find() || (next.groupCount() > 0 && source.contains("|"))) {
           throw SqlException.unsupported("a lazy quantifier, or a group and |, in substring,");
         }
         last = next;
+        lastSource = source;
       }
       Matcher match = last.matcher(new MeteredText(arguments, last).readAtMost(1));
       return match.find() ? match.group(Math.min(1, last.groupCount())) : null;
@@ -252,9 +262,10 @@ final class RegularExpressions {
   /** As {@link #compile}, but only ASCII letters have a case. */
   private static Pattern compileForAscii(String source, int flags) {
     Pattern checked = compile(source, flags & ~Pattern.CASE_INSENSITIVE);
-    return checked.flags() == flags && !AsciiCase.isAskedFor(source)
-        ? checked
-        : Pattern.compile(AsciiCase.ignoredIn(source), checked.flags());
+    boolean ignored = checked.flags() != flags;
+    return ignored || AsciiCase.isAskedFor(source)
+        ? Pattern.compile(AsciiCase.spelledOut(source, ignored), checked.flags())
+        : checked;
   }
 
   private static Pattern compile(String source, int flags) {

@@ -1,5 +1,6 @@
 package io.tidemark.expression.function;
 
+import io.tidemark.types.SqlType;
 import io.tidemark.plan.Expr;
 import java.util.List;
 import java.util.function.Predicate;
@@ -36,6 +37,10 @@ public final class Revisions {
     return switch (function) {
       case "~*", "!~*", "#-" -> true;
       case "~", "!~" -> mayBe(arguments.get(1), AsciiCase::isAskedFor);
+      case "substring" ->
+          arguments.size() == 2
+              && arguments.get(1).type().equals(SqlType.TEXT)
+              && mayBe(arguments.get(1), AsciiCase::isAskedFor);
       case "regexp_replace" ->
           mayBe(arguments.get(1), AsciiCase::isAskedFor)
               || (arguments.size() > 3 && mayReplaceOtherwise(arguments.get(1), arguments.get(3)));

@@ -64,7 +64,7 @@ final class TextSlices {
       registry.add(
           "substring",
           parameters.size() == 2
-              ? RegularExpressions.SUBSTRING
+              ? RegularExpressions.substring(false)
               : Overload.refused("substring with a SIMILAR pattern", parameters));
     }
     addCut(

@@ -15,6 +15,12 @@ class RevisionsTest {
   void onlyNewPlansGetAFunctionsNewMeaning() {
     assertMeanings(call("~*", "É", "é"), "t", "f");
     assertMeanings(call("regexp_replace", "a😀", "\\s*", "-", "g"), "-a-?-?-", "-a-😀-");
+    assertMeanings(call("substring", "ÉaéA", "(?i)éa"), "Éa", "éA");
+    assertMeanings(call("substring", "xÉay xéAY xéAy", "x(?i:éa)y"), "xÉay", "xéAy");
+    assertMeanings(call("substring", "xÉa XéA xéA", "x(?si)éa"), "xÉa", "xéA");
+    assertMeanings(call("substring", "Éab éAB éAb", "(?i)éa(?-i)b"), "Éab", "éAb");
+    assertMeanings(call("substring", "Éab éAB éAb", "((?i)éa)b"), "Éa", "éA");
+    assertMeanings(call("~", "xÉ", "[()x](?i)é"), "t", "f");
     assertMeanings(call("to_date", "0044 B.C.", "YYYY B.C."), "0044-01-01", "0044-01-01 BC");
   }
 
@@ -23,6 +29,7 @@ class RevisionsTest {
     assertThat(
             Stream.of(
                 call("~", "a", "b*"),
+                call("substring", "a", "(?:b)*"),
                 call("regexp_replace", "a", "\\s+", "-", "g"),
                 call("to_date", "0044 BC", "YYYY BC")))
         .allSatisfy(call -> assertThat(Revisions.latest(call)).isEqualTo(call));
