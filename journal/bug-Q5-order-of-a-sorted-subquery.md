@@ -1,15 +1,20 @@
-# Q5: a sorted subquery's order is dropped
+# Q5: a sorted subquery's order was dropped
 
-**Found by.** The review of release 0.2.0, by a model that read the code and tried what it found.
+**Found by** the review of release 0.2.0, by a model that read the code and tried what it found.
 
-**How it showed.** In a view, a correlated subquery or a `WITH` used twice, `LIMIT`, `row_number() OVER ()`, `DISTINCT ON` and `array_agg`
-ignore the order of their input.
+**How it showed.** `row_number() OVER ()` and `DISTINCT ON` ignored the order of their input. In a view or a correlated subquery, so did
+`LIMIT`, `lag` and `array_agg`.
 
-**Cause.** `Sorts` breaks ties by value, and not by position.
+**Cause.** A ranking breaks ties by value. Views and correlated subqueries dropped a sort that keeps all rows.
 
-**Fix.** Only for `LIMIT` in a query, by the fix of [Q31](bug-Q31-subquery-changes-a-limit.md).
+**Fix.** `InputOrder` makes the order of an operator's input into keys of that operator, if the operator's own order is the start of it. A
+sort that a view drops leaves a note for that. In a query, rows that arrive in order anyway get no keys, so a bare `LIMIT` still stops early.
 
-**Test.** `limit-over-sorted-subquery.case`.
+**Test.** `sql-order-of-sorted-subqueries.case`, `limit-over-sorted-subquery.case`, `KeptRankingsTest`.
 
-**What is left.** The other forms, and the first element of an array (Q25). Keys that are added to a ranking must still fit those that views
-have stored.
+**Tried in vain.** Breaking ties by all columns caused [Q30](bug-Q30-collections-lose-their-pairing.md),
+[Q31](bug-Q31-subquery-changes-a-limit.md) and [B23](bug-B23-subquery-over-ranking-loses-state.md). So a view's ranking that has an order of its
+own takes further keys only from an `ORDER BY` that begins with it.
+
+**Cost.** Such operators sort by longer keys. A stored view keeps its plan and its state. Replacing one that had ignored an order builds that
+ranking again, which needs history if it reads a source.

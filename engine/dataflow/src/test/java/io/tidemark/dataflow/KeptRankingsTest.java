@@ -2,6 +2,7 @@ package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
@@ -55,6 +56,23 @@ class KeptRankingsTest {
     replays("AS " + LATEST);
 
     assertThat(engine.publish().insert("e", "2,1,6,0").commit().read("v")).containsExactly("1,6");
+  }
+
+  @Test
+  void anOrderBelowThatDecidesNothingAddsNoKeys() {
+    create("AS SELECT DISTINCT ON (q) q, k FROM (" + LATEST + ") c ORDER BY q, k");
+    Rel plan = ((Relation.View) engine.relation("v")).plan();
+    while (!(plan instanceof Rel.TopN)) {
+      plan = plan.inputs().getFirst();
+    }
+    assertThat(((Rel.TopN) plan).order()).hasSize(1);
+  }
+
+  @Test
+  void aRankingThatIgnoredTheOrderOfItsInputIsNotKept() {
+    String first = "AS SELECT DISTINCT ON (k) k, q FROM (SELECT * FROM e %s) s";
+    create(first.formatted(""));
+    assertThat(replays(first.formatted("ORDER BY q DESC"))).isTrue();
   }
 
   private void create(String query) {

@@ -1,8 +1,8 @@
 package io.tidemark.expression.function;
 
+import com.google.re2j.Pattern;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import com.google.re2j.Pattern;
 import java.util.regex.Matcher;
 
 /**

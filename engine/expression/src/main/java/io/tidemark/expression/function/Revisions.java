@@ -1,7 +1,7 @@
 package io.tidemark.expression.function;
 
-import io.tidemark.types.SqlType;
 import io.tidemark.plan.Expr;
+import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;

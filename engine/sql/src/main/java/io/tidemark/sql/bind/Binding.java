@@ -13,12 +13,14 @@ import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.InputOrder;
 import io.tidemark.sql.subquery.Subqueries;
 import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.text.Zone;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +82,11 @@ public final class Binding {
 
   public ColumnIds ids() {
     return ids;
+  }
+
+  /** Returns what keeps the order of rows for a SELECT that reads these values. */
+  public InputOrder inputOrder(Collection<Expr> read) {
+    return new InputOrder(catalog, ids, definesView, Exprs.columns(read));
   }
 
   public Subqueries subqueries() {

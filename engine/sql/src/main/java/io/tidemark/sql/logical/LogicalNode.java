@@ -97,6 +97,14 @@ public sealed interface LogicalNode {
     }
   }
 
+  /**
+   * A note of the order that rows would have in PostgreSQL, for {@link InputOrder}. Nothing sorts
+   * them, and the note is gone before a plan is decorrelated or optimised.
+   *
+   * @param lateral whether they are the right side of a join, and have it for each row of the left
+   */
+  record Ordered(LogicalNode input, List<Order> order, boolean lateral) implements LogicalNode {}
+
   /** One input of a union, and the values that it gives the union's columns. */
   record Branch(LogicalNode input, List<Expr> values) {}
 

@@ -57,6 +57,7 @@ public final class LogicalNodes {
       case LogicalNode.Sort sort -> List.of(sort.input());
       case LogicalNode.Unnest unnest -> List.of(unnest.input());
       case LogicalNode.Barrier barrier -> List.of(barrier.input());
+      case LogicalNode.Ordered note -> List.of(note.input());
       case LogicalNode.Repeat repeat -> List.of(repeat.input());
     };
   }
@@ -76,6 +77,7 @@ public final class LogicalNodes {
       case LogicalNode.Filter filter -> addColumns(filter.input(), columns);
       case LogicalNode.Sort sort -> addColumns(sort.input(), columns);
       case LogicalNode.Barrier barrier -> addColumns(barrier.input(), columns);
+      case LogicalNode.Ordered note -> addColumns(note.input(), columns);
       case LogicalNode.Repeat repeat -> addColumns(repeat.input(), columns);
       case LogicalNode.Unnest unnest -> {
         addColumns(unnest.input(), columns);
@@ -118,7 +120,7 @@ public final class LogicalNodes {
       case LogicalNode.Scan _, LogicalNode.Rank _, LogicalNode.Repeat _ -> Stream.empty();
       case LogicalNode.Values values -> values.rows().stream().flatMap(List::stream);
       case LogicalNode.Filter filter -> filter.conditions().stream();
-      case LogicalNode.Barrier _ -> Stream.empty();
+      case LogicalNode.Barrier _, LogicalNode.Ordered _ -> Stream.empty();
       case LogicalNode.Extend extend -> extend.definitions().values().stream();
       case LogicalNode.Unnest unnest -> unnest.elements().values().stream();
       case LogicalNode.Join join -> join.conditions().stream();
@@ -154,6 +156,8 @@ public final class LogicalNodes {
       LogicalNode node, UnaryOperator<LogicalNode> input, UnaryOperator<Expr> expr) {
     return switch (node) {
       case LogicalNode.Scan scan -> scan;
+      case LogicalNode.Ordered(var from, var order, boolean lateral) ->
+          new LogicalNode.Ordered(input.apply(from), order, lateral);
       case LogicalNode.Barrier barrier -> new LogicalNode.Barrier(input.apply(barrier.input()));
       case LogicalNode.Values(var rows, var columns) ->
           new LogicalNode.Values(rows.stream().map(row -> Expr.map(row, expr)).toList(), columns);
@@ -218,6 +222,7 @@ public final class LogicalNodes {
       case LogicalNode.Values values -> values.rows().size() == 1;
       case LogicalNode.Aggregate aggregate -> aggregate.keys().isEmpty();
       case LogicalNode.Extend extend -> isOneRow(extend.input());
+      case LogicalNode.Ordered note -> isOneRow(note.input());
       default -> false;
     };
   }
@@ -231,6 +236,9 @@ public final class LogicalNodes {
   }
 
   private static int size(LogicalNode node, int depth) {
+    if (node instanceof LogicalNode.Ordered note) {
+      return size(note.input(), depth);
+    }
     if (depth > StatementLimits.PLAN_DEPTH) {
       throw StatementLimits.tooComplex(
           "its plan is more than " + StatementLimits.PLAN_DEPTH + " operators deep");

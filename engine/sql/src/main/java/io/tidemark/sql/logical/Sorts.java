@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,11 +61,27 @@ public final class Sorts {
    * those depend on breaks ties, so a view's rankings hold no column that its query does not read.
    */
   public static LogicalNode withoutTies(LogicalNode plan, Set<Expr.ColumnRef> wanted) {
+    return settled(plan, wanted, _ -> true);
+  }
+
+  /**
+   * As {@link #withoutTies(LogicalNode, Set)}, for copies that differ only in the columns that they
+   * carry. Their rows arrive alike, so only the operators that sort can choose differently.
+   */
+  public static LogicalNode withoutSortedTies(LogicalNode plan, Set<Expr.ColumnRef> wanted) {
+    return settled(
+        plan, wanted, node -> node instanceof LogicalNode.Rank || !ownOrder(node).isEmpty());
+  }
+
+  private static LogicalNode settled(
+      LogicalNode plan, Set<Expr.ColumnRef> wanted, Predicate<LogicalNode> chooses) {
     Set<Expr.ColumnRef> read = inputColumns(plan, wanted);
-    LogicalNode settled =
-        settle(plan, input -> Sets.intersection(LogicalNodes.columns(input), read));
-    Set<Expr.ColumnRef> below = inputColumns(settled, wanted);
-    return LogicalNodes.mapInputs(settled, input -> withoutTies(input, below));
+    LogicalNode top =
+        chooses.test(plan)
+            ? settle(plan, input -> Sets.intersection(LogicalNodes.columns(input), read))
+            : plan;
+    Set<Expr.ColumnRef> below = inputColumns(top, wanted);
+    return LogicalNodes.mapInputs(top, input -> settled(input, below, chooses));
   }
 
   /** Returns some columns of an operator together with those of its inputs that decide them. */
@@ -80,6 +97,7 @@ public final class Sorts {
               branches.stream()
                   .flatMap(branch -> valuesOf(Exprs.zip(columns, branch.values()), wanted));
           case LogicalNode.Repeat repeat -> Stream.of(repeat.times());
+          case LogicalNode.Ordered _ -> Stream.empty();
           default ->
               Stream.concat(
                   LogicalNodes.expressions(node),
@@ -99,7 +117,7 @@ public final class Sorts {
       case LogicalNode.Sort(var input, var order, var offset, var limit)
           when (offset != null || limit != null) && !(order.isEmpty() && isConstant(input)) ->
           new LogicalNode.Sort(
-              input, complete(order, givenOrder(input), deciding.apply(input)), offset, limit);
+              input, complete(order, InputOrder.of(input), deciding.apply(input)), offset, limit);
       case LogicalNode.Rank rank when rank.ranking() == Rel.Ranking.ROW_NUMBER ->
           new LogicalNode.Rank(
               rank.input(),
@@ -113,7 +131,7 @@ public final class Sorts {
           new LogicalNode.Window(
               input,
               partition,
-              complete(order, givenOrder(input), deciding.apply(input)),
+              complete(order, InputOrder.of(input), deciding.apply(input)),
               peerKeys,
               calls);
       case LogicalNode.Aggregate aggregate when readsTable(aggregate) ->
@@ -138,10 +156,10 @@ public final class Sorts {
     List<Expr> keys =
         complete(
                 List.of(),
-                givenOrder(input),
+                InputOrder.of(input),
                 Sets.intersection(LogicalNodes.columns(input), collected))
             .stream()
-            .map(key -> sortKey(key.column(), key.descending(), key.nullsFirst()))
+            .map(Sorts::sortKey)
             .toList();
     Map<Expr.ColumnRef, LogicalNode.Aggregation> calls = new LinkedHashMap<>(aggregate.calls());
     calls.replaceAll((_, call) ->
@@ -155,7 +173,7 @@ public final class Sorts {
     return new LogicalNode.Aggregate(input, aggregate.keys(), calls);
   }
 
-  private static boolean collects(LogicalNode.Aggregation call) {
+  static boolean collects(LogicalNode.Aggregation call) {
     return call.function() == AggregateCall.Function.COLLECT && !call.distinct();
   }
 
@@ -178,27 +196,16 @@ public final class Sorts {
     return !readsTable(node) && LogicalNodes.correlations(node).isEmpty();
   }
 
-  private static boolean readsTable(LogicalNode node) {
+  static boolean readsTable(LogicalNode node) {
     return node instanceof LogicalNode.Scan
         || LogicalNodes.inputs(node).stream().anyMatch(Sorts::readsTable);
   }
 
-  /** Returns the order that sorts, windows and arrays give a plan's rows. */
-  private static List<LogicalNode.Order> givenOrder(LogicalNode node) {
-    Set<Expr.ColumnRef> columns = LogicalNodes.columns(node);
-    List<LogicalNode.Order> order = new ArrayList<>(ownOrder(node));
-    LogicalNodes.inputs(node).forEach(input -> order.addAll(givenOrder(input)));
-    if (node instanceof LogicalNode.Unnest unnest) {
-      order.add(new LogicalNode.Order(unnest.position(), false, false));
-    }
-    order.removeIf(key -> !columns.contains(key.column()));
-    return order;
-  }
-
   /** Returns the order into which one operator puts its input. */
-  private static List<LogicalNode.Order> ownOrder(LogicalNode node) {
+  static List<LogicalNode.Order> ownOrder(LogicalNode node) {
     return switch (node) {
       case LogicalNode.Sort sort -> sort.order();
+      case LogicalNode.Ordered note -> note.order();
       case LogicalNode.Rank rank -> partitioned(rank.partition(), rank.order());
       case LogicalNode.Window window -> partitioned(window.partition(), window.order());
       default -> List.of();
@@ -210,8 +217,12 @@ public final class Sorts {
     return Stream.concat(ascending(partition).stream(), order.stream()).toList();
   }
 
-  private static List<LogicalNode.Order> ascending(Collection<Expr.ColumnRef> columns) {
+  static List<LogicalNode.Order> ascending(Collection<Expr.ColumnRef> columns) {
     return columns.stream().map(column -> new LogicalNode.Order(column, false, false)).toList();
+  }
+
+  static Expr sortKey(LogicalNode.Order key) {
+    return sortKey(key.column(), key.descending(), key.nullsFirst());
   }
 
   private static Expr sortKey(Expr value, boolean descending, boolean nullsFirst) {

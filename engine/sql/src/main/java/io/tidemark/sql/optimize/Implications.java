@@ -38,6 +38,7 @@ final class Implications {
           case LogicalNode.Scan _, LogicalNode.Values _, LogicalNode.Union _ -> List.of();
           case LogicalNode.Window window -> known(window.input());
           case LogicalNode.Barrier barrier -> known(barrier.input());
+          case LogicalNode.Ordered note -> known(note.input());
           case LogicalNode.Filter filter ->
               Exprs.concat(Exprs.conjuncts(filter.conditions()), known(filter.input()));
           case LogicalNode.Aggregate aggregate ->

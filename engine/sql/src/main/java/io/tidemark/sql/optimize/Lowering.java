@@ -12,6 +12,7 @@ import io.tidemark.plan.WindowCall;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.LogicalNodes;
+import io.tidemark.sql.logical.Sorts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ final class Lowering {
           new PlanLayout(new Rel.Values(rows, Exprs.types(columns)), List.copyOf(columns));
       case LogicalNode.Filter filter -> filter(filter, needed);
       case LogicalNode.Barrier barrier -> atLeast(barrier.input(), needed);
+      case LogicalNode.Ordered note -> atLeast(note.input(), needed);
       case LogicalNode.Extend extend -> extend(extend, needed);
       case LogicalNode.Join join -> join(join, needed);
       case LogicalNode.Aggregate aggregate -> aggregate(aggregate, needed);
@@ -125,15 +127,16 @@ final class Lowering {
       return atLeast(LogicalNodes.ONE_ROW, needed);
     }
     List<Expr> columns = Exprs.concat(aggregate.keys(), calls.keySet());
+    Stream<Expr> arguments = calls.values().stream().flatMap(LogicalNode.Aggregation::expressions);
+    List<Expr> read = Exprs.concat(aggregate.keys(), arguments.toList());
     if (calls.values().stream().anyMatch(DistinctIntervals::areSummedBy)) {
+      // Each such sum computes the rows again, and must see the same.
+      LogicalNode rows = Sorts.withoutSortedTies(aggregate.input(), Exprs.columns(read));
       return new PlanLayout(
-          DistinctIntervals.plan(
-              aggregate.keys(), calls, values -> narrowed(aggregate.input(), values)),
+          DistinctIntervals.plan(aggregate.keys(), calls, values -> narrowed(rows, values)),
           columns);
     }
-    Stream<Expr> arguments = calls.values().stream().flatMap(LogicalNode.Aggregation::expressions);
-    PlanLayout input =
-        narrowed(aggregate.input(), Stream.concat(aggregate.keys().stream(), arguments));
+    PlanLayout input = narrowed(aggregate.input(), read.stream());
     List<AggregateCall> lowered = new ArrayList<>();
     calls.forEach((column, call) -> lowered.add(input.lower(call, column.type())));
     return new PlanLayout(

@@ -5,6 +5,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Failures;
+import io.tidemark.sql.logical.InputOrder;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.LogicalNodes;
 import java.util.List;
@@ -31,6 +32,7 @@ public final class Optimizer {
 
   private static LogicalNode pushed(LogicalNode node) {
     return PredicatePushdown.push(
-        LogicalNodes.mapExpressions(node, ConstantFolding::fold), List.of());
+        LogicalNodes.mapExpressions(InputOrder.withoutNotes(node), ConstantFolding::fold),
+        List.of());
   }
 }

@@ -33,7 +33,7 @@ final class PredicatePushdown {
               node,
               conditions,
               c -> !aggregate.keys().isEmpty() && Exprs.readsOnly(c, aggregate.keys()));
-      case LogicalNode.Repeat _ -> through(node, conditions, _ -> true);
+      case LogicalNode.Repeat _, LogicalNode.Ordered _ -> through(node, conditions, _ -> true);
       case LogicalNode.Unnest unnest ->
           through(node, conditions, c -> Exprs.readsOnly(c, LogicalNodes.columns(unnest.input())));
       case LogicalNode.Sort sort -> through(node, conditions, _ -> !sort.dropsRows());

@@ -76,7 +76,7 @@ final class Decorrelator {
   }
 
   /** Pairs each outer row with the subquery's rows for it, in an INNER or a LEFT join. */
-  LogicalNode join(JoinKind kind, List<Expr> conditions) {
+  LogicalNode.Join join(JoinKind kind, List<Expr> conditions) {
     Keyed keyed = flatten(whole);
     return new LogicalNode.Join(
         kind, outerRows(), keyed.node(), Exprs.concat(matching(correlated, keyed), conditions));
@@ -151,6 +151,7 @@ final class Decorrelator {
       case LogicalNode.Union union -> flattenUnion(union);
       case LogicalNode.Barrier barrier ->
           over(flatten(barrier.input()), in -> new LogicalNode.Barrier(in.node()));
+      case LogicalNode.Ordered note -> flatten(note.input());
       case LogicalNode.Sort sort -> flatten(Sorts.asRanking(sort, ids));
       case LogicalNode.Extend(var from, var definitions) ->
           over(flatten(from), in -> new LogicalNode.Extend(in.node(), definitions));
@@ -264,6 +265,7 @@ final class Decorrelator {
   private LogicalNode withoutAttachments(LogicalNode node) {
     boolean keepsAllRows =
         node instanceof LogicalNode.Extend
+            || node instanceof LogicalNode.Ordered
             || (node instanceof LogicalNode.Join join
                 && (join.kind() == JoinKind.LEFT
                     || (join.kind() == JoinKind.INNER && LogicalNodes.isOneRow(join.right()))));

@@ -5,6 +5,7 @@ import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.InputOrder;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.LogicalNodes;
 import java.util.LinkedHashMap;
@@ -20,17 +21,24 @@ public final class LateralJoins {
 
   /** Returns an INNER or a LEFT join. */
   public static LogicalNode of(
-      JoinKind kind, LogicalNode left, LogicalNode right, List<Expr> on, ColumnIds ids) {
+      JoinKind kind, LogicalNode left, LogicalNode item, List<Expr> on, ColumnIds ids) {
+    LogicalNode right = InputOrder.withoutNotes(item);
     if (kind == JoinKind.INNER && readsNoTable(right)) {
-      return LogicalNodes.filter(stacked(right, left), on);
+      return LogicalNodes.filter(stacked(item, left), on);
     }
     if (Exprs.conjuncts(on).isEmpty() && LogicalNodes.isOneRow(right) && readsNoTable(right)) {
       return stacked(right, left);
     }
     if (Exprs.conjuncts(on).isEmpty() && isOneCall(right)) {
-      return stackedOuter(right, left);
+      LogicalNode rows = stackedOuter(right, left);
+      return right.equals(item) ? rows : new LogicalNode.Ordered(rows, InputOrder.of(item), false);
     }
-    return new Decorrelator(Correlation.of(left, right, ids), ids).join(kind, on);
+    LogicalNode.Join join = new Decorrelator(Correlation.of(left, right, ids), ids).join(kind, on);
+    return new LogicalNode.Join(
+        kind,
+        join.left(),
+        new LogicalNode.Ordered(join.right(), InputOrder.of(item), true),
+        join.conditions());
   }
 
   private static boolean readsNoTable(LogicalNode node) {

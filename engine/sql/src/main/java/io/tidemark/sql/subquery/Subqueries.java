@@ -4,6 +4,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.InputOrder;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.types.SqlType;
@@ -40,17 +41,18 @@ public final class Subqueries {
   }
 
   public Expr scalar(LogicalNode rows, ColumnRef value) {
-    return placeholder(new Scalar(rows, value), List.of(), value.type());
+    return placeholder(new Scalar(InputOrder.withoutNotes(rows), value), List.of(), value.type());
   }
 
   public Expr exists(LogicalNode rows) {
-    return placeholder(new Exists(rows), List.of(), SqlType.BOOLEAN);
+    return placeholder(new Exists(InputOrder.withoutNotes(rows)), List.of(), SqlType.BOOLEAN);
   }
 
   /** The comparison is between an outer operand and a value of the rows, in that order. */
   public Expr any(LogicalNode rows, Expr.Call comparison) {
     return placeholder(
-        new Any(rows, comparison.function(), comparison.arguments().getLast()),
+        new Any(
+            InputOrder.withoutNotes(rows), comparison.function(), comparison.arguments().getLast()),
         List.of(comparison.arguments().getFirst()),
         SqlType.BOOLEAN);
   }

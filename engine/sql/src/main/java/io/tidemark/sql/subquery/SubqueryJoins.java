@@ -11,6 +11,7 @@ import io.tidemark.sql.logical.Extension;
 import io.tidemark.sql.logical.Failures;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.LogicalNodes;
+import io.tidemark.sql.logical.Sorts;
 import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
@@ -131,10 +132,12 @@ public final class SubqueryJoins {
     node = extension.node();
     // The counts raise the errors of the subquery's values, unless one of the others matches.
     Expr value = new Expr.Call(Functions.VALUE_OR_NULL, List.of(any.value()), any.value().type());
-    Expr found = exists(matches(new Subqueries.Any(any.rows(), any.operator(), value), probe));
+    // The match and the counts each compute the rows, and must see the same.
+    LogicalNode rows = Sorts.withoutSortedTies(any.rows(), Exprs.columns(List.of(any.value())));
+    Expr found = exists(matches(new Subqueries.Any(rows, any.operator(), value), probe));
     List<Expr> counts =
         aggregate(
-            any.rows(),
+            rows,
             SqlType.BIGINT,
             LogicalNode.Aggregation.of(AggregateCall.Function.COUNT, any.value()));
     Expr empty = Exprs.test("=", counts.getFirst(), Exprs.bigint(0));

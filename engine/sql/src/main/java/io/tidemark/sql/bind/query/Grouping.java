@@ -11,6 +11,7 @@ import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.scalar.Aggregates;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Extension;
+import io.tidemark.sql.logical.InputOrder;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.subquery.SubqueryJoins;
 import io.tidemark.types.SqlState;
@@ -44,11 +45,17 @@ final class Grouping {
     keys.putAll(Exprs.zip(values, extension.columnsFor(resolved)));
     List<ColumnRef> groups = keys.values().stream().distinct().toList();
     aggregates.groupedArguments().forEach(this::rewrite);
+    InputOrder given =
+        binding.inputOrder(
+            Exprs.concat(
+                groups,
+                calls.values().stream().flatMap(LogicalNode.Aggregation::expressions).toList()));
     LogicalNode rows =
         aggregates
             .beforeGrouping()
-            .over(extension.node(), groups, value -> requireNonNull(sortedValues.get(value)));
-    this.node = new LogicalNode.Aggregate(rows, groups, calls);
+            .over(
+                extension.node(), groups, value -> requireNonNull(sortedValues.get(value)), given);
+    this.node = given.keptBy(new LogicalNode.Aggregate(rows, groups, calls));
   }
 
   LogicalNode node() {

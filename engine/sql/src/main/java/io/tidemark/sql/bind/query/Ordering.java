@@ -16,6 +16,7 @@ import io.tidemark.sql.grammar.SqlParser.OrderByContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Extension;
+import io.tidemark.sql.logical.InputOrder;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.Sorts;
 import io.tidemark.sql.optimize.ConstantFolding;
@@ -66,11 +67,17 @@ record Ordering(
     }
     Extension extension = new Extension(unordered.node(), binding.ids());
     List<LogicalNode.Order> order = SortItem.order(items, extension::columnFor);
-    return new BoundQuery(sort(extension.node(), order, scope, queries), unordered.outputs());
+    return new BoundQuery(
+        sort(extension.node(), order, binding.inputOrder(unordered.values()), scope, queries),
+        unordered.outputs());
   }
 
   LogicalNode sort(
-      LogicalNode input, List<LogicalNode.Order> order, Scope scope, QueryBinder queries) {
+      LogicalNode input,
+      List<LogicalNode.Order> order,
+      InputOrder given,
+      Scope scope,
+      QueryBinder queries) {
     Binding binding = queries.binding();
     ExpressionBinder counts = queries.expressions(scope, Clause.plain("LIMIT or OFFSET"));
     Expr skipped = offset == null ? null : counts.bind(offset.expression());
@@ -82,10 +89,15 @@ record Ordering(
                 skipped, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, binding),
             rowCount(
                 limitValue(counts), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, binding));
-    if (binding.definesView()) {
-      return Sorts.asRanking(sort, binding.ids());
+    if (order.isEmpty() && !sort.dropsRows()) {
+      return input;
     }
-    return order.isEmpty() && !sort.dropsRows() ? input : sort;
+    LogicalNode.Sort kept = (LogicalNode.Sort) given.keptBy(sort);
+    if (!binding.definesView()) {
+      return kept;
+    }
+    LogicalNode rows = Sorts.asRanking(kept, binding.ids());
+    return kept.order().isEmpty() ? rows : new LogicalNode.Ordered(rows, kept.order(), false);
   }
 
   private @Nullable Expr limitValue(ExpressionBinder counts) {

@@ -25,6 +25,7 @@ import io.tidemark.sql.grammar.SqlParser.SelectContext;
 import io.tidemark.sql.grammar.SqlParser.TargetContext;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Extension;
+import io.tidemark.sql.logical.InputOrder;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.sql.subquery.Subqueries;
@@ -96,7 +97,7 @@ final class SelectBinder {
       group(from.names(), unnest(groupBy), having);
     }
     joinSubqueries();
-    node = windows.over(node, List.of(), this::valueOf);
+    node = windows.over(node, List.of(), this::valueOf, inputOrder());
     // As in PostgreSQL, a sort puts off the functions that return rows, unless it needs them.
     boolean choosesFirst =
         !distinctOn.isEmpty()
@@ -115,7 +116,7 @@ final class SelectBinder {
     }
     materialize(SortItem.values(order));
     return new BoundQuery(
-        ordering.sort(node, SortItem.order(order, this::columnOf), outer, queries),
+        ordering.sort(node, SortItem.order(order, this::columnOf), inputOrder(), outer, queries),
         OutputColumn.withValues(outputs, Expr.map(OutputColumn.values(outputs), this::valueOf)));
   }
 
@@ -192,7 +193,7 @@ final class SelectBinder {
 
   private void keepFirst(Windows.Window window) {
     materialize(window.values());
-    node =
+    LogicalNode first =
         new LogicalNode.Rank(
             node,
             window.partition().stream().map(this::columnOf).distinct().toList(),
@@ -201,6 +202,7 @@ final class SelectBinder {
             0,
             1,
             binding.ids().next(SqlType.BIGINT));
+    node = inputOrder().keptBy(first);
     LogicalNodes.checkSize(node);
   }
 
@@ -225,6 +227,10 @@ final class SelectBinder {
     }
     materialize(Exprs.concat(outputs, SortItem.values(order)));
     node = LogicalNodes.distinct(node, outputs.stream().map(this::columnOf).toList());
+  }
+
+  private InputOrder inputOrder() {
+    return binding.inputOrder(Exprs.concat(current.keySet(), current.values()));
   }
 
   private void track(List<Expr> values) {

@@ -144,8 +144,9 @@ final class Collecting {
             Map.of(
                 texts,
                 LogicalNode.Aggregation.of(AggregateCall.Function.COLLECT, item(value, order))));
+    LogicalNode inOrder = binding.inputOrder(List.of(value)).keptBy(row);
     return typing.cast(
-        Exprs.coalesce(binding.subqueries().scalar(row, texts), new Expr.Literal("{}", TEXTS)),
+        Exprs.coalesce(binding.subqueries().scalar(inOrder, texts), new Expr.Literal("{}", TEXTS)),
         SqlType.arrayOf(value.type()));
   }
 

@@ -12,6 +12,7 @@ import io.tidemark.sql.grammar.SqlParser.WindowDefinitionContext;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Extension;
+import io.tidemark.sql.logical.InputOrder;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.types.SqlState;
@@ -90,7 +91,8 @@ public final class Windows {
    * @param groups further columns to partition by
    * @param resolve gives one of the {@link #values} as an expression over those rows
    */
-  public LogicalNode over(LogicalNode input, List<ColumnRef> groups, UnaryOperator<Expr> resolve) {
+  public LogicalNode over(
+      LogicalNode input, List<ColumnRef> groups, UnaryOperator<Expr> resolve, InputOrder given) {
     LogicalNode node = input;
     for (var entry : calls.entrySet()) {
       Extension extension = new Extension(node, ids);
@@ -110,7 +112,7 @@ public final class Windows {
                       Exprs.isConstant(resolve.apply(value))
                           ? resolve.apply(value)
                           : column.apply(value))));
-      node = plan(extension.node(), partition, order, own);
+      node = plan(extension.node(), partition, order, own, given);
       LogicalNodes.checkSize(node);
     }
     return node;
@@ -121,16 +123,18 @@ public final class Windows {
       LogicalNode input,
       List<ColumnRef> partition,
       List<LogicalNode.Order> order,
-      Map<ColumnRef, WindowCall> own) {
+      Map<ColumnRef, WindowCall> own,
+      InputOrder given) {
     if (!own.values().stream().allMatch(call -> RANKINGS.containsKey(call.function()))) {
-      return new LogicalNode.Window(input, partition, order, order.size(), own);
+      return given.keptBy(new LogicalNode.Window(input, partition, order, order.size(), own));
     }
     LogicalNode node = input;
     for (var call : own.entrySet()) {
       Rel.Ranking ranking = requireNonNull(RANKINGS.get(call.getValue().function()));
       node =
-          new LogicalNode.Rank(
-              node, partition, order, ranking, 0, LogicalNode.Rank.UNBOUNDED, call.getKey());
+          given.keptBy(
+              new LogicalNode.Rank(
+                  node, partition, order, ranking, 0, LogicalNode.Rank.UNBOUNDED, call.getKey()));
     }
     return node;
   }

@@ -1,0 +1,279 @@
+package io.tidemark.sql.logical;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.AggregateCall;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.sql.logical.LogicalNode.Order;
+import io.tidemark.types.SqlType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the operators of one SELECT go by the order in which PostgreSQL would get their rows. A
+ * ranking breaks ties by value, and the rows of a view or a correlated subquery come in no order at
+ * all, so that order has to become keys of the operator.
+ */
+public final class InputOrder {
+  private static final InputOrder KNOWN = new InputOrder(Catalog.EMPTY, null, false, Set.of());
+
+  private final Catalog catalog;
+
+  /** Null if no column may be added. */
+  private final @Nullable ColumnIds ids;
+
+  private final boolean inView;
+  private final Set<ColumnRef> read;
+
+  /**
+   * The orders that count, each with those before it. A view takes only those that its query can be
+   * relying on, since it stores the keys, and a ranking with other keys needs history.
+   */
+  private enum Reach {
+    /** Those of an ORDER BY. */
+    SORTS,
+    /** Those of arrays, VALUES and LATERAL items. */
+    POSITIONS,
+    /** Those that windows, UNION ALL and joins happen to leave. */
+    ALL
+  }
+
+  /** Rows with the columns that give their order. */
+  private record Rows(LogicalNode node, List<Order> order) {}
+
+  /** {@code read} are the columns that the SELECT reads. */
+  public InputOrder(Catalog catalog, @Nullable ColumnIds ids, boolean inView, Set<ColumnRef> read) {
+    this.catalog = catalog;
+    this.ids = ids;
+    this.inView = inView;
+    this.read = read;
+  }
+
+  /** Returns as much of the order of a plan's rows as its columns show. */
+  public static List<Order> of(LogicalNode node) {
+    return KNOWN.given(node, Reach.ALL).order();
+  }
+
+  /** Returns a plan without its notes of order, once no further operator needs them. */
+  public static LogicalNode withoutNotes(LogicalNode node) {
+    return node instanceof LogicalNode.Ordered note
+        ? withoutNotes(note.input())
+        : LogicalNodes.mapInputs(node, InputOrder::withoutNotes);
+  }
+
+  /** Returns an operator that keeps the order of its input wherever its own leaves room for it. */
+  public LogicalNode keptBy(LogicalNode node) {
+    return switch (node) {
+      case LogicalNode.Rank rank when rank.ranking() == Rel.Ranking.ROW_NUMBER -> {
+        Rows rows = continued(rank.input(), rank.partition(), rank.order());
+        yield new LogicalNode.Rank(
+            rows.node(),
+            rank.partition(),
+            rows.order(),
+            rank.ranking(),
+            rank.offset(),
+            rank.last(),
+            rank.place());
+      }
+      case LogicalNode.Sort sort
+          when sort.dropsRows()
+              ? !sort.order().isEmpty() || !arrivesInOrder(sort.input())
+              : !sort.order().isEmpty() && !inView -> {
+        Rows rows = continued(sort.input(), List.of(), sort.order());
+        yield new LogicalNode.Sort(rows.node(), rows.order(), sort.offset(), sort.limit());
+      }
+      case LogicalNode.Window(var input, var partition, var order, int peerKeys, var calls)
+          when !arrivesInOrder(input) -> {
+        Rows rows = continued(input, partition, order);
+        yield new LogicalNode.Window(rows.node(), partition, rows.order(), peerKeys, calls);
+      }
+      case LogicalNode.Aggregate(var input, var keys, var calls)
+          when calls.values().stream().anyMatch(Sorts::collects) && !arrivesInOrder(input) -> {
+        Rows rows = continued(input, keys, List.of());
+        Map<ColumnRef, LogicalNode.Aggregation> sorted = new LinkedHashMap<>(calls);
+        sorted.replaceAll((_, call) -> Sorts.collects(call) ? sortedBy(call, rows.order()) : call);
+        yield new LogicalNode.Aggregate(rows.node(), keys, sorted);
+      }
+      default -> node;
+    };
+  }
+
+  /** The keys go before the element, which is the last part of a collection's argument. */
+  private static LogicalNode.Aggregation sortedBy(LogicalNode.Aggregation call, List<Order> order) {
+    Expr.Call item = (Expr.Call) requireNonNull(call.argument());
+    List<Expr> parts = new ArrayList<>(item.arguments());
+    parts.addAll(
+        parts.size() - 1,
+        order.stream().map(Sorts::sortKey).filter(key -> !parts.contains(key)).toList());
+    return new LogicalNode.Aggregation(
+        AggregateCall.Function.COLLECT,
+        new Expr.Call(item.function(), List.copyOf(parts), item.type()),
+        false,
+        call.filter());
+  }
+
+  private boolean arrivesInOrder(LogicalNode input) {
+    return !inView && !hasNote(input) && LogicalNodes.correlations(input).isEmpty();
+  }
+
+  private static boolean hasNote(LogicalNode node) {
+    return node instanceof LogicalNode.Ordered
+        || LogicalNodes.inputs(node).stream().anyMatch(InputOrder::hasNote);
+  }
+
+  /** As in PostgreSQL, rows keep their order if an operator's own is the start of it. */
+  private Rows continued(LogicalNode input, List<ColumnRef> partition, List<Order> order) {
+    Rows unchanged = new Rows(input, order);
+    if (Collections.disjoint(read, LogicalNodes.columns(input))) {
+      return unchanged;
+    }
+    List<Order> own = deciding(order, partition);
+    Reach reach = Reach.ALL;
+    if (inView && !(own.isEmpty() && partition.isEmpty())) {
+      reach = own.isEmpty() ? Reach.POSITIONS : Reach.SORTS;
+    }
+    Rows rows = given(input, reach);
+    List<Order> given = deciding(rows.order(), partition);
+    return given.size() > own.size() && given.subList(0, own.size()).equals(own)
+        ? new Rows(rows.node(), joined(order, given.subList(own.size(), given.size())))
+        : unchanged;
+  }
+
+  private static List<Order> deciding(List<Order> order, List<ColumnRef> partition) {
+    Set<ColumnRef> settled = new HashSet<>(partition);
+    return order.stream().filter(key -> settled.add(key.column())).toList();
+  }
+
+  private Rows given(LogicalNode node, Reach reach) {
+    return switch (node) {
+      case LogicalNode.Scan _, LogicalNode.Aggregate _ -> new Rows(node, List.of());
+      case LogicalNode.Values values -> numbered(values, reach);
+      case LogicalNode.Union union -> numbered(union, reach);
+      case LogicalNode.Join join -> paired(join, reach);
+      case LogicalNode.Unnest unnest when reach != Reach.SORTS -> {
+        Rows input = given(unnest.input(), reach);
+        yield new Rows(
+            LogicalNodes.mapInputs(node, _ -> input.node()),
+            joined(rowByRow(input), Sorts.ascending(List.of(unnest.position()))));
+      }
+      default -> {
+        LogicalNode below = LogicalNodes.inputs(node).getFirst();
+        boolean isWindow = node instanceof LogicalNode.Rank || node instanceof LogicalNode.Window;
+        List<Order> own = isWindow && reach != Reach.ALL ? List.of() : Sorts.ownOrder(node);
+        if (inView && !own.isEmpty()) {
+          yield new Rows(node, untilUnique(own, below));
+        }
+        Rows input = given(below, reach);
+        yield new Rows(LogicalNodes.mapInputs(node, _ -> input.node()), joined(own, input.order()));
+      }
+    };
+  }
+
+  /** After DISTINCT ON, the keys that follow its own decide nothing. */
+  private static List<Order> untilUnique(List<Order> order, LogicalNode rows) {
+    if (rows instanceof LogicalNode.Extend extend) {
+      return untilUnique(order, extend.input());
+    }
+    if (rows instanceof LogicalNode.Rank rank
+        && rank.ranking() == Rel.Ranking.ROW_NUMBER
+        && rank.last() == 1) {
+      List<Order> start = order.stream().limit(rank.partition().size()).toList();
+      if (start.stream().map(Order::column).toList().containsAll(rank.partition())) {
+        return start;
+      }
+    }
+    return order;
+  }
+
+  private Rows paired(LogicalNode.Join join, Reach reach) {
+    Rows left = given(join.left(), reach);
+    boolean lateral = join.right() instanceof LogicalNode.Ordered note && note.lateral();
+    boolean counts =
+        switch (reach) {
+          case SORTS -> false;
+          case POSITIONS -> lateral || !LogicalNodes.correlations(join.right()).isEmpty();
+          case ALL -> true;
+        };
+    Rows right =
+        counts && LogicalNodes.keepsRight(join.kind())
+            ? given(join.right(), lateral ? Reach.ALL : reach)
+            : new Rows(join.right(), List.of());
+    return new Rows(
+        new LogicalNode.Join(join.kind(), left.node(), right.node(), join.conditions()),
+        joined(lateral && !right.order().isEmpty() ? rowByRow(left) : left.order(), right.order()));
+  }
+
+  /** Completes an order so that what is made of one row stays together. */
+  private List<Order> rowByRow(Rows rows) {
+    Set<ColumnRef> columns = LogicalNodes.columns(rows.node());
+    return joined(
+        rows.order(), Sorts.ascending(identity(rows.node()).filter(columns::contains).toList()));
+  }
+
+  /** Returns the primary keys of a plan's tables, and what is read of its other relations. */
+  private Stream<ColumnRef> identity(LogicalNode node) {
+    return switch (node) {
+      case LogicalNode.Scan scan
+          when catalog.find(scan.relation()).orElse(null) instanceof Relation.Table table
+              && !table.primaryKey().isEmpty() ->
+          table.primaryKey().stream().map(scan.columns()::get);
+      case LogicalNode.Scan _, LogicalNode.Union _, LogicalNode.Aggregate _ ->
+          LogicalNodes.columns(node).stream().filter(read::contains);
+      default -> LogicalNodes.inputs(node).stream().flatMap(this::identity);
+    };
+  }
+
+  private Rows numbered(LogicalNode.Values values, Reach reach) {
+    if (ids == null || reach == Reach.SORTS || values.rows().size() < 2) {
+      return new Rows(values, List.of());
+    }
+    List<ColumnRef> position = List.of(ids.next(SqlType.BIGINT));
+    List<List<Expr>> rows = new ArrayList<>();
+    values.rows().forEach(row -> rows.add(Exprs.concat(row, List.of(Exprs.bigint(rows.size())))));
+    return new Rows(
+        new LogicalNode.Values(rows, Exprs.concat(values.columns(), position)),
+        Sorts.ascending(position));
+  }
+
+  /** Adds the number of each row's branch, and the keys of all branches, NULL in the others. */
+  private Rows numbered(LogicalNode.Union union, Reach reach) {
+    if (ids == null || reach == Reach.SORTS || (reach != Reach.ALL && Sorts.readsTable(union))) {
+      return new Rows(union, List.of());
+    }
+    List<Rows> inputs = union.branches().stream().map(b -> given(b.input(), reach)).toList();
+    List<Order> order = new ArrayList<>(Sorts.ascending(List.of(ids.next(SqlType.BIGINT))));
+    for (Rows input : inputs) {
+      for (Order key : input.order()) {
+        order.add(new Order(ids.next(key.column().type()), key.descending(), key.nullsFirst()));
+      }
+    }
+    List<LogicalNode.Branch> branches = new ArrayList<>();
+    for (int i = 0; i < inputs.size(); i++) {
+      List<Expr> values = new ArrayList<>(union.branches().get(i).values());
+      values.add(Exprs.bigint(i));
+      for (int other = 0; other < inputs.size(); other++) {
+        for (Order key : inputs.get(other).order()) {
+          values.add(other == i ? key.column() : Exprs.nullOf(key.column().type()));
+        }
+      }
+      branches.add(new LogicalNode.Branch(inputs.get(i).node(), List.copyOf(values)));
+    }
+    List<ColumnRef> added = order.stream().map(Order::column).toList();
+    return new Rows(new LogicalNode.Union(branches, Exprs.concat(union.columns(), added)), order);
+  }
+
+  private static List<Order> joined(List<Order> first, List<Order> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}
