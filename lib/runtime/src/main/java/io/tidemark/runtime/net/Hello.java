@@ -12,6 +12,8 @@ import java.nio.charset.StandardCharsets;
 /**
  * What opens a connection. The answer is a reason for refusal, or empty. Both go behind a length of
  * two bytes, and the protocol's version comes first, so that any version can refuse any other.
+ *
+ * @param run is drawn anew by each process
  */
 record Hello(
     String protocol,
@@ -19,11 +21,12 @@ record Hello(
     Creation creation,
     boolean stopping,
     NodeId from,
-    Address address,
+ long run,
+ Address address,
     NodeId to,
     Channel channel) {
   private static final int MAGIC = 0x54444d4b;
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int MAX_BYTES = 4096;
 
   static LengthFieldBasedFrameDecoder newFrameDecoder() {

@@ -1,5 +1,6 @@
 package io.tidemark.runtime.net;
 
+import java.security.SecureRandom;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
@@ -29,7 +30,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final String protocol;
   private final String clusterId;
   private final CreationGuard guard;
-  private final NodeId self;
+  private final NameGuard names = new NameGuard();
+ private final NodeId self;
+ private final long run = new SecureRandom().nextLong();
   private final Address advertised;
   private final Sockets sockets;
   private final Receivers receivers = new Receivers();
@@ -83,6 +86,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
     int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
     this.advertised = advertised.port() == 0 ? new Address(advertised.host(), port) : advertised;
+tickNames(bound.channel().eventLoop());
   }
 
   /** Returns where others reach this node. */
@@ -139,7 +143,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
     sockets.close();
   }
 
-  private void introduce(NodeId node, Address address) {
+  private void tickNames(EventLoop loop) {
+names.tick();
+Sockets.atEndOf(NameGuard.TICK, loop, () -> tickNames(loop));
+}
+
+private void introduce(NodeId node, Address address) {
     peers.computeIfAbsent(node, _ -> new Peer(node, address)).moveTo(address);
   }
 
@@ -158,11 +167,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
     CreationGuard.Verdict verdict = guard.admit(hello, socket);
     if (verdict == CreationGuard.Verdict.TOO_EARLY) {
-      return false;
-    }
-    if (verdict == CreationGuard.Verdict.ACCEPTED_WITH_NEWS) {
-      peers.values().forEach(Peer::greetAgain);
-    }
+      return false; } if (verdict == CreationGuard.Verdict.ACCEPTED_WITH_NEWS) { peers.values().forEach(Peer::greetAgain); }
+names.admit(hello, socket);
     introduce(hello.from(), hello.address());
     return true;
   }
@@ -211,9 +217,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
                           clusterId,
                           guard.creation(),
                           stopping,
-                          self,
-                          advertised,
-                          id,
+                          self, run, advertised, id,
                           channel),
                   addresses));
     }

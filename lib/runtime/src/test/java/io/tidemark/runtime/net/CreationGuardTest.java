@@ -92,6 +92,6 @@ class CreationGuardTest {
   }
 
   private static Hello hello(Creation creation, boolean stopping, Channel channel) {
-    return new Hello("1", "shop", creation, stopping, B, new Address("b", 1), A, channel);
+    return new Hello("1", "shop", creation, stopping, B, 1, new Address("b", 1), A, channel);
   }
 }

@@ -199,13 +199,13 @@ class NettyNetworkTest {
   @Test
   void refusesOtherClustersOtherAddresseesAndOtherVersions() throws Exception {
     byte[] newerVersion = hello("test", BOB);
-    newerVersion[9] = 3;
+    newerVersion[9] = 4;
 
     assertThat(answerTo(hello("test", BOB))).isEmpty();
     assertThat(answerTo(hello("other", BOB)))
         .isEqualTo("this node belongs to cluster test, not other");
     assertThat(answerTo(hello("test", new NodeId("cy")))).isEqualTo("this node is bob, not cy");
-    assertThat(answerTo(newerVersion)).isEqualTo("this node speaks protocol version 2, not 3");
+    assertThat(answerTo(newerVersion)).isEqualTo("this node speaks protocol version 3, not 4");
     assertThat(
             answerTo(
                 ByteBufUtil.getBytes(
@@ -213,10 +213,7 @@ class NettyNetworkTest {
                             "1.b",
                             "test",
                             Creation.UNKNOWN,
-                            false,
-                            ANN,
-                            ann.address(),
-                            BOB,
+                            false, ANN, 1, ann.address(), BOB,
                             Channel.DATA)
                         .toFrame())))
         .startsWith("bob has protocol version 1.a and ann has 1.b");
@@ -224,7 +221,19 @@ class NettyNetworkTest {
   }
 
   @Test
-  void dropsMessagesBeyondTheBound() {
+void aSecondProcessWithARunningNodesNameIsRefused() throws Exception {
+  ann.introduce(BOB, bob.address().toString());
+ sendUntilReceived(bob);
+ var twin = new Hello("1.a", "test", Creation.UNKNOWN, false, ANN, 2, new Address("127.0.0.1", 1), BOB, Channel.DATA);
+
+  assertThat(answerTo(ByteBufUtil.getBytes(twin.toFrame()))).contains("another at %s has that name".formatted(ann.address()));
+
+  var inbox = inbox(ann, Channel.DATA);
+  bob.send(ANN, Channel.DATA, new Note(1));
+  assertThat(inbox.take().number()).isEqualTo(1);
+}
+
+@Test void dropsMessagesBeyondTheBound() {
     var outbox = new SendQueue(1000);
 
     assertThat(outbox.offer(new MessageFrame(new Note(1, List.of(new byte[5000]))))).isTrue();
@@ -268,7 +277,7 @@ class NettyNetworkTest {
 
   private byte[] hello(String clusterId, NodeId to) {
     return ByteBufUtil.getBytes(
-        new Hello("1.a", clusterId, Creation.UNKNOWN, false, ANN, ann.address(), to, Channel.DATA)
+        new Hello("1.a", clusterId, Creation.UNKNOWN, false, ANN, 1, ann.address(), to, Channel.DATA)
             .toFrame());
   }
 
