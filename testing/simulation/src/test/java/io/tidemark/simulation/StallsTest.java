@@ -80,7 +80,22 @@ class StallsTest {
   }
 
   @Test
-  void aHandOverThatLosesAReplicaBeforeTheFirstBarrierEnds() {
+void commitsGoOnWhileTwoOfThreeMachinesCannotReachEachOther() {
+  Payments payments = new Payments(new Shape(12, 12, WorkerGroups.GROUPED_FROM, 3));
+  for (int one = 3; one < 6; one++) {
+    for (int other = 6; other < 9; other++) {
+      payments.simulation.network().cut(payments.node(one).id(), payments.node(other).id());
+      payments.simulation.network().cut(payments.node(other).id(), payments.node(one).id());
+    }
+  }
+
+  for (int round = 0; round < 20; round++) {
+    assertThat(payments.pay(0, 1)).isTrue();
+    payments.simulation.runFor(Duration.ofSeconds(5));
+  }
+}
+
+@Test void aHandOverThatLosesAReplicaBeforeTheFirstBarrierEnds() {
     for (int paused = 0; paused < 2; paused++) {
       Payments payments = new Payments(new Shape(9, 1, WorkerGroups.GROUPED_FROM, 2));
       int leading = payments.nodesWhere("shards_led > 0")[0];

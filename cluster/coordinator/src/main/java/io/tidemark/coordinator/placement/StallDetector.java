@@ -6,6 +6,7 @@ import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -129,7 +130,7 @@ public final class StallDetector {
       if (Math.min(holdup.overdueNanos, clock.nanos() - quietSinceNanos) <= patienceNanos) {
         return Optional.empty();
       }
-      List<NodeId> culprits = loserOfMessages(holdup.stragglers);
+      List<NodeId> culprits = losersOfMessages(holdup);
       // Further doublings would only make a later wait for a worker that hangs last for minutes.
       rollbacks -= patienceNanos >= PlacementLimits.LONGEST_MESSAGE_PATIENCE.toNanos() ? 1 : 0;
       return rollBack(culprits);
@@ -154,26 +155,44 @@ public final class StallDetector {
 
   /**
    * Returns the node that most complaints point at. One lost message says nothing against either
-   * end, so a single complaint, or a tie, counts only if a rollback has just failed to help.
+   * end, so a single complaint, or a tie, counts only if a rollback has just failed to help. Then
+   * further nodes are added until no complaint is left, as when two zones are cut apart.
    */
-  private List<NodeId> loserOfMessages(SortedMap<NodeId, Wait> stragglers) {
+  private List<NodeId> losersOfMessages(Holdup holdup) {
     // Those who are further on only wait because of the first.
-    int first = stragglers.values().stream().mapToInt(Wait::step).min().orElse(0);
+    int first = holdup.stragglers.values().stream().mapToInt(Wait::step).min().orElse(0);
+    SortedMap<NodeId, Wait> waits = new TreeMap<>(holdup.stragglers);
+    waits.values().removeIf(wait -> wait.step() != first);
+    List<NodeId> losers = new ArrayList<>();
+    for (SortedMap<NodeId, Integer> complaints = complaints(waits, losers);
+        !complaints.isEmpty();
+        complaints = complaints(waits, losers)) {
+      var most = Collections.max(complaints.entrySet(), Map.Entry.comparingByValue());
+      losers.add(most.getKey());
+      if (rollbacks == 0) {
+        boolean standsOut =
+            most.getValue() > 1 && Collections.frequency(complaints.values(), most.getValue()) == 1;
+        return standsOut ? losers : List.of();
+      }
+      if (losers.size() > 1 && 2 * losers.size() > holdup.nodes) {
+        return losers.subList(0, 1);
+      }
+    }
+    return losers;
+  }
+
+  /** Counts the complaints that would remain without some nodes. */
+  private static SortedMap<NodeId, Integer> complaints(
+      SortedMap<NodeId, Wait> waits, List<NodeId> without) {
     SortedMap<NodeId, Integer> complaints = new TreeMap<>();
-    stragglers.forEach((node, wait) -> {
-      if (wait.step() == first) {
-        wait.nodes().forEach(awaited -> complaints.merge(awaited, 1, Integer::sum));
+    waits.forEach((node, wait) -> {
+      List<NodeId> awaited = wait.nodes().stream().filter(other -> !without.contains(other)).toList();
+      if (!without.contains(node) && !awaited.isEmpty()) {
+        awaited.forEach(other -> complaints.merge(other, 1, Integer::sum));
         // A node that hears from none of several others is more likely the one that is cut off.
-        complaints.merge(node, wait.nodes().size() > 1 ? 2 : 0, Integer::sum);
+        complaints.merge(node, awaited.size() > 1 ? 2 : 0, Integer::sum);
       }
     });
-    return complaints.entrySet().stream()
-        .max(Map.Entry.comparingByValue())
-        .filter(most ->
-            rollbacks > 0
-                || (most.getValue() > 1
-                    && Collections.frequency(complaints.values(), most.getValue()) == 1))
-        .map(most -> List.of(most.getKey()))
-        .orElse(List.of());
+    return complaints;
   }
 }
