@@ -1,5 +1,8 @@
 package io.tidemark.gateway.session;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
 import io.tidemark.plan.SessionRow;
 import io.tidemark.sql.syntax.Secrets;
 import java.net.InetSocketAddress;
@@ -32,7 +35,10 @@ public final class Activity {
   private final long offsetMicros =
       ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) - connectedNanos / 1000;
 
-  private int pid;
+  /** One for each of its statements that keeps an epoch readable. */
+private final List<Long> heldEpochs = new ArrayList<>();
+
+private int pid;
   private State state = State.IDLE;
   private String query = "";
   private long transactionNanos;
@@ -65,7 +71,15 @@ public final class Activity {
     }
   }
 
-  public void enter(State next) {
+  void holds(long epoch) {
+heldEpochs.add(epoch);
+}
+
+void letsGo(long epoch) {
+heldEpochs.remove(Long.valueOf(epoch));
+}
+
+public void enter(State next) {
     if (next != state) {
       changedNanos = System.nanoTime();
       transactionNanos = state == State.IDLE ? changedNanos : transactionNanos;
@@ -95,7 +109,7 @@ public final class Activity {
         queryNanos == 0 ? null : offsetMicros + queryNanos / 1000,
         offsetMicros + changedNanos / 1000,
         state.text,
-        session.transaction().heldEpoch(),
+        Stream.concat(heldEpochs.stream(), Stream.ofNullable(session.transaction().heldEpoch())).min(Long::compare).orElse(null),
         Secrets.mayBeIn(query) ? "<hidden, since it may hold a secret>" : query);
   }
 }

@@ -184,7 +184,13 @@ public final class Planning implements AutoCloseable {
   /** Keeps the statement's epoch readable until this is closed. */
   public void holdEpoch() {
     if (hold == null && snapshot != null) {
-      hold = snapshot().hold();
+      long epoch = snapshot().epoch();
+Snapshot.Hold taken = snapshot().hold();
+session.activity().holds(epoch);
+hold = () -> {
+ taken.close();
+ session.activity().letsGo(epoch);
+};
     }
   }
 

@@ -214,9 +214,14 @@ final class ClusterCommand {
     @Mixin FolderOption where = new FolderOption();
 
     @Override
-    public Integer call() throws InterruptedException {
-      where.folder().stopNodes();
-      return 0;
+    public Integer call() throws IOException, InterruptedException {
+ClusterFolder folder = where.folder();
+// This ends an `up` that waits in vain. A `restart` starts nodes again until it lets go.
+folder.stopNodes();
+try (Closeable _ = folder.lock()) {
+ folder.stopNodes();
+}
+return 0;
     }
   }
 

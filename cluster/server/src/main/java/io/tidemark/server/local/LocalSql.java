@@ -11,8 +11,7 @@ import java.util.Set;
 
 /** Connects to a gateway on this machine, with the password in PGPASSWORD if it asks for one. */
 public final class LocalSql {
-  /** The driver's SQLSTATE for a missing password, and the gateway's for a wrong one. */
-  private static final Set<String> REFUSED_LOGIN = Set.of("08004", "28P01");
+  
 
   private LocalSql() {}
 
@@ -23,10 +22,8 @@ public final class LocalSql {
 
   /** Says why a gateway does not answer yet, and throws if waiting cannot help. */
   static String obstacle(SQLException failure) {
-    if (REFUSED_LOGIN.contains(String.valueOf(failure.getSQLState()))) {
-      throw new CommandFailure(
-          "cannot log in to the running nodes. Put the password of the user tidemark in PGPASSWORD. "
-              + failure.getMessage());
+    if (RefusedLogin.isCauseOf(failure)) {
+ throw new RefusedLogin(failure);
     }
     return String.valueOf(failure.getMessage());
   }

@@ -1,5 +1,6 @@
 package io.tidemark.server.local;
 
+import java.net.URI;
 import io.tidemark.protocol.Role;
 import io.tidemark.server.CommandFailure;
 import io.tidemark.server.node.NodeConfig;
@@ -99,7 +100,16 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     }
   }
 
-  List<String> command(boolean warmUp) {
+  /** Returns where a gateway says whether it is ready. */
+URI readyPage() {
+ return URI.create("%s://%s/ready".formatted(config.credentials() == null ? "http" : "https", httpAddress()));
+}
+
+private String httpAddress() {
+ return host() + ":" + (peerPort + 1);
+}
+
+List<String> command(boolean warmUp) {
     List<String> command = new ArrayList<>();
     if (config.roles().equals(Set.of(Role.WORKER))) {
       // Among hundreds of equals, the coordinators would miss their heartbeats.
@@ -113,7 +123,7 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
       command.add("--warm-up");
     }
     if (servesSql()) {
-      command.add("--http=" + host() + ":" + (peerPort + 1));
+      command.add("--http=" + httpAddress());
     }
     if (config.credentials() != null) {
       command.add("--credentials=" + config.credentials().folder());

@@ -1,5 +1,13 @@
 package io.tidemark.server.local;
 
+import java.security.GeneralSecurityException;
+import java.util.concurrent.CompletionException;
+import java.net.http.HttpResponse;
+import java.net.http.HttpRequest;
+import java.net.http.HttpClient;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import javax.net.ssl.SSLContext;
+import static java.net.HttpURLConnection.HTTP_OK;
 import io.tidemark.server.CommandFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -64,7 +72,24 @@ final class Readiness {
     }
   }
 
-  private static CommandFailure failure(NodeProcess node, String what) throws IOException {
+  /**
+ * Returns what a gateway's {@code /ready} has against it, or an empty string. That takes no
+ * password, and nothing secret is sent, so the certificate is not checked.
+ */
+static String obstacleWithoutLogin(NodeProcess gateway) {
+  try {
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+    try (HttpClient client = HttpClient.newBuilder().sslContext(tls).build()) {
+      HttpResponse<String> page = client.sendAsync(HttpRequest.newBuilder(gateway.readyPage()).timeout(PROBE_TIMEOUT).build(), HttpResponse.BodyHandlers.ofString()).join();
+      return page.statusCode() == HTTP_OK ? "" : page.body();
+    }
+  } catch (CompletionException | GeneralSecurityException e) {
+    return e.toString();
+  }
+}
+
+private static CommandFailure failure(NodeProcess node, String what) throws IOException {
     List<String> log = Files.readAllLines(node.logFile(), StandardCharsets.ISO_8859_1);
     List<String> end = log.subList(Math.max(0, log.size() - LOG_LINES_SHOWN), log.size());
     return new CommandFailure(

@@ -1,5 +1,7 @@
 package io.tidemark.server.local;
 
+import java.util.Iterator;
+import java.util.Comparator;
 import io.tidemark.protocol.NodeVerb;
 import io.tidemark.server.CommandFailure;
 import java.io.IOException;
@@ -81,17 +83,28 @@ public final class RollingChanges {
     }
   }
 
-  /** Restarts one node after the other, each only while all nodes of the cluster are up. */
+  /**
+ * Restarts one node after the other, each only while all nodes of the cluster are up. The gateways
+ * come last, since they may start with a new password, and those that have yet to restart can
+ * still be asked with the old one.
+ */
   public void restartInTurn() throws IOException, InterruptedException {
     folder.startMissingNodes(timeout);
-    for (NodeProcess node : folder.nodes()) {
-      awaitAllUp();
+    boolean knowsPassword = true;
+for (NodeProcess node : folder.nodes().stream().sorted(Comparator.comparing(NodeProcess::servesSql)).toList()) { awaitAllUp();
       System.out.println("Restarting " + node.config().name());
       folder.stop(List.of(node));
-      folder.startMissingNodes(timeout);
-    }
-    awaitAllUp();
-  }
+try {
+  folder.startMissingNodes(timeout);
+} catch (RefusedLogin _) {
+  knowsPassword = false;
+  await(node.config().name() + " has a new password, and is not ready", () -> Readiness.obstacleWithoutLogin(node));
+}
+}
+if (knowsPassword) {
+awaitAllUp();
+}
+}
 
   private void call(NodeVerb verb, int fromIndex, int toIndex) {
     ClusterLayout layout = folder.description().layout();
@@ -135,12 +148,19 @@ public final class RollingChanges {
     }
   }
 
+  /** Connects to the first running gateway that takes the password. */
   private Connection connect(Duration patience) throws SQLException {
-    NodeProcess gateway =
-        folder.nodes().stream()
-            .filter(node -> node.servesSql() && node.running().isPresent())
-            .findFirst()
-            .orElseThrow(() -> new CommandFailure("no gateway of this folder is running"));
-    return LocalSql.connect(gateway.config().sqlAddress(), patience);
+    Iterator<NodeProcess> gateways =
+        folder.nodes().stream().filter(node -> node.servesSql() && node.running().isPresent()).iterator();
+    while (gateways.hasNext()) {
+      try {
+        return LocalSql.connect(gateways.next().config().sqlAddress(), patience);
+      } catch (SQLException e) {
+        if (!RefusedLogin.isCauseOf(e) || !gateways.hasNext()) {
+          throw e;
+        }
+      }
+    }
+    throw new CommandFailure("no gateway of this folder is running");
   }
 }
