@@ -23,19 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster is replaced by its own backup, under the same id, while one old node still runs. */
 @Timeout(180)
-class CreationsTest {
-  @TempDir Path dir;
-
-  private final int port = FreePorts.range(4);
-  private final List<Process> processes = new ArrayList<>();
-
-  @AfterEach
-  void stop() throws InterruptedException {
-    for (Process process : processes) {
-      process.destroyForcibly().waitFor();
-    }
-  }
-
+class CreationsTest extends SingleNodes {
   @Test
   void aLeftoverNodeIsRefusedUntilItsFolderIsEmptiedAndNoSecretIsReadable() throws Exception {
     Path backup = dir.resolve("backup");
@@ -75,43 +63,8 @@ class CreationsTest {
     }
   }
 
-  private Process start(String name, int offset, String folder, String... options)
-      throws IOException {
-    ProcessBuilder node =
-        Commands.tidemark(
-            "node",
-            "--name=" + name,
-            "--cluster-id=shop",
-            "--data-dir=" + dir.resolve(folder),
-            "--coordinators=a=" + (port + 1),
-            "--sql=" + (port + offset),
-            "--listen=" + (port + offset + 1),
-            "--shards=4",
-            "--memory=512m");
-    node.command().addAll(List.of(options));
-    processes.add(
-        node.redirectErrorStream(true)
-            .redirectOutput(dir.resolve(folder + ".log").toFile())
-            .start());
-    return processes.getLast();
-  }
-
-  private String awaitSql(int offset, String sql) throws InterruptedException {
-    while (true) {
-      try {
-        return query(offset, sql);
-      } catch (SQLException e) {
-        assertThat(e.getSQLState()).as(e.getMessage()).isIn("08001", "57P03");
-        Thread.sleep(100);
-      }
-    }
-  }
-
-  private String query(int offset, String sql) throws SQLException {
-    try (Connection connection =
-        DriverManager.getConnection(
-            "jdbc:postgresql://127.0.0.1:%d/tidemark?user=tidemark".formatted(port + offset))) {
-      return run(connection, sql);
-    }
-  }
+  @Override
+  String coordinators() {
+ return "a=" + (port + 1);
+}
 }
