@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.coordinator.reads.Announcer;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -68,7 +69,8 @@ public final class Coordinator {
   private final WorkerHeartbeats workers;
   private final GatewayLeases gateways;
   private final EpochWitness witness;
-  private final ClusterReporter reporter;
+  private final Announcer announcer;
+private final ClusterReporter reporter;
   private final HistoryCheck historyCheck;
   private final Origins origins;
 
@@ -109,7 +111,8 @@ public final class Coordinator {
     workers = new WorkerHeartbeats(platform.clock(), network);
     gateways = new GatewayLeases(platform.clock());
     witness = new EpochWitness(network, platform.clock());
-    reporter = new ClusterReporter(platform, workers, gateways);
+    announcer = new Announcer(network, witness, gateways);
+reporter = new ClusterReporter(platform, workers, gateways);
     historyCheck = new HistoryCheck(network.self(), machine, workers, formation.workers());
     origins = new Origins(network.self(), platform.disk());
     tickedNanos = platform.clock().nanos();
@@ -345,9 +348,7 @@ public final class Coordinator {
     if (status.history() != null) {
       strangers.remove(worker);
     }
-    if (!historyCheck.isVouchedFor()) {
-      announce();
-    }
+    if (!historyCheck.isVouchedFor() || announcer.isWaiting()) { announce(); }
     if (leader == null || historyCheck.hasNews(state, worker)) {
       reviewLead();
     }
@@ -383,7 +384,7 @@ public final class Coordinator {
     }
     // A follower answers too, since the leader's announcements may not reach this gateway.
     if (isNews && (leader != null || log().isCaughtUp())) {
-      update(status, Announcement.of(state));
+      announcer.tell(status);
     }
   }
 
@@ -413,12 +414,7 @@ public final class Coordinator {
     }
   }
 
-  private void update(GatewayStatus gateway, Announcement announcement) {
-    ToGateway.Update update = announcement.updateFor(gateway.gateway(), gateway.knowledge());
-    if (update != null) {
-      network.send(gateway.gateway(), Channel.GATEWAY, update);
-    }
-  }
+  
 
   private void announce() {
     workers.setTimings(state.placement().grid().timings());
@@ -426,9 +422,8 @@ public final class Coordinator {
       return;
     }
     if (obstacle().isEmpty()) {
-      witness.announce(log().era().number(), Announcement.of(state));
-    } else {
-      witness.withdraw();
+      int voters = register().voters().size();
+announcer.announce(log().era().number(), state, epoch -> historyCheck.isWitnessed(epoch, state.placement(), voters)); } else { announcer.withdraw();
     }
   }
 
@@ -474,8 +469,7 @@ public final class Coordinator {
                 .orElse("(dropped)"),
             stop.reason());
       }
-      Announcement announcement = Announcement.of(state);
-      gateways.heard().forEach(gateway -> update(gateway, announcement));
+      announcer.tellAll();
     }
 
     @Override
@@ -496,8 +490,7 @@ public final class Coordinator {
     }
 
     @Override
-    public void eraMayEnd() {
-      witness.withdraw();
+    public void eraMayEnd() { announcer.withdraw();
       loop.execute(() -> register().publish());
     }
 

@@ -9,24 +9,29 @@ import io.tidemark.types.Stamp;
  * @param generation the newest that the worker has entered
  * @param generationId as in {@link Lineage#ids}
  * @param committed an epoch that had committed when its generation ended, or has by now
+ * @param keptEpoch the newest commit that it would still know of after a restart, as far as a sole coordinator needs that
  */
-public record KnownHistory(long generation, long generationId, Stamp committed) {
-  /** What a worker with an empty folder knows. */
-  public static final KnownHistory NONE = new KnownHistory(0, Lineage.NO_ID, Stamp.ORIGIN);
+public record KnownHistory(long generation, long generationId, Stamp committed, long keptEpoch) { /** What a worker with an empty folder knows. */
+  public static final KnownHistory NONE = new KnownHistory(0, Lineage.NO_ID, Stamp.ORIGIN, 0);
 
   /** Adds that a generation has begun. */
   public KnownHistory entering(long number, long id) {
-    return number > generation ? new KnownHistory(number, id, committed) : this;
+    return number > generation ? new KnownHistory(number, id, committed, keptEpoch) : this;
   }
 
   /** Adds that an epoch has committed. */
   public KnownHistory committing(Stamp stamp) {
     return stamp.epoch() > committed.epoch()
-        ? new KnownHistory(generation, generationId, stamp)
+        ? new KnownHistory(generation, generationId, stamp, keptEpoch)
         : this;
   }
 
-  /** Adds what follows from an epoch having been sealed. */
+  /** Adds that a commit is noted on the disk. */
+public KnownHistory keeping(long epoch) {
+return new KnownHistory(generation, generationId, committed, Math.max(keptEpoch, epoch));
+}
+
+/** Adds what follows from an epoch having been sealed. */
   public KnownHistory sealing(Stamp head) {
     return entering(head.generation(), Lineage.NO_ID)
         .committing(new Stamp(head.generation(), head.epoch() - Timings.EPOCHS_IN_FLIGHT));

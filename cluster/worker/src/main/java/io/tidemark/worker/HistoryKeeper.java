@@ -1,5 +1,9 @@
 package io.tidemark.worker;
 
+import io.tidemark.types.NodeId;
+import io.tidemark.protocol.CoordinatorList;
+import java.util.function.Supplier;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.KnownHistory;
@@ -22,22 +26,35 @@ final class HistoryKeeper {
   private static final int FORMAT = 1;
 
   private final NoteFile<Saved> file;
-  private final Loop aside;
+  private final NodeId self;
+private final Supplier<CoordinatorList> roster;
+private final Loop control;
+private final Loop aside;
+private final Runnable onKept;
   private KnownHistory known;
   private boolean hasReadStore;
+private boolean isKeeping;
   private volatile boolean placed;
 
-  /** The newest generation that the worker has entered. */
+  /** The newest generation that the worker has entered, and a commit that it has heard of. */
   @Stored("generation-file")
-  record Saved(int format, long generation, long id) {}
+  record Saved(int format, long generation, long id, @Nullable Stamp committed) {
+ KnownHistory known() {
+ KnownHistory entered = KnownHistory.NONE.entering(generation, id);
+ return committed == null ? entered : entered.committing(committed).keeping(committed.epoch());
+}
+}
 
-  /** The file is written on the loop {@code aside}. */
-  HistoryKeeper(Platform platform, Loop aside) {
-    this.aside = aside;
+  HistoryKeeper(Platform platform, Loop control, Supplier<CoordinatorList> roster, Runnable onKept) {
+self = platform.network().self();
+this.roster = roster;
+this.control = control;
+this.onKept = onKept;
+aside = platform.newLoop("history");
     file = new NoteFile<>(platform.disk(), "generation", Saved.class, FORMAT);
     known =
         file.load()
-            .map(saved -> KnownHistory.NONE.entering(saved.generation(), saved.id()))
+            .map(Saved::known)
             .orElse(KnownHistory.NONE);
     placed = platform.knowsItsCluster() || known.generationId() != Lineage.NO_ID;
   }
@@ -62,7 +79,27 @@ final class HistoryKeeper {
 
   void committed(Stamp stamp) {
     known = known.committing(stamp);
+List<NodeId> coordinators = roster.get().coordinators();
+if (coordinators.size() == 1 && !coordinators.contains(self)) {
+keep();
+}
+}
+
+/** Notes the newest commit on the disk, which a sole coordinator waits for before it serves it. */
+private void keep() {
+  long epoch = known.committed().epoch();
+  if (isKeeping || epoch <= known.keptEpoch()) {
+    return;
   }
+  isKeeping = true;
+  save();
+  aside.execute(() -> control.execute(() -> {
+    isKeeping = false;
+    known = known.keeping(epoch);
+    onKept.run();
+    keep();
+  }));
+}
 
   /**
    * Takes note of a placement's generation, or returns false if the placement is outdated or of
@@ -75,10 +112,14 @@ final class HistoryKeeper {
     placed = true;
     long id = placement.lineage().idOf(placement.generation());
     if (id != Lineage.NO_ID && id != known.generationId()) {
-      known = new KnownHistory(placement.generation(), id, known.committed());
-      Saved saved = new Saved(FORMAT, placement.generation(), id);
-      aside.execute(() -> file.save(saved));
+      known = new KnownHistory(placement.generation(), id, known.committed(), known.keptEpoch());
+save();
     }
     return true;
   }
+
+private void save() {
+ Saved saved = new Saved(FORMAT, known.generation(), known.generationId(), known.committed());
+ aside.execute(() -> file.save(saved));
+}
 }

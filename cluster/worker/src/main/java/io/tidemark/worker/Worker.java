@@ -66,7 +66,10 @@ public final class Worker {
   private static final Duration RESTING_TICK = Duration.ofMillis(500);
   private static final Duration RETRY_DATAFLOW_AFTER = Duration.ofSeconds(1);
 
-  private final Platform platform;
+  /** Over two epochs of a cluster at rest. */
+private static final Duration LONGEST_SILENCE = Duration.ofSeconds(12);
+
+private final Platform platform;
   private final Network network;
   private final Connectors connectors;
   private final StoreKeeper keeper;
@@ -86,7 +89,8 @@ public final class Worker {
   private volatile @Nullable Generation generation;
   private Placement placement = Placement.NONE;
   private List<ToCoordinator.Holding> durable = List.of();
-  private long incarnation;
+  private long noticeNanos;
+private long incarnation;
   private boolean resting;
 
   private @Nullable PipelineWarmUp rehearsal;
@@ -100,7 +104,7 @@ public final class Worker {
     control = platform.newLoop("worker");
     ticker = new Ticker(control, platform.clock(), this::tick);
     transferLoop = platform.newBulkLoop("copy");
-    history = new HistoryKeeper(platform, transferLoop);
+    
     keeper =
         new StoreKeeper(
             Stores.opener(platform, settings.storeBytes()), control, transferLoop, this::serve);
@@ -108,6 +112,7 @@ public final class Worker {
     uplink = new CoordinatorLink(platform, control, () -> settings.roster().get().coordinators());
     reports =
         new StatusReports(platform.clock(), control, uplink, settings, utilisation, this::standing);
+history = new HistoryKeeper(platform, control, settings.roster(), reports::changed);
     SharedSources workerSources = new SharedSources(connectors, platform.clock(), settings.lanes());
     Overruns overruns = new Overruns(platform.clock());
     lanes =
@@ -173,8 +178,10 @@ public final class Worker {
     if (committed == null) {
       return "the worker has not heard of a commit";
     }
-    NodeId self = network.self();
-    long behind =
+    if (platform.clock().nanos() - noticeNanos > LONGEST_SILENCE.toNanos()) {
+ return "the worker has not heard of a commit lately, so its copies may be behind";
+}
+NodeId self = network.self(); long behind =
         placement.shards().stream()
             .filter(shard -> shard.assigned().contains(self) && !shard.inSync().contains(self))
             .count();
@@ -321,7 +328,8 @@ public final class Worker {
     ToWorker.Committed last = committed;
     if (last == null || notice.stamp().epoch() >= last.stamp().epoch()) {
       committed = notice;
-      history.committed(notice.stamp());
+noticeNanos = platform.clock().nanos();
+ history.committed(notice.stamp());
       Store open = keeper.store();
       if (open != null) {
         open.retain(

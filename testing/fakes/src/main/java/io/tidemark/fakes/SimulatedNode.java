@@ -66,7 +66,12 @@ public final class SimulatedNode {
     return process != null;
   }
 
-  public boolean isPaused() {
+  /** Returns whether no role that answers an operator's probe has anything in its way. */
+public boolean isReady() {
+ return process != null && process.isReady();
+}
+
+public boolean isPaused() {
     return process != null && process.isPaused();
   }
 

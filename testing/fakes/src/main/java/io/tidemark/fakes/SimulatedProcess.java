@@ -1,5 +1,6 @@
 package io.tidemark.fakes;
 
+import java.util.function.Supplier;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Loop;
@@ -19,7 +20,8 @@ final class SimulatedProcess implements Platform, Clock {
   private final Disk disk;
   private final long nanosAtOrigin;
   private final List<Runnable> dueOnResume = new ArrayList<>();
-  private boolean paused;
+  private final List<Supplier<String>> probes = new ArrayList<>();
+private boolean paused;
   private boolean ended;
 
   SimulatedProcess(SimulatedNode node, Simulation simulation, SplittableRandom random) {
@@ -79,7 +81,15 @@ final class SimulatedProcess implements Platform, Clock {
   }
 
   @Override
-  public void halt(Throwable cause) {
+public void offerProbe(Loop loop, Supplier<String> obstacle) {
+ probes.add(obstacle);
+}
+
+boolean isReady() {
+ return probes.stream().map(Supplier::get).allMatch(String::isEmpty);
+}
+
+@Override public void halt(Throwable cause) {
     if (!ended) {
       simulation.recordHalt(node.id(), cause);
       node.kill();

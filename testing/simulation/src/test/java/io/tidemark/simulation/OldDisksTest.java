@@ -1,5 +1,8 @@
 package io.tidemark.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedDisk;
@@ -56,8 +59,32 @@ class OldDisksTest {
     assertThat(pair.count(1)).isEmpty();
   }
 
-  @Test
-  void aSoleCoordinatorGoesOnOnceALostWorkerIsBackWithAnEmptyDisk() {
+  @ParameterizedTest
+@ValueSource(ints = {2, 4})
+void aDiskThatLacksOneConfirmedWriteIsNoticedAfterAllNodesHaveRestarted(int nodes) {
+  Payments sole = new Payments(Shape.small(nodes).withCoordinators(1));
+  int[] all = IntStream.range(0, nodes).toArray();
+  assertThat(sole.pay(0, 1)).isTrue();
+  SimulatedDisk.Image old = sole.disk(0).copy();
+  assertThat(sole.pay(0, 1)).isTrue();
+  Arrays.stream(all).forEach(n -> sole.node(n).crash());
+  sole.disk(0).restore(old);
+
+  sole.start(all);
+
+  assertThat(sole.count(0)).isEmpty();
+}
+
+@Test
+void aSoleCoordinatorGoesOnServingWhileTheOtherWorkerIsDown() {
+  assertThat(pair.pay(0, 3)).isTrue();
+
+  pair.kill(1);
+
+  assertThat(pair.count(0)).contains(3);
+}
+
+@Test void aSoleCoordinatorGoesOnOnceALostWorkerIsBackWithAnEmptyDisk() {
     assertThat(pair.pay(0, 3)).isTrue();
     pair.kill(0, 1);
     pair.disk(1).wipe();

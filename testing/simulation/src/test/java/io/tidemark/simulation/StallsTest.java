@@ -31,7 +31,20 @@ class StallsTest {
   }
 
   @Test
-  void aWorkerWithoutAStoreIsNotMadeARelay() {
+void aWorkerThatNobodyReachesIsNotReadyAndOneAtRestIs() {
+  Payments payments = new Payments(SEPARATE_COORDINATORS);
+  NodeId deaf = payments.node(3).id();
+
+  payments.simulation.network().dropIf(envelope -> envelope.to().equals(deaf));
+  payments.simulation.runFor(Duration.ofSeconds(60));
+  assertThat(payments.node(3).isReady()).isFalse();
+  assertThat(payments.node(4).isReady()).isTrue();
+
+  payments.simulation.network().heal();
+  assertThat(payments.simulation.runUntil(payments.node(3)::isReady, Duration.ofSeconds(60))).isTrue();
+}
+
+@Test void aWorkerWithoutAStoreIsNotMadeARelay() {
     Payments payments = new Payments(GROUPED);
     payments.kill(3);
     payments.simulation.runFor(Duration.ofSeconds(30));

@@ -32,7 +32,12 @@ public record Announcement(
         gateway -> holds.getOrDefault(gateway, List.of()).contains(latest));
   }
 
-  /** Returns what a gateway lacks, or null if that is nothing. */
+  /** Returns this with an earlier one's epoch. */
+Announcement withEpochOf(Announcement earlier) {
+  return new Announcement(earlier.epoch, pinned, earlier.catalog, placements, earlier.isLeased);
+}
+
+/** Returns what a gateway lacks, or null if that is nothing. */
   public ToGateway.@Nullable Update updateFor(NodeId gateway, Knowledge knowledge) {
     boolean placementIsNews = knowledge.placementVersion() < placements.latest().version();
     if (epoch.epoch() == 0 || (knowledge.epoch() >= epoch.epoch() && !placementIsNews)) {

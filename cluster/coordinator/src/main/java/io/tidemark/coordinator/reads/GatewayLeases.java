@@ -44,7 +44,9 @@ public final class GatewayLeases {
   /** The latest epoch at each recent commit. */
   private final NavigableMap<Long, Long> epochsByNanos = new TreeMap<>();
 
-  private static final class Lease {
+  private long keptFrom = Long.MAX_VALUE;
+
+private static final class Lease {
     final GatewayStatus status;
     final long renewedNanos;
     final long unbrokenSinceNanos;
@@ -131,7 +133,12 @@ public final class GatewayLeases {
     return all().filter(this::isHeard).map(lease -> lease.status).toList();
   }
 
-  /** Returns the oldest epoch that short queries may be reading. */
+  /** Keeps the floor from passing an epoch that gateways may yet be told is the newest. */
+void keepFrom(long epoch) {
+  keptFrom = epoch;
+}
+
+/** Returns the oldest epoch that short queries may be reading. */
   public long floor(long latestEpoch) {
     long now = clock.nanos();
     epochsByNanos.put(now, latestEpoch);
@@ -147,7 +154,7 @@ public final class GatewayLeases {
             .filter(floor -> floor > 0)
             .min()
             .orElse(latestEpoch);
-    return Math.max(lowest, epochBefore(DEAFNESS_NANOS));
+    return Math.min(keptFrom, Math.max(lowest, epochBefore(DEAFNESS_NANOS)));
   }
 
   private boolean isDeaf(GatewayStatus status) {
