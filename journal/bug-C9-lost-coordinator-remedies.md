@@ -12,4 +12,6 @@ node that waits, and never end the process.
 
 **Test.** `RestartRuleTest.lostVotersOfALaterEraCanBeGivenUpByOneThatHasForgottenThatEra`.
 
-**What is left.** If two of three coordinators are gone with their addresses, the manual has no tested steps.
+**Two of three.** For two coordinators that are gone with their addresses, the manual had no steps. The existing options suffice, in the first
+era and in a later one: new nodes take the lost names, and all nodes get the new addresses. `LostCoordinatorsTest` follows those steps. It
+needed no change of the code, and so never failed.

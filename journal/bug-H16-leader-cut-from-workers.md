@@ -12,4 +12,8 @@ workers do not take its placements. The wait for messages stops doubling at 16 s
 
 **Test.** `StallsTest.aLeaderThatIsCutOffFromTheWorkersAloneHandsOn` and `aLongCutBetweenWorkersDoesNotOutlastItsRepair`.
 
-**What is left.** Commits still wait while two zones that the leader hears cannot reach each other.
+**Two zones.** Commits also waited while two zones that the leader hears could not reach each other. Each rollback blamed one worker, whose
+probation was over before the rest of its zone had been blamed. Once a rollback has not helped, `StallDetector` now goes on picking the worker
+with the most complaints until none is left, unless that takes over half of them. The test is
+`StallsTest.commitsGoOnWhileTwoOfThreeMachinesCannotReachEachOther`. Commits still pause for a few seconds each time that the probation ends
+while the cut lasts.

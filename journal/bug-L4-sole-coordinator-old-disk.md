@@ -14,15 +14,18 @@ all coordinators stop serving ([L5](bug-L5-mixed-histories.md)). Where the old d
 rewrites them when a cluster grows, a log of the first era waits if `--coordinators` names others, and a log with one worker waits for a
 second if `--workers` is higher.
 
+A restarted worker knew only its head less three epochs, so a disk that lacked only the last three commits still passed once all nodes had
+restarted. Now the workers of a sole coordinator note each commit in a file, and `Announcer` tells gateways of an epoch only when, for
+every shard, enough of them have.
+
 **Test.** `OldDisksTest`, and `RestartRuleTest.aSoleVoterWithAnOldDiskWaitsForTheVotersThatItsOptionsName`.
 
-**Tried in vain.** I expected the store to keep the last committed epoch, but it keeps only its horizon. A restarted worker therefore knows
-the later of that and of its head less three, since no more epochs are ever in flight.
+**Tried in vain.** I expected the store to keep the last committed epoch, but it keeps only its horizon. Rolling forward to what the workers
+hold is no way out either: the offsets are only in the lost record.
 
-**What is left.** Two cases cannot be told from an ordinary restart by any disk that is heard. One is a copy that is at most three epochs
-old, where all other workers restarted too: a crash before those commits leaves the same bytes. Closing that takes a second fsync on the
-workers before each confirmation, or three coordinators. The other is a node whose disk and options both predate the growth, until another
-node first reaches it.
+**What is left.** A node whose disk and options both predate the growth serves until another node reaches it. No fix is possible: it has the
+very bytes and options of a cluster of one node that was never grown, and hears from nobody. A worker that cannot write its note goes on
+without it.
 
 **Cost.** A sole coordinator that restarts serves nothing until the other workers are back, if only with empty folders. Any other waits for
-one worker. A worker writes one more small file for each generation.
+one worker. With one coordinator and several workers, each commit is served one small file's fsync later.

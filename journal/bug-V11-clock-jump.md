@@ -13,3 +13,7 @@ reached. A cluster with one coordinator has no such guard, and nor has one whose
 **Test.** `ClockTest`.
 
 **Cost.** One more field in a heartbeat. `now()` follows the majority if that is behind.
+
+**What is left.** With one clock no fix is possible. A wrong jump looks just like a correction or the end of a suspension, and `now()` may
+not fall, since views have dropped rows by it. Following a jump only after a while would cover only jumps that are shorter than that, and
+would store wrong times after every true one.

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.coordinator.reads.Announcer;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -10,7 +9,7 @@ import io.tidemark.consensus.restart.Loss;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.placement.PlacementManager;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
-import io.tidemark.coordinator.reads.Announcement;
+import io.tidemark.coordinator.reads.Announcer;
 import io.tidemark.coordinator.reads.EpochWitness;
 import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.reads.PinLimits;
@@ -70,7 +69,7 @@ public final class Coordinator {
   private final GatewayLeases gateways;
   private final EpochWitness witness;
   private final Announcer announcer;
-private final ClusterReporter reporter;
+  private final ClusterReporter reporter;
   private final HistoryCheck historyCheck;
   private final Origins origins;
 
@@ -112,7 +111,7 @@ private final ClusterReporter reporter;
     gateways = new GatewayLeases(platform.clock());
     witness = new EpochWitness(network, platform.clock());
     announcer = new Announcer(network, witness, gateways);
-reporter = new ClusterReporter(platform, workers, gateways);
+    reporter = new ClusterReporter(platform, workers, gateways);
     historyCheck = new HistoryCheck(network.self(), machine, workers, formation.workers());
     origins = new Origins(network.self(), platform.disk());
     tickedNanos = platform.clock().nanos();
@@ -348,7 +347,9 @@ reporter = new ClusterReporter(platform, workers, gateways);
     if (status.history() != null) {
       strangers.remove(worker);
     }
-    if (!historyCheck.isVouchedFor() || announcer.isWaiting()) { announce(); }
+    if (!historyCheck.isVouchedFor() || announcer.isWaiting()) {
+      announce();
+    }
     if (leader == null || historyCheck.hasNews(state, worker)) {
       reviewLead();
     }
@@ -414,8 +415,6 @@ reporter = new ClusterReporter(platform, workers, gateways);
     }
   }
 
-  
-
   private void announce() {
     workers.setTimings(state.placement().grid().timings());
     if (register == null || !log().isCaughtUp()) {
@@ -423,7 +422,12 @@ reporter = new ClusterReporter(platform, workers, gateways);
     }
     if (obstacle().isEmpty()) {
       int voters = register().voters().size();
-announcer.announce(log().era().number(), state, epoch -> historyCheck.isWitnessed(epoch, state.placement(), voters)); } else { announcer.withdraw();
+      announcer.announce(
+          log().era().number(),
+          state,
+          epoch -> historyCheck.isWitnessed(epoch, state.placement(), voters));
+    } else {
+      announcer.withdraw();
     }
   }
 
@@ -490,7 +494,8 @@ announcer.announce(log().era().number(), state, epoch -> historyCheck.isWitnesse
     }
 
     @Override
-    public void eraMayEnd() { announcer.withdraw();
+    public void eraMayEnd() {
+      announcer.withdraw();
       loop.execute(() -> register().publish());
     }
 

@@ -58,21 +58,23 @@ final class HistoryCheck {
   }
 
   /**
- * Returns whether a commit would be missed if this node lost it, and so may be served. Beside a sole
- * coordinator that takes the workers' disks: any that {@linkplain #suffice suffice} to vouch for a
- * log then include one that knows of the commit.
- */
-boolean isWitnessed(long epoch, Placement placement, int voters) {
-  if (voters > 1 || placement.redundancy().replicas() == 1) {
-    return true;
+   * Returns whether a commit would be missed if this node lost it, and so may be served. Beside a
+   * sole coordinator that takes the workers' disks: any that {@linkplain #suffice suffice} to vouch
+   * for a log then include one that knows of the commit.
+   */
+  boolean isWitnessed(long epoch, Placement placement, int voters) {
+    if (voters > 1 || placement.redundancy().replicas() == 1) {
+      return true;
+    }
+    Predicate<NodeId> hasKept =
+        node -> sharesDisk(node, placement) || knows(node, known -> known.keptEpoch() >= epoch);
+    return placement.shards().stream()
+        .allMatch(shard ->
+            placement.redundancy().isMetBy(shard.holders().stream().filter(hasKept).toList()));
   }
-  Predicate<NodeId> hasKept = node -> sharesDisk(node, placement) || knows(node, known -> known.keptEpoch() >= epoch);
-  return placement.shards().stream()
-      .allMatch(shard -> placement.redundancy().isMetBy(shard.holders().stream().filter(hasKept).toList()));
-}
 
-/**
- * Returns whether a worker has replicas, and neither its folder nor the placement shows them to
+  /**
+   * Returns whether a worker has replicas, and neither its folder nor the placement shows them to
    * be this cluster's. The folders of release 0.1.0 do not say which of two clusters with one id
    * they belong to.
    */

@@ -9,9 +9,11 @@ import io.tidemark.types.Stamp;
  * @param generation the newest that the worker has entered
  * @param generationId as in {@link Lineage#ids}
  * @param committed an epoch that had committed when its generation ended, or has by now
- * @param keptEpoch the newest commit that it would still know of after a restart, as far as a sole coordinator needs that
+ * @param keptEpoch the newest commit that it would still know of after a restart, as far as a sole
+ *     coordinator needs that
  */
-public record KnownHistory(long generation, long generationId, Stamp committed, long keptEpoch) { /** What a worker with an empty folder knows. */
+public record KnownHistory(long generation, long generationId, Stamp committed, long keptEpoch) {
+  /** What a worker with an empty folder knows. */
   public static final KnownHistory NONE = new KnownHistory(0, Lineage.NO_ID, Stamp.ORIGIN, 0);
 
   /** Adds that a generation has begun. */
@@ -27,11 +29,11 @@ public record KnownHistory(long generation, long generationId, Stamp committed, 
   }
 
   /** Adds that a commit is noted on the disk. */
-public KnownHistory keeping(long epoch) {
-return new KnownHistory(generation, generationId, committed, Math.max(keptEpoch, epoch));
-}
+  public KnownHistory keeping(long epoch) {
+    return new KnownHistory(generation, generationId, committed, Math.max(keptEpoch, epoch));
+  }
 
-/** Adds what follows from an epoch having been sealed. */
+  /** Adds what follows from an epoch having been sealed. */
   public KnownHistory sealing(Stamp head) {
     return entering(head.generation(), Lineage.NO_ID)
         .committing(new Stamp(head.generation(), head.epoch() - Timings.EPOCHS_IN_FLIGHT));

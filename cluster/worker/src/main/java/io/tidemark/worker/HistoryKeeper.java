@@ -1,11 +1,8 @@
 package io.tidemark.worker;
 
-import io.tidemark.types.NodeId;
-import io.tidemark.protocol.CoordinatorList;
-import java.util.function.Supplier;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.KnownHistory;
 import io.tidemark.protocol.Lineage;
 import io.tidemark.protocol.Placement;
@@ -15,7 +12,10 @@ import io.tidemark.runtime.Platform;
 import io.tidemark.runtime.codec.Stored;
 import io.tidemark.storage.Shard;
 import io.tidemark.storage.Store;
+import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,35 +27,33 @@ final class HistoryKeeper {
 
   private final NoteFile<Saved> file;
   private final NodeId self;
-private final Supplier<CoordinatorList> roster;
-private final Loop control;
-private final Loop aside;
-private final Runnable onKept;
+  private final Supplier<CoordinatorList> roster;
+  private final Loop control;
+  private final Loop aside;
+  private final Runnable onKept;
   private KnownHistory known;
   private boolean hasReadStore;
-private boolean isKeeping;
+  private boolean isKeeping;
   private volatile boolean placed;
 
   /** The newest generation that the worker has entered, and a commit that it has heard of. */
   @Stored("generation-file")
   record Saved(int format, long generation, long id, @Nullable Stamp committed) {
- KnownHistory known() {
- KnownHistory entered = KnownHistory.NONE.entering(generation, id);
- return committed == null ? entered : entered.committing(committed).keeping(committed.epoch());
-}
-}
+    KnownHistory known() {
+      KnownHistory entered = KnownHistory.NONE.entering(generation, id);
+      return committed == null ? entered : entered.committing(committed).keeping(committed.epoch());
+    }
+  }
 
-  HistoryKeeper(Platform platform, Loop control, Supplier<CoordinatorList> roster, Runnable onKept) {
-self = platform.network().self();
-this.roster = roster;
-this.control = control;
-this.onKept = onKept;
-aside = platform.newLoop("history");
+  HistoryKeeper(
+      Platform platform, Loop control, Supplier<CoordinatorList> roster, Runnable onKept) {
+    self = platform.network().self();
+    this.roster = roster;
+    this.control = control;
+    this.onKept = onKept;
+    aside = platform.newLoop("history");
     file = new NoteFile<>(platform.disk(), "generation", Saved.class, FORMAT);
-    known =
-        file.load()
-            .map(Saved::known)
-            .orElse(KnownHistory.NONE);
+    known = file.load().map(Saved::known).orElse(KnownHistory.NONE);
     placed = platform.knowsItsCluster() || known.generationId() != Lineage.NO_ID;
   }
 
@@ -79,27 +77,30 @@ aside = platform.newLoop("history");
 
   void committed(Stamp stamp) {
     known = known.committing(stamp);
-List<NodeId> coordinators = roster.get().coordinators();
-if (coordinators.size() == 1 && !coordinators.contains(self)) {
-keep();
-}
-}
-
-/** Notes the newest commit on the disk, which a sole coordinator waits for before it serves it. */
-private void keep() {
-  long epoch = known.committed().epoch();
-  if (isKeeping || epoch <= known.keptEpoch()) {
-    return;
+    List<NodeId> coordinators = roster.get().coordinators();
+    if (coordinators.size() == 1 && !coordinators.contains(self)) {
+      keep();
+    }
   }
-  isKeeping = true;
-  save();
-  aside.execute(() -> control.execute(() -> {
-    isKeeping = false;
-    known = known.keeping(epoch);
-    onKept.run();
-    keep();
-  }));
-}
+
+  /**
+   * Notes the newest commit on the disk, which a sole coordinator waits for before it serves it.
+   */
+  private void keep() {
+    long epoch = known.committed().epoch();
+    if (isKeeping || epoch <= known.keptEpoch()) {
+      return;
+    }
+    isKeeping = true;
+    save();
+    aside.execute(() ->
+        control.execute(() -> {
+          isKeeping = false;
+          known = known.keeping(epoch);
+          onKept.run();
+          keep();
+        }));
+  }
 
   /**
    * Takes note of a placement's generation, or returns false if the placement is outdated or of
@@ -113,13 +114,13 @@ private void keep() {
     long id = placement.lineage().idOf(placement.generation());
     if (id != Lineage.NO_ID && id != known.generationId()) {
       known = new KnownHistory(placement.generation(), id, known.committed(), known.keptEpoch());
-save();
+      save();
     }
     return true;
   }
 
-private void save() {
- Saved saved = new Saved(FORMAT, known.generation(), known.generationId(), known.committed());
- aside.execute(() -> file.save(saved));
-}
+  private void save() {
+    Saved saved = new Saved(FORMAT, known.generation(), known.generationId(), known.committed());
+    aside.execute(() -> file.save(saved));
+  }
 }

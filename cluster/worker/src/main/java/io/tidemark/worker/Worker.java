@@ -67,9 +67,9 @@ public final class Worker {
   private static final Duration RETRY_DATAFLOW_AFTER = Duration.ofSeconds(1);
 
   /** Over two epochs of a cluster at rest. */
-private static final Duration LONGEST_SILENCE = Duration.ofSeconds(12);
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(12);
 
-private final Platform platform;
+  private final Platform platform;
   private final Network network;
   private final Connectors connectors;
   private final StoreKeeper keeper;
@@ -90,7 +90,7 @@ private final Platform platform;
   private Placement placement = Placement.NONE;
   private List<ToCoordinator.Holding> durable = List.of();
   private long noticeNanos;
-private long incarnation;
+  private long incarnation;
   private boolean resting;
 
   private @Nullable PipelineWarmUp rehearsal;
@@ -104,7 +104,7 @@ private long incarnation;
     control = platform.newLoop("worker");
     ticker = new Ticker(control, platform.clock(), this::tick);
     transferLoop = platform.newBulkLoop("copy");
-    
+
     keeper =
         new StoreKeeper(
             Stores.opener(platform, settings.storeBytes()), control, transferLoop, this::serve);
@@ -112,7 +112,7 @@ private long incarnation;
     uplink = new CoordinatorLink(platform, control, () -> settings.roster().get().coordinators());
     reports =
         new StatusReports(platform.clock(), control, uplink, settings, utilisation, this::standing);
-history = new HistoryKeeper(platform, control, settings.roster(), reports::changed);
+    history = new HistoryKeeper(platform, control, settings.roster(), reports::changed);
     SharedSources workerSources = new SharedSources(connectors, platform.clock(), settings.lanes());
     Overruns overruns = new Overruns(platform.clock());
     lanes =
@@ -179,9 +179,10 @@ history = new HistoryKeeper(platform, control, settings.roster(), reports::chang
       return "the worker has not heard of a commit";
     }
     if (platform.clock().nanos() - noticeNanos > LONGEST_SILENCE.toNanos()) {
- return "the worker has not heard of a commit lately, so its copies may be behind";
-}
-NodeId self = network.self(); long behind =
+      return "the worker has not heard of a commit lately, so its copies may be behind";
+    }
+    NodeId self = network.self();
+    long behind =
         placement.shards().stream()
             .filter(shard -> shard.assigned().contains(self) && !shard.inSync().contains(self))
             .count();
@@ -328,8 +329,8 @@ NodeId self = network.self(); long behind =
     ToWorker.Committed last = committed;
     if (last == null || notice.stamp().epoch() >= last.stamp().epoch()) {
       committed = notice;
-noticeNanos = platform.clock().nanos();
- history.committed(notice.stamp());
+      noticeNanos = platform.clock().nanos();
+      history.committed(notice.stamp());
       Store open = keeper.store();
       if (open != null) {
         open.retain(

@@ -67,11 +67,11 @@ public final class SimulatedNode {
   }
 
   /** Returns whether no role that answers an operator's probe has anything in its way. */
-public boolean isReady() {
- return process != null && process.isReady();
-}
+  public boolean isReady() {
+    return process != null && process.isReady();
+  }
 
-public boolean isPaused() {
+  public boolean isPaused() {
     return process != null && process.isPaused();
   }
 

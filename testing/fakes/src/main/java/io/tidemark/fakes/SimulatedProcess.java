@@ -1,6 +1,5 @@
 package io.tidemark.fakes;
 
-import java.util.function.Supplier;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Loop;
@@ -9,6 +8,7 @@ import io.tidemark.runtime.ReservingDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** One run of a node's program. Once it has ended, nothing that it does has any effect. */
@@ -21,7 +21,7 @@ final class SimulatedProcess implements Platform, Clock {
   private final long nanosAtOrigin;
   private final List<Runnable> dueOnResume = new ArrayList<>();
   private final List<Supplier<String>> probes = new ArrayList<>();
-private boolean paused;
+  private boolean paused;
   private boolean ended;
 
   SimulatedProcess(SimulatedNode node, Simulation simulation, SplittableRandom random) {
@@ -81,15 +81,16 @@ private boolean paused;
   }
 
   @Override
-public void offerProbe(Loop loop, Supplier<String> obstacle) {
- probes.add(obstacle);
-}
+  public void offerProbe(Loop loop, Supplier<String> obstacle) {
+    probes.add(obstacle);
+  }
 
-boolean isReady() {
- return probes.stream().map(Supplier::get).allMatch(String::isEmpty);
-}
+  boolean isReady() {
+    return probes.stream().map(Supplier::get).allMatch(String::isEmpty);
+  }
 
-@Override public void halt(Throwable cause) {
+  @Override
+  public void halt(Throwable cause) {
     if (!ended) {
       simulation.recordHalt(node.id(), cause);
       node.kill();

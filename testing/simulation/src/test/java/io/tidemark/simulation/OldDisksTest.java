@@ -1,8 +1,5 @@
 package io.tidemark.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedDisk;
@@ -10,9 +7,12 @@ import io.tidemark.protocol.NodeVerb;
 import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Coordinators that return with old disks, where no other coordinator can tell. */
 class OldDisksTest {
@@ -60,31 +60,32 @@ class OldDisksTest {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {2, 4})
-void aDiskThatLacksOneConfirmedWriteIsNoticedAfterAllNodesHaveRestarted(int nodes) {
-  Payments sole = new Payments(Shape.small(nodes).withCoordinators(1));
-  int[] all = IntStream.range(0, nodes).toArray();
-  assertThat(sole.pay(0, 1)).isTrue();
-  SimulatedDisk.Image old = sole.disk(0).copy();
-  assertThat(sole.pay(0, 1)).isTrue();
-  Arrays.stream(all).forEach(n -> sole.node(n).crash());
-  sole.disk(0).restore(old);
+  @ValueSource(ints = {2, 4})
+  void aDiskThatLacksOneConfirmedWriteIsNoticedAfterAllNodesHaveRestarted(int nodes) {
+    Payments sole = new Payments(Shape.small(nodes).withCoordinators(1));
+    int[] all = IntStream.range(0, nodes).toArray();
+    assertThat(sole.pay(0, 1)).isTrue();
+    SimulatedDisk.Image old = sole.disk(0).copy();
+    assertThat(sole.pay(0, 1)).isTrue();
+    Arrays.stream(all).forEach(n -> sole.node(n).crash());
+    sole.disk(0).restore(old);
 
-  sole.start(all);
+    sole.start(all);
 
-  assertThat(sole.count(0)).isEmpty();
-}
+    assertThat(sole.count(0)).isEmpty();
+  }
 
-@Test
-void aSoleCoordinatorGoesOnServingWhileTheOtherWorkerIsDown() {
-  assertThat(pair.pay(0, 3)).isTrue();
+  @Test
+  void aSoleCoordinatorGoesOnServingWhileTheOtherWorkerIsDown() {
+    assertThat(pair.pay(0, 3)).isTrue();
 
-  pair.kill(1);
+    pair.kill(1);
 
-  assertThat(pair.count(0)).contains(3);
-}
+    assertThat(pair.count(0)).contains(3);
+  }
 
-@Test void aSoleCoordinatorGoesOnOnceALostWorkerIsBackWithAnEmptyDisk() {
+  @Test
+  void aSoleCoordinatorGoesOnOnceALostWorkerIsBackWithAnEmptyDisk() {
     assertThat(pair.pay(0, 3)).isTrue();
     pair.kill(0, 1);
     pair.disk(1).wipe();

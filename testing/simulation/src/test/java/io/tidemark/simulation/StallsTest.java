@@ -31,20 +31,22 @@ class StallsTest {
   }
 
   @Test
-void aWorkerThatNobodyReachesIsNotReadyAndOneAtRestIs() {
-  Payments payments = new Payments(SEPARATE_COORDINATORS);
-  NodeId deaf = payments.node(3).id();
+  void aWorkerThatNobodyReachesIsNotReadyAndOneAtRestIs() {
+    Payments payments = new Payments(SEPARATE_COORDINATORS);
+    NodeId deaf = payments.node(3).id();
 
-  payments.simulation.network().dropIf(envelope -> envelope.to().equals(deaf));
-  payments.simulation.runFor(Duration.ofSeconds(60));
-  assertThat(payments.node(3).isReady()).isFalse();
-  assertThat(payments.node(4).isReady()).isTrue();
+    payments.simulation.network().dropIf(envelope -> envelope.to().equals(deaf));
+    payments.simulation.runFor(Duration.ofSeconds(60));
+    assertThat(payments.node(3).isReady()).isFalse();
+    assertThat(payments.node(4).isReady()).isTrue();
 
-  payments.simulation.network().heal();
-  assertThat(payments.simulation.runUntil(payments.node(3)::isReady, Duration.ofSeconds(60))).isTrue();
-}
+    payments.simulation.network().heal();
+    assertThat(payments.simulation.runUntil(payments.node(3)::isReady, Duration.ofSeconds(60)))
+        .isTrue();
+  }
 
-@Test void aWorkerWithoutAStoreIsNotMadeARelay() {
+  @Test
+  void aWorkerWithoutAStoreIsNotMadeARelay() {
     Payments payments = new Payments(GROUPED);
     payments.kill(3);
     payments.simulation.runFor(Duration.ofSeconds(30));
@@ -93,22 +95,23 @@ void aWorkerThatNobodyReachesIsNotReadyAndOneAtRestIs() {
   }
 
   @Test
-void commitsGoOnWhileTwoOfThreeMachinesCannotReachEachOther() {
-  Payments payments = new Payments(new Shape(12, 12, WorkerGroups.GROUPED_FROM, 3));
-  for (int one = 3; one < 6; one++) {
-    for (int other = 6; other < 9; other++) {
-      payments.simulation.network().cut(payments.node(one).id(), payments.node(other).id());
-      payments.simulation.network().cut(payments.node(other).id(), payments.node(one).id());
+  void commitsGoOnWhileTwoOfThreeMachinesCannotReachEachOther() {
+    Payments payments = new Payments(new Shape(12, 12, WorkerGroups.GROUPED_FROM, 3));
+    for (int one = 3; one < 6; one++) {
+      for (int other = 6; other < 9; other++) {
+        payments.simulation.network().cut(payments.node(one).id(), payments.node(other).id());
+        payments.simulation.network().cut(payments.node(other).id(), payments.node(one).id());
+      }
+    }
+
+    for (int round = 0; round < 20; round++) {
+      assertThat(payments.pay(0, 1)).isTrue();
+      payments.simulation.runFor(Duration.ofSeconds(5));
     }
   }
 
-  for (int round = 0; round < 20; round++) {
-    assertThat(payments.pay(0, 1)).isTrue();
-    payments.simulation.runFor(Duration.ofSeconds(5));
-  }
-}
-
-@Test void aHandOverThatLosesAReplicaBeforeTheFirstBarrierEnds() {
+  @Test
+  void aHandOverThatLosesAReplicaBeforeTheFirstBarrierEnds() {
     for (int paused = 0; paused < 2; paused++) {
       Payments payments = new Payments(new Shape(9, 1, WorkerGroups.GROUPED_FROM, 2));
       int leading = payments.nodesWhere("shards_led > 0")[0];

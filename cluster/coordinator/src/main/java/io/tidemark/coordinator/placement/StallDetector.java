@@ -186,7 +186,8 @@ public final class StallDetector {
       SortedMap<NodeId, Wait> waits, List<NodeId> without) {
     SortedMap<NodeId, Integer> complaints = new TreeMap<>();
     waits.forEach((node, wait) -> {
-      List<NodeId> awaited = wait.nodes().stream().filter(other -> !without.contains(other)).toList();
+      List<NodeId> awaited =
+          wait.nodes().stream().filter(other -> !without.contains(other)).toList();
       if (!without.contains(node) && !awaited.isEmpty()) {
         awaited.forEach(other -> complaints.merge(other, 1, Integer::sum));
         // A node that hears from none of several others is more likely the one that is cut off.

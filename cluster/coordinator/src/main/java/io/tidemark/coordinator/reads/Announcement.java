@@ -33,11 +33,11 @@ public record Announcement(
   }
 
   /** Returns this with an earlier one's epoch. */
-Announcement withEpochOf(Announcement earlier) {
-  return new Announcement(earlier.epoch, pinned, earlier.catalog, placements, earlier.isLeased);
-}
+  Announcement withEpochOf(Announcement earlier) {
+    return new Announcement(earlier.epoch, pinned, earlier.catalog, placements, earlier.isLeased);
+  }
 
-/** Returns what a gateway lacks, or null if that is nothing. */
+  /** Returns what a gateway lacks, or null if that is nothing. */
   public ToGateway.@Nullable Update updateFor(NodeId gateway, Knowledge knowledge) {
     boolean placementIsNews = knowledge.placementVersion() < placements.latest().version();
     if (epoch.epoch() == 0 || (knowledge.epoch() >= epoch.epoch() && !placementIsNews)) {

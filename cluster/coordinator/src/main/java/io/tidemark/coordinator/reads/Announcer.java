@@ -30,7 +30,7 @@ public final class Announcer {
   /** Announces the state, with the newest of its epochs that may be served. */
   public void announce(int era, ClusterState state, LongPredicate mayServe) {
     Announcement latest = Announcement.of(state);
-Long firstHeld = waiting.isEmpty() ? null : waiting.firstKey();
+    Long firstHeld = waiting.isEmpty() ? null : waiting.firstKey();
     waiting.put(latest.epoch().epoch(), latest);
     Announcement served =
         waiting.reversed().values().stream()
@@ -41,12 +41,14 @@ Long firstHeld = waiting.isEmpty() ? null : waiting.firstKey();
       waiting.headMap(served.epoch().epoch(), true).clear();
       current = latest.withEpochOf(served);
       witness.announce(era, current);
-if (firstHeld != null && !waiting.containsKey(firstHeld)) {
- tellAll();
-}
+      if (firstHeld != null && !waiting.containsKey(firstHeld)) {
+        tellAll();
+      }
     }
     gateways.keepFrom(
-        waiting.isEmpty() ? Long.MAX_VALUE : served == null ? waiting.firstKey() : served.epoch().epoch());
+        waiting.isEmpty()
+            ? Long.MAX_VALUE
+            : served == null ? waiting.firstKey() : served.epoch().epoch());
   }
 
   /** Returns whether a commit is still being held back. */

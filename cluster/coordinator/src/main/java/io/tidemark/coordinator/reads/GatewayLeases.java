@@ -46,7 +46,7 @@ public final class GatewayLeases {
 
   private long keptFrom = Long.MAX_VALUE;
 
-private static final class Lease {
+  private static final class Lease {
     final GatewayStatus status;
     final long renewedNanos;
     final long unbrokenSinceNanos;
@@ -134,11 +134,11 @@ private static final class Lease {
   }
 
   /** Keeps the floor from passing an epoch that gateways may yet be told is the newest. */
-void keepFrom(long epoch) {
-  keptFrom = epoch;
-}
+  void keepFrom(long epoch) {
+    keptFrom = epoch;
+  }
 
-/** Returns the oldest epoch that short queries may be reading. */
+  /** Returns the oldest epoch that short queries may be reading. */
   public long floor(long latestEpoch) {
     long now = clock.nanos();
     epochsByNanos.put(now, latestEpoch);

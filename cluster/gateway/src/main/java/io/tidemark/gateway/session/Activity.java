@@ -1,13 +1,13 @@
 package io.tidemark.gateway.session;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.List;
 import io.tidemark.plan.SessionRow;
 import io.tidemark.sql.syntax.Secrets;
 import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a session is doing and since when, for operators. It belongs to the session's event loop.
@@ -36,9 +36,9 @@ public final class Activity {
       ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) - connectedNanos / 1000;
 
   /** One for each of its statements that keeps an epoch readable. */
-private final List<Long> heldEpochs = new ArrayList<>();
+  private final List<Long> heldEpochs = new ArrayList<>();
 
-private int pid;
+  private int pid;
   private State state = State.IDLE;
   private String query = "";
   private long transactionNanos;
@@ -72,14 +72,14 @@ private int pid;
   }
 
   void holds(long epoch) {
-heldEpochs.add(epoch);
-}
+    heldEpochs.add(epoch);
+  }
 
-void letsGo(long epoch) {
-heldEpochs.remove(Long.valueOf(epoch));
-}
+  void letsGo(long epoch) {
+    heldEpochs.remove(Long.valueOf(epoch));
+  }
 
-public void enter(State next) {
+  public void enter(State next) {
     if (next != state) {
       changedNanos = System.nanoTime();
       transactionNanos = state == State.IDLE ? changedNanos : transactionNanos;
@@ -109,7 +109,9 @@ public void enter(State next) {
         queryNanos == 0 ? null : offsetMicros + queryNanos / 1000,
         offsetMicros + changedNanos / 1000,
         state.text,
-        Stream.concat(heldEpochs.stream(), Stream.ofNullable(session.transaction().heldEpoch())).min(Long::compare).orElse(null),
+        Stream.concat(heldEpochs.stream(), Stream.ofNullable(session.transaction().heldEpoch()))
+            .min(Long::compare)
+            .orElse(null),
         Secrets.mayBeIn(query) ? "<hidden, since it may hold a secret>" : query);
   }
 }

@@ -185,12 +185,13 @@ public final class Planning implements AutoCloseable {
   public void holdEpoch() {
     if (hold == null && snapshot != null) {
       long epoch = snapshot().epoch();
-Snapshot.Hold taken = snapshot().hold();
-session.activity().holds(epoch);
-hold = () -> {
- taken.close();
- session.activity().letsGo(epoch);
-};
+      Snapshot.Hold taken = snapshot().hold();
+      session.activity().holds(epoch);
+      hold =
+          () -> {
+            taken.close();
+            session.activity().letsGo(epoch);
+          };
     }
   }
 

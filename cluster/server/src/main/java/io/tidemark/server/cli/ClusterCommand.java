@@ -215,13 +215,13 @@ final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-ClusterFolder folder = where.folder();
-// This ends an `up` that waits in vain. A `restart` starts nodes again until it lets go.
-folder.stopNodes();
-try (Closeable _ = folder.lock()) {
- folder.stopNodes();
-}
-return 0;
+      ClusterFolder folder = where.folder();
+      // This ends an `up` that waits in vain. A `restart` starts nodes again until it lets go.
+      folder.stopNodes();
+      try (Closeable _ = folder.lock()) {
+        folder.stopNodes();
+      }
+      return 0;
     }
   }
 

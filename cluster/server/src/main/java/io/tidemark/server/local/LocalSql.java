@@ -1,17 +1,14 @@
 package io.tidemark.server.local;
 
-import io.tidemark.server.CommandFailure;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Set;
 
 /** Connects to a gateway on this machine, with the password in PGPASSWORD if it asks for one. */
 public final class LocalSql {
-  
 
   private LocalSql() {}
 
@@ -23,7 +20,7 @@ public final class LocalSql {
   /** Says why a gateway does not answer yet, and throws if waiting cannot help. */
   static String obstacle(SQLException failure) {
     if (RefusedLogin.isCauseOf(failure)) {
- throw new RefusedLogin(failure);
+      throw new RefusedLogin(failure);
     }
     return String.valueOf(failure.getMessage());
   }

@@ -1,6 +1,5 @@
 package io.tidemark.server.local;
 
-import java.net.URI;
 import io.tidemark.protocol.Role;
 import io.tidemark.server.CommandFailure;
 import io.tidemark.server.node.NodeConfig;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -101,15 +101,16 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
   }
 
   /** Returns where a gateway says whether it is ready. */
-URI readyPage() {
- return URI.create("%s://%s/ready".formatted(config.credentials() == null ? "http" : "https", httpAddress()));
-}
+  URI readyPage() {
+    return URI.create(
+        "%s://%s/ready".formatted(config.credentials() == null ? "http" : "https", httpAddress()));
+  }
 
-private String httpAddress() {
- return host() + ":" + (peerPort + 1);
-}
+  private String httpAddress() {
+    return host() + ":" + (peerPort + 1);
+  }
 
-List<String> command(boolean warmUp) {
+  List<String> command(boolean warmUp) {
     List<String> command = new ArrayList<>();
     if (config.roles().equals(Set.of(Role.WORKER))) {
       // Among hundreds of equals, the coordinators would miss their heartbeats.

@@ -1,22 +1,23 @@
 package io.tidemark.server.local;
 
-import java.security.GeneralSecurityException;
-import java.util.concurrent.CompletionException;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import javax.net.ssl.SSLContext;
 import static java.net.HttpURLConnection.HTTP_OK;
+
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.tidemark.server.CommandFailure;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.security.GeneralSecurityException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import javax.net.ssl.SSLContext;
 
 /** Waits for nodes that were just started to serve SQL. */
 final class Readiness {
@@ -73,23 +74,28 @@ final class Readiness {
   }
 
   /**
- * Returns what a gateway's {@code /ready} has against it, or an empty string. That takes no
- * password, and nothing secret is sent, so the certificate is not checked.
- */
-static String obstacleWithoutLogin(NodeProcess gateway) {
-  try {
-    SSLContext tls = SSLContext.getInstance("TLS");
-    tls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
-    try (HttpClient client = HttpClient.newBuilder().sslContext(tls).build()) {
-      HttpResponse<String> page = client.sendAsync(HttpRequest.newBuilder(gateway.readyPage()).timeout(PROBE_TIMEOUT).build(), HttpResponse.BodyHandlers.ofString()).join();
-      return page.statusCode() == HTTP_OK ? "" : page.body();
+   * Returns what a gateway's {@code /ready} has against it, or an empty string. That takes no
+   * password, and nothing secret is sent, so the certificate is not checked.
+   */
+  static String obstacleWithoutLogin(NodeProcess gateway) {
+    try {
+      SSLContext tls = SSLContext.getInstance("TLS");
+      tls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+      try (HttpClient client = HttpClient.newBuilder().sslContext(tls).build()) {
+        HttpResponse<String> page =
+            client
+                .sendAsync(
+                    HttpRequest.newBuilder(gateway.readyPage()).timeout(PROBE_TIMEOUT).build(),
+                    HttpResponse.BodyHandlers.ofString())
+                .join();
+        return page.statusCode() == HTTP_OK ? "" : page.body();
+      }
+    } catch (CompletionException | GeneralSecurityException e) {
+      return e.toString();
     }
-  } catch (CompletionException | GeneralSecurityException e) {
-    return e.toString();
   }
-}
 
-private static CommandFailure failure(NodeProcess node, String what) throws IOException {
+  private static CommandFailure failure(NodeProcess node, String what) throws IOException {
     List<String> log = Files.readAllLines(node.logFile(), StandardCharsets.ISO_8859_1);
     List<String> end = log.subList(Math.max(0, log.size() - LOG_LINES_SHOWN), log.size());
     return new CommandFailure(

@@ -10,7 +10,9 @@ final class RefusedLogin extends CommandFailure {
   private static final Set<String> STATES = Set.of("08004", "28P01");
 
   RefusedLogin(SQLException refusal) {
-    super("cannot log in to the running nodes. Put the password of the user tidemark in PGPASSWORD. " + refusal.getMessage());
+    super(
+        "cannot log in to the running nodes. Put the password of the user tidemark in PGPASSWORD. "
+            + refusal.getMessage());
   }
 
   static boolean isCauseOf(SQLException failure) {

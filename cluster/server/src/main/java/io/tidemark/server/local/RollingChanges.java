@@ -1,7 +1,5 @@
 package io.tidemark.server.local;
 
-import java.util.Iterator;
-import java.util.Comparator;
 import io.tidemark.protocol.NodeVerb;
 import io.tidemark.server.CommandFailure;
 import java.io.IOException;
@@ -10,6 +8,8 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -84,27 +84,31 @@ public final class RollingChanges {
   }
 
   /**
- * Restarts one node after the other, each only while all nodes of the cluster are up. The gateways
- * come last, since they may start with a new password, and those that have yet to restart can
- * still be asked with the old one.
- */
+   * Restarts one node after the other, each only while all nodes of the cluster are up. The
+   * gateways come last, since they may start with a new password, and those that have yet to
+   * restart can still be asked with the old one.
+   */
   public void restartInTurn() throws IOException, InterruptedException {
     folder.startMissingNodes(timeout);
     boolean knowsPassword = true;
-for (NodeProcess node : folder.nodes().stream().sorted(Comparator.comparing(NodeProcess::servesSql)).toList()) { awaitAllUp();
+    for (NodeProcess node :
+        folder.nodes().stream().sorted(Comparator.comparing(NodeProcess::servesSql)).toList()) {
+      awaitAllUp();
       System.out.println("Restarting " + node.config().name());
       folder.stop(List.of(node));
-try {
-  folder.startMissingNodes(timeout);
-} catch (RefusedLogin _) {
-  knowsPassword = false;
-  await(node.config().name() + " has a new password, and is not ready", () -> Readiness.obstacleWithoutLogin(node));
-}
-}
-if (knowsPassword) {
-awaitAllUp();
-}
-}
+      try {
+        folder.startMissingNodes(timeout);
+      } catch (RefusedLogin _) {
+        knowsPassword = false;
+        await(
+            node.config().name() + " has a new password, and is not ready",
+            () -> Readiness.obstacleWithoutLogin(node));
+      }
+    }
+    if (knowsPassword) {
+      awaitAllUp();
+    }
+  }
 
   private void call(NodeVerb verb, int fromIndex, int toIndex) {
     ClusterLayout layout = folder.description().layout();
@@ -151,7 +155,9 @@ awaitAllUp();
   /** Connects to the first running gateway that takes the password. */
   private Connection connect(Duration patience) throws SQLException {
     Iterator<NodeProcess> gateways =
-        folder.nodes().stream().filter(node -> node.servesSql() && node.running().isPresent()).iterator();
+        folder.nodes().stream()
+            .filter(node -> node.servesSql() && node.running().isPresent())
+            .iterator();
     while (gateways.hasNext()) {
       try {
         return LocalSql.connect(gateways.next().config().sqlAddress(), patience);

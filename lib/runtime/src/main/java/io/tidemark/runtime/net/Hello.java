@@ -21,8 +21,8 @@ record Hello(
     Creation creation,
     boolean stopping,
     NodeId from,
- long run,
- Address address,
+    long run,
+    Address address,
     NodeId to,
     Channel channel) {
   private static final int MAGIC = 0x54444d4b;

@@ -39,7 +39,9 @@ final class NameGuard {
     }
   }
 
-  /** Ticks are counted rather than time, so that a pause of this process is not taken for silence. */
+  /**
+   * Ticks are counted rather than time, so that a pause of this process is not taken for silence.
+   */
   synchronized void tick() {
     ticks = ticks + 1;
   }

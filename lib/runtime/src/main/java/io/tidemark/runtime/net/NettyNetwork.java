@@ -1,6 +1,5 @@
 package io.tidemark.runtime.net;
 
-import java.security.SecureRandom;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
@@ -11,6 +10,7 @@ import io.tidemark.types.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,8 +31,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final String clusterId;
   private final CreationGuard guard;
   private final NameGuard names = new NameGuard();
- private final NodeId self;
- private final long run = new SecureRandom().nextLong();
+  private final NodeId self;
+  private final long run = new SecureRandom().nextLong();
   private final Address advertised;
   private final Sockets sockets;
   private final Receivers receivers = new Receivers();
@@ -86,7 +86,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
     int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
     this.advertised = advertised.port() == 0 ? new Address(advertised.host(), port) : advertised;
-tickNames(bound.channel().eventLoop());
+    tickNames(bound.channel().eventLoop());
   }
 
   /** Returns where others reach this node. */
@@ -144,11 +144,11 @@ tickNames(bound.channel().eventLoop());
   }
 
   private void tickNames(EventLoop loop) {
-names.tick();
-Sockets.atEndOf(NameGuard.TICK, loop, () -> tickNames(loop));
-}
+    names.tick();
+    Sockets.atEndOf(NameGuard.TICK, loop, () -> tickNames(loop));
+  }
 
-private void introduce(NodeId node, Address address) {
+  private void introduce(NodeId node, Address address) {
     peers.computeIfAbsent(node, _ -> new Peer(node, address)).moveTo(address);
   }
 
@@ -167,8 +167,12 @@ private void introduce(NodeId node, Address address) {
     }
     CreationGuard.Verdict verdict = guard.admit(hello, socket);
     if (verdict == CreationGuard.Verdict.TOO_EARLY) {
-      return false; } if (verdict == CreationGuard.Verdict.ACCEPTED_WITH_NEWS) { peers.values().forEach(Peer::greetAgain); }
-names.admit(hello, socket);
+      return false;
+    }
+    if (verdict == CreationGuard.Verdict.ACCEPTED_WITH_NEWS) {
+      peers.values().forEach(Peer::greetAgain);
+    }
+    names.admit(hello, socket);
     introduce(hello.from(), hello.address());
     return true;
   }
@@ -217,7 +221,10 @@ names.admit(hello, socket);
                           clusterId,
                           guard.creation(),
                           stopping,
-                          self, run, advertised, id,
+                          self,
+                          run,
+                          advertised,
+                          id,
                           channel),
                   addresses));
     }

@@ -75,7 +75,16 @@ class NameGuardTest {
   private EmbeddedChannel greet(long run) {
     var socket = new EmbeddedChannel();
     guard.admit(
-        new Hello("1", "shop", Creation.UNKNOWN, false, new NodeId("c"), run, new Address("c", 1), new NodeId("a"), Channel.RAFT),
+        new Hello(
+            "1",
+            "shop",
+            Creation.UNKNOWN,
+            false,
+            new NodeId("c"),
+            run,
+            new Address("c", 1),
+            new NodeId("a"),
+            Channel.RAFT),
         socket);
     return socket;
   }

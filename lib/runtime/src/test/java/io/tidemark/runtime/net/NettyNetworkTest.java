@@ -213,7 +213,11 @@ class NettyNetworkTest {
                             "1.b",
                             "test",
                             Creation.UNKNOWN,
-                            false, ANN, 1, ann.address(), BOB,
+                            false,
+                            ANN,
+                            1,
+                            ann.address(),
+                            BOB,
                             Channel.DATA)
                         .toFrame())))
         .startsWith("bob has protocol version 1.a and ann has 1.b");
@@ -221,19 +225,31 @@ class NettyNetworkTest {
   }
 
   @Test
-void aSecondProcessWithARunningNodesNameIsRefused() throws Exception {
-  ann.introduce(BOB, bob.address().toString());
- sendUntilReceived(bob);
- var twin = new Hello("1.a", "test", Creation.UNKNOWN, false, ANN, 2, new Address("127.0.0.1", 1), BOB, Channel.DATA);
+  void aSecondProcessWithARunningNodesNameIsRefused() throws Exception {
+    ann.introduce(BOB, bob.address().toString());
+    sendUntilReceived(bob);
+    var twin =
+        new Hello(
+            "1.a",
+            "test",
+            Creation.UNKNOWN,
+            false,
+            ANN,
+            2,
+            new Address("127.0.0.1", 1),
+            BOB,
+            Channel.DATA);
 
-  assertThat(answerTo(ByteBufUtil.getBytes(twin.toFrame()))).contains("another at %s has that name".formatted(ann.address()));
+    assertThat(answerTo(ByteBufUtil.getBytes(twin.toFrame())))
+        .contains("another at %s has that name".formatted(ann.address()));
 
-  var inbox = inbox(ann, Channel.DATA);
-  bob.send(ANN, Channel.DATA, new Note(1));
-  assertThat(inbox.take().number()).isEqualTo(1);
-}
+    var inbox = inbox(ann, Channel.DATA);
+    bob.send(ANN, Channel.DATA, new Note(1));
+    assertThat(inbox.take().number()).isEqualTo(1);
+  }
 
-@Test void dropsMessagesBeyondTheBound() {
+  @Test
+  void dropsMessagesBeyondTheBound() {
     var outbox = new SendQueue(1000);
 
     assertThat(outbox.offer(new MessageFrame(new Note(1, List.of(new byte[5000]))))).isTrue();
@@ -277,7 +293,8 @@ void aSecondProcessWithARunningNodesNameIsRefused() throws Exception {
 
   private byte[] hello(String clusterId, NodeId to) {
     return ByteBufUtil.getBytes(
-        new Hello("1.a", clusterId, Creation.UNKNOWN, false, ANN, 1, ann.address(), to, Channel.DATA)
+        new Hello(
+                "1.a", clusterId, Creation.UNKNOWN, false, ANN, 1, ann.address(), to, Channel.DATA)
             .toFrame());
   }
 

@@ -1,7 +1,5 @@
 package io.tidemark.systemtests.limits;
 
-import org.postgresql.copy.CopyOut;
-import org.postgresql.PGConnection;
 import static io.tidemark.systemtests.limits.Bystander.assertFails;
 import static io.tidemark.systemtests.limits.Bystander.run;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +12,8 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 
 /**
  * Operators see and end the sessions of every gateway, and no client holds old rows without limit.
@@ -50,20 +50,25 @@ class SessionsTest extends SmallClusterTest {
   }
 
   @Test
-void aScanOutsideATransactionShowsTheEpochThatItHolds() throws Exception {
-  try (Connection slow = small.cluster.connect(2)) {
-    String pid = run(slow, "SELECT pg_backend_pid()");
-    String holds = "SELECT epoch IS NOT NULL FROM tidemark.sessions WHERE pid = " + pid;
-    CopyOut rows = slow.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (SELECT repeat('x', 1000) || g FROM bystander, generate_series(1, 50000) AS g) TO STDOUT");
-    assertThat(rows.readFromCopy()).isNotNull();
-    assertThat(small.run(holds)).isEqualTo("t");
+  void aScanOutsideATransactionShowsTheEpochThatItHolds() throws Exception {
+    try (Connection slow = small.cluster.connect(2)) {
+      String pid = run(slow, "SELECT pg_backend_pid()");
+      String holds = "SELECT epoch IS NOT NULL FROM tidemark.sessions WHERE pid = " + pid;
+      CopyOut rows =
+          slow.unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyOut(
+                  "COPY (SELECT repeat('x', 1000) || g FROM bystander, generate_series(1, 50000) AS g) TO STDOUT");
+      assertThat(rows.readFromCopy()).isNotNull();
+      assertThat(small.run(holds)).isEqualTo("t");
 
-    while (rows.readFromCopy() != null) {}
-    assertThat(small.run(holds)).isEqualTo("f");
+      while (rows.readFromCopy() != null) {}
+      assertThat(small.run(holds)).isEqualTo("f");
+    }
   }
-}
 
-@Test void aStatementOnAnotherGatewayIsCancelled() throws Exception {
+  @Test
+  void aStatementOnAnotherGatewayIsCancelled() throws Exception {
     small.run(
         "CREATE SOURCE unread (n int) WITH (connector = 'kafka', brokers = '127.0.0.1:%d', topic = 't', format = 'json')"
             .formatted(FreePorts.range(1)));

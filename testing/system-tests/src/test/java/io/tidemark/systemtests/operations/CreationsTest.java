@@ -1,25 +1,17 @@
 package io.tidemark.systemtests.operations;
 
-import static io.tidemark.systemtests.operations.Sql.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.testkit.Commands;
-import io.tidemark.testkit.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster is replaced by its own backup, under the same id, while one old node still runs. */
 @Timeout(180)
@@ -65,6 +57,6 @@ class CreationsTest extends SingleNodes {
 
   @Override
   String coordinators() {
- return "a=" + (port + 1);
-}
+    return "a=" + (port + 1);
+  }
 }

@@ -18,7 +18,10 @@ class NewPasswordTest {
   void aRollingRestartWithTheOldPasswordBringsInTheNewOne(@TempDir Path dir) throws Exception {
     try (SecuredCluster cluster = SecuredCluster.start(dir)) {
       String next = SecuredCluster.createCredentials(dir.resolve("next"));
-      Files.copy(dir.resolve("next/tidemark.scram"), cluster.keys().resolve("tidemark.scram"), REPLACE_EXISTING);
+      Files.copy(
+          dir.resolve("next/tidemark.scram"),
+          cluster.keys().resolve("tidemark.scram"),
+          REPLACE_EXISTING);
 
       cluster.nodes().restartInTurn();
 
@@ -27,7 +30,8 @@ class NewPasswordTest {
           assertThat(run(connection, "SELECT current_user")).isEqualTo("tidemark");
         }
       }
-      assertThatThrownBy(() -> cluster.connect(0, "tidemark", cluster.password())).hasMessageContaining("password authentication failed");
+      assertThatThrownBy(() -> cluster.connect(0, "tidemark", cluster.password()))
+          .hasMessageContaining("password authentication failed");
     }
   }
 }

@@ -32,8 +32,7 @@ abstract class SingleNodes {
     }
   }
 
-  Process start(String name, int offset, String folder, String... options)
-      throws IOException {
+  Process start(String name, int offset, String folder, String... options) throws IOException {
     ProcessBuilder node =
         Commands.tidemark(
             "node",
