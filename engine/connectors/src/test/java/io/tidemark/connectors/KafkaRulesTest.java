@@ -151,6 +151,24 @@ class KafkaRulesTest {
   }
 
   @Test
+  void aTransactionIsReadAlthoughItsMarkerLiesFarBehindAnOpenOne() {
+    TestTopic topic = create("long", 1, Map.of());
+    var first = topic.transactionalProducer("first");
+    var second = topic.transactionalProducer("second");
+    first.beginTransaction();
+    topic.write(first, 0, IntStream.range(0, 50_000).toArray());
+    second.beginTransaction();
+    topic.write(second, 0, IntStream.range(0, 50_000).toArray());
+    first.commitTransaction();
+
+    topic.seek(0, 0);
+    topic.readTo(0, 50_000);
+    second.abortTransaction();
+    topic.readTo(0, 100_002);
+    assertThat(topic.numbers()).isEqualTo(range(0, 50_000));
+  }
+
+  @Test
   void anOpenTransactionHoldsBackWhatFollowsItAndIsNoBacklog() {
     TestTopic topic = create("open", 1, Map.of());
     var producer = topic.transactionalProducer("only");

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow;
 
+import java.time.Instant;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +43,15 @@ class UpsertSourceTest {
     assertThat(send("a,2,1,50,0,f", "a,1,0,40,7,f").read("prices")).containsExactly("a,2");
     assertThat(send("a,NULL,0,45,8,t").read("prices")).containsExactly("a,2");
     assertThat(send("a,4,0,55,9,f").read("total")).containsExactly("1,4");
+  }
+
+  @Test
+  void aTimeFarAheadDoesNotKeepAKeyFromTheRecordsOfToday() {
+    long now = engine.at(Instant.parse("2027-01-04T22:00:00Z")).now().toEpochMilli();
+    send("a,1,0," + (now + Duration.ofDays(3650).toMillis()) + ",0,f");
+    assertThat(send("a,2,1,50,0,f").read("prices")).containsExactly("a,1");
+    assertThat(send("a,3,1," + now + ",1,f").read("prices")).containsExactly("a,3");
+    assertThat(send("a,4,0," + (now - 1) + ",1,f").read("total")).containsExactly("1,3");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -198,16 +199,23 @@ final class EpochPlanner {
         replays);
   }
 
-  /** Holes from before a source's first read have taken their keys' earlier records with them. */
-  private static @Nullable LogHoles knownHoles(
+  /** Returns an upsert source's holes, with those of the gaps that it is about to pass. */
+  static @Nullable LogHoles knownHoles(
       Relation.Source source, @Nullable SourceProgress committed) {
-    boolean wasWhole =
-        committed != null
-            && (committed.completeMillis() > committed.beganMillis()
-                || !source.gaps().compacted().isEmpty());
-    return committed != null && wasWhole && Upserts.feed(source)
-        ? requireNonNullElse(committed.holes(), LogHoles.NONE)
-        : null;
+    if (!Upserts.feed(source)) {
+      return null;
+    } else if (committed == null) {
+      return LogHoles.NONE;
+    }
+    long[] offsets = committed.offsets();
+    long[] starts = source.gaps().past(offsets);
+    return requireNonNullElse(committed.holes(), LogHoles.NONE)
+        .plus(
+            new LogHoles(
+                IntStream.range(0, offsets.length)
+                    .filter(p -> offsets[p] < starts[p] && offsets[p] > committed.origins()[p])
+                    .mapToObj(p -> LogHoles.Hole.ofRetention(p, starts[p]))
+                    .toList()));
   }
 
   /** Returns the marks of those partitions that go on from where they are. */

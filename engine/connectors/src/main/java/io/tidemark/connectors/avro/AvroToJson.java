@@ -49,6 +49,8 @@ public final class AvroToJson {
   private static final int MAX_GROWTH = 256;
 
   private static final int FREE_BYTES = 256 << 10;
+  private static final int MEASURED_BYTES = 2 << 10;
+  private static final int MEASURED_NAMES_BYTES = 8 << 10;
   private static final int MAX_DECIMAL_BYTES = 1024;
   private static final int MAX_BITS = 1 << 16;
   private static final int MAX_INT_BYTES = 5;
@@ -65,6 +67,7 @@ public final class AvroToJson {
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Map<Schema, Field[]> fields = new WeakHashMap<>();
   private final Map<Schema, LogicalType> logicalTypes = new WeakHashMap<>();
+  private final Map<Schema, Integer> namesBytes = new WeakHashMap<>();
   private Text text = new Text();
 
   /** The size that the texts must not reach while the current value is added. */
@@ -149,8 +152,49 @@ public final class AvroToJson {
     }
   }
 
+  /**
+   * Returns about how many bytes {@link #add} would write for a row. A small one is only measured
+   * if its schema lets a few bytes stand for much text.
+   */
+  public int weigh(Schema schema, byte[] bytes, int start, int end) {
+    int names = namesBytes.computeIfAbsent(schema, root -> addNames(root, 0, 0));
+    return end - start < MEASURED_BYTES && names < MEASURED_NAMES_BYTES
+        ? end - start + names
+        : measure(schema, bytes, start, end);
+  }
+
+  /** Adds the most text that a value has beyond its own bytes, up to where that is too much. */
+  private static int addNames(Schema schema, int before, int depth) {
+    if (before >= MEASURED_NAMES_BYTES || depth >= MAX_DEPTH) {
+      return MEASURED_NAMES_BYTES;
+    }
+    int bytes = before + 1;
+    switch (schema.getType()) {
+      case ARRAY, MAP -> bytes = MEASURED_NAMES_BYTES;
+      case ENUM -> bytes += schema.getEnumSymbols().stream().mapToInt(String::length).max().orElse(0);
+      case UNION -> {
+        for (Schema branch : schema.getTypes()) {
+          bytes = addNames(branch, bytes, depth + 1);
+        }
+      }
+      case RECORD -> {
+        for (Schema.Field field : schema.getFields()) {
+          bytes = addNames(field.schema(), bytes + field.name().length() + "\"\":null,".length(), depth + 1);
+        }
+      }
+      default -> {}
+    }
+    return bytes
+        + switch (LogicalType.of(schema)) {
+          case LogicalType.Bits(int length) -> Math.clamp(length, 0, MAX_BITS);
+          case LogicalType.Decimal(int scale) -> Math.clamp(Math.abs((long) scale), 0, MAX_DECIMAL_BYTES);
+          case LogicalType.ScaledBytes _, LogicalType.ScaledRecord _ -> MAX_DECIMAL_BYTES;
+          default -> 0;
+        };
+  }
+
   /** Returns how many bytes {@link #add} would write for a row, without keeping any. */
-  public int measure(Schema schema, byte[] bytes, int start, int end) {
+  int measure(Schema schema, byte[] bytes, int start, int end) {
     int before = text.size();
     text.countsOnly = true;
     try {

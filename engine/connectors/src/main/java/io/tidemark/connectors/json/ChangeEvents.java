@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Opens Debezium's change events, one at a time, with or without Kafka Connect's wrapper. */
 public final class ChangeEvents {
   private final ConnectJson connect;
+  private final DecimalTexts decimals;
   private final boolean spelled;
   private final boolean stopsAtTruncate;
   private boolean truncates;
@@ -17,7 +18,8 @@ public final class ChangeEvents {
   private boolean updates;
 
   /** Events are {@code spelled} if their values were already rewritten by an Avro schema. */
-  public ChangeEvents(List<Column> columns, boolean spelled, boolean stopsAtTruncate) {
+  public ChangeEvents(List<Column> columns, DecimalTexts decimals, boolean spelled, boolean stopsAtTruncate) {
+    this.decimals = decimals;
     this.stopsAtTruncate = stopsAtTruncate;
     connect = new ConnectJson(columns);
     this.spelled = spelled;
@@ -109,6 +111,6 @@ public final class ChangeEvents {
   }
 
   private JsonValue plain(JsonValue row) throws UnreadableEvent {
-    return typed ? row : connect.withoutSchema(row);
+    return typed ? row : connect.withoutSchema(row, decimals);
   }
 }

@@ -36,7 +36,7 @@ final class ColumnNames {
    */
   ColumnNames(List<Column> columns, List<Integer> primaryKey, int firstAdded) {
     this.firstAdded = firstAdded;
-    unknown = new Match(-1, false, columns.isEmpty() ? Wrappers.ROW : Wrappers.ANY);
+    unknown = new Match(-1, false, columns.isEmpty() ? Wrappers.ROW : Wrappers.ANY | Wrappers.FOREIGN);
     for (int i = 0; i < columns.size(); i++) {
       String name = columns.get(i).name();
       boolean ofRow = !primaryKey.contains(i) || primaryKey.size() == columns.size();
@@ -59,6 +59,11 @@ final class ColumnNames {
           Wrappers.DELETED_FIELD,
           new Match(flag.column, flag.exact, Wrappers.ANY | Wrappers.MAY_DELETE, flag.takesJson));
     }
+  }
+
+  /** Returns how many columns the source was created with. */
+  int firstAdded() {
+    return firstAdded;
   }
 
   /** Returns whether the source got a column by ADD COLUMN. */

@@ -35,11 +35,6 @@ final class ConnectJson {
   private static final int MAX_VARINT_BYTES = 10;
   private static final String SCALED_DECIMAL = "io.debezium.data.VariableScaleDecimal";
 
-  /** Base64 that is not empty. */
-  private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]+={0,2}");
-
-  private static final Pattern DIGITS = Pattern.compile("\\d+");
-
   /** How to rewrite a value. */
   private sealed interface Plan {}
 
@@ -57,7 +52,7 @@ final class ConnectJson {
   private record Pair(Plan key, Plan value) implements Plan {}
 
   /** An object whose fields come with no schema. */
-  private record Untyped() implements Plan {}
+  private record Untyped(DecimalTexts decimals) implements Plan {}
 
   private record Known(JsonValue schema, Plan plan) {}
 
@@ -91,8 +86,8 @@ final class ConnectJson {
   }
 
   /** Rewrites a row that Debezium wrote with no schema, as far as its columns leave no doubt. */
-  JsonValue withoutSchema(JsonValue row) throws UnreadableEvent {
-    return rewritten(row, new Untyped());
+  JsonValue withoutSchema(JsonValue row, DecimalTexts decimals) throws UnreadableEvent {
+    return rewritten(row, new Untyped(decimals));
   }
 
   private JsonValue rewritten(JsonValue value, Plan plan) throws UnreadableEvent {
@@ -222,7 +217,7 @@ final class ConnectJson {
               switch (plan) {
                 case Struct struct -> struct.fields.get(name);
                 case Entries map -> map.value;
-                case Untyped _ -> impliedPlan(name, field);
+                case Untyped untyped -> impliedPlan(name, field, untyped.decimals);
                 default -> null;
               };
           copied[0] = inner == null ? copied[0] : writePart(copied[0], field, inner);
@@ -248,17 +243,19 @@ final class ConnectJson {
     return part.end;
   }
 
-  private @Nullable Plan impliedPlan(String name, JsonValue field) throws UnreadableEvent {
+  private @Nullable Plan impliedPlan(String name, JsonValue field, DecimalTexts decimals) throws UnreadableEvent {
     int column = names.find(name).column();
-    return column < 0 ? null : impliedPlan(columns.get(column).type(), field);
+    return column < 0 ? null : impliedPlan(columns.get(column), field, decimals);
   }
 
-  private static @Nullable Plan impliedPlan(SqlType type, JsonValue value) throws UnreadableEvent {
+  private static @Nullable Plan impliedPlan(Column column, JsonValue value, DecimalTexts decimals) throws UnreadableEvent {
+    SqlType type = column.type();
     SqlType elementType = type.element();
     if (elementType != null) {
+      Column each = new Column(column.name(), elementType);
       Plan[] element = {AS_IT_IS};
       value.forEachElement(
-          (_, item) -> element[0] = requireNonNullElse(impliedPlan(elementType, item), element[0]));
+          (_, item) -> element[0] = requireNonNullElse(impliedPlan(each, item, decimals), element[0]));
       return element[0].equals(AS_IT_IS) ? null : new Each(element[0]);
     }
     Schema schema =
@@ -267,24 +264,14 @@ final class ConnectJson {
           case INTERVAL -> MICROS;
           case BYTEA -> BYTES;
           case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> {
-            if (value.startsWith('"') && mayBeUnscaled(value.text())) {
-              throw new UnreadableEvent(
-                  "a decimal in base64 has its scale only in the schema: set Kafka Connect's"
-                      + " schemas.enable to true, or Debezium's decimal.handling.mode to string");
+            if (value.startsWith('"')) {
+              decimals.check(column.name(), value.text());
             }
             yield value.startsWith('{') ? SCALED : null;
           }
           default -> null;
         };
     return schema == null ? null : new Stored(schema, type);
-  }
-
-  /** Digits are base64 too, but only of a few large negative numbers, so they are read as text. */
-  private static boolean mayBeUnscaled(String text) {
-    return text.length() % 4 == 0
-        && BASE64.matcher(text).matches()
-        && !text.equalsIgnoreCase("Infinity")
-        && !DIGITS.matcher(text).matches();
   }
 
   /** A value in another form, such as a decimal as a number, is left for its column to read. */

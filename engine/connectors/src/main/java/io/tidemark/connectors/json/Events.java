@@ -10,6 +10,10 @@ public final class Events {
   final int[] starts = new int[CAPACITY];
   final int[] ends = new int[CAPACITY];
   final boolean[] counted = new boolean[CAPACITY];
+
+  /** Whether a shape has passed over a field that is no column, and may hold an object. */
+  final boolean[] nested = new boolean[CAPACITY];
+
   int size;
 
   /** Hears of an event that cannot be read. */
@@ -25,6 +29,7 @@ public final class Events {
   /** Does the same for an event that views may have counted before, under fewer columns. */
   public int add(int from, int end, boolean wasCounted) {
     counted[size] = wasCounted;
+    nested[size] = false;
     starts[size] = from;
     ends[size] = end;
     return size++;

@@ -17,7 +17,16 @@ final class FieldSkipper extends FieldReader {
           lead.standsAt(bytes, at)
               ? Tokens.asciiStringEnd(bytes, at + lead.length)
               : Tokens.DECLINED;
-      cursors[event] = quote == Tokens.DECLINED ? readAny(events, event, at, 0) : quote + 1;
+      cursors[event] = quote == Tokens.DECLINED ? skipAny(events, event, at) : quote + 1;
     }
+  }
+
+  private int skipAny(Events events, int event, int at) {
+    int value = at + lead.length;
+    events.nested[event] |=
+        (lead.signs & Wrappers.FOREIGN) != 0
+            && value < events.ends[event]
+            && (events.bytes[value] == '{' || events.bytes[value] == '"');
+    return readAny(events, event, at, 0);
   }
 }

@@ -154,10 +154,40 @@ public final class JsonDecoder {
         !wasCounted && Wrappers.inDoubt(texts.signs)
             ? wrappers.problem(JsonValue.ofEvent(bytes, from, end), texts.signs)
             : null;
+    if (problem == null && !wasCounted) {
+      problem = heldRow(bytes, from, end);
+    }
     if (problem == null && !primaryKey.isEmpty()) {
       takeOutPlaceholders();
     }
     return problem != null ? problem : addScanned();
+  }
+
+  /** Returns why the event that was scanned last is only an envelope, or else null. */
+  private @Nullable String heldRow(byte[] bytes, int from, int end) {
+    if ((texts.signs & Wrappers.FOREIGN) == 0) {
+      return null;
+    }
+    int found = 0;
+    for (int column = 0; column < names.firstAdded(); column++) {
+      found += texts.isMissing(column) ? 0 : 1;
+    }
+    return wrappers.mayHoldRow(found, bytes, from, end)
+        ? wrappers.heldRow(JsonValue.ofEvent(bytes, from, end), found)
+        : null;
+  }
+
+  /** Returns the same verdict on an event that a shape has read, mostly without scanning it. */
+  private boolean holdsRow(Events events, int event, int row) {
+    int surelyFound = 0;
+    for (int column = 0; column < names.firstAdded(); column++) {
+      surelyFound += shortcuts[column] == Shortcut.SKIP || vectors[column].nulls[row] ? 0 : 1;
+    }
+    int from = events.starts[event];
+    int end = events.ends[event];
+    return wrappers.mayHoldRow(surelyFound, events.bytes, from, end)
+        && scan(events.bytes, from, end) == null
+        && heldRow(events.bytes, from, end) != null;
   }
 
   private void takeOutPlaceholders() {
@@ -226,6 +256,7 @@ public final class JsonDecoder {
     for (int event = 0; event < events.size; event++) {
       if (shape != null
           && shape.hasRead(events, event)
+          && !(events.nested[event] && holdsRow(events, event, firstRow + event))
           && (defaults.isEmpty() || hasDefaults(shape, firstRow + event))) {
         if (rows < firstRow + event) {
           moveRow(firstRow + event);

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.json;
 
+import java.time.LocalDate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -27,7 +28,7 @@ final class PlaceholderTexts {
 
   /** How each form begins, after any punctuation. */
   private static final List<byte[]> STARTS =
-      Stream.of("__deb", "x5f5f", "95", AS_UUID.substring(0, 8))
+      Stream.of("__deb", "x5f5f", "95", dayOf(BYTES[0]), AS_UUID.substring(0, 8))
           .map(start -> start.getBytes(UTF_8))
           .toList();
 
@@ -63,6 +64,15 @@ final class PlaceholderTexts {
       return value.get(0).asString("").equals(AS_UUID) || matches(value.get(0));
     }
     return value.size() == BYTES.length
-        && IntStream.range(0, BYTES.length).allMatch(i -> value.get(i).asDouble(0) == BYTES[i]);
+        && IntStream.range(0, BYTES.length).allMatch(i -> isByte(value.get(i), BYTES[i]));
+  }
+
+  /** An array of dates has the numbers of an array of integers, which were spelled as days. */
+  private static boolean isByte(JsonNode element, byte expected) {
+    return element.asDouble(0) == expected || element.asString("").equals(dayOf(expected));
+  }
+
+  private static String dayOf(byte count) {
+    return LocalDate.ofEpochDay(count).toString();
   }
 }

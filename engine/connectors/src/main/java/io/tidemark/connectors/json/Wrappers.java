@@ -1,5 +1,7 @@
 package io.tidemark.connectors.json;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.types.Column;
@@ -41,6 +43,9 @@ final class Wrappers {
    * The sign of {@link #DELETED_FIELD} in an upsert source that was not created with such a column.
    */
   static final int MAY_DELETE = 16;
+
+  /** The sign of a field that is no column. */
+  static final int FOREIGN = 32;
 
   /** Marks a delete among events that Debezium has flattened. */
   static final String DELETED_FIELD = "__deleted";
@@ -113,6 +118,72 @@ final class Wrappers {
     }
   }
 
+  /** Returns whether an event with so few columns may be the envelope of a row that it holds. */
+  boolean mayHoldRow(int columnsFound, byte[] bytes, int from, int end) {
+    if (2 * columnsFound > names.firstAdded()) {
+      return false;
+    }
+    int braces = 0;
+    for (int at = from; at < end && braces < 2; at++) {
+      braces += bytes[at] == '{' ? 1 : 0;
+    }
+    return braces == 2;
+  }
+
+  /** Returns why an event is no row, if an object in a foreign field has more columns than it. */
+  @Nullable String heldRow(JsonValue event, int columnsFound) {
+    try {
+      event.forEachField((name, value) -> {
+        if (names.find(name).column() < 0
+            && mostColumnsWithin(value.bytes, value.from, value.end) > Math.max(1, columnsFound)) {
+          throw new UnreadableEvent(
+              ("the event has more columns inside its field %s than at the top level, where they"
+                      + " are read: if it is a row all the same, add that field as a column")
+                  .formatted(quoted(name)));
+        }
+      });
+      return null;
+    } catch (UnreadableEvent e) {
+      return e.reason();
+    }
+  }
+
+  /** An array is passed over, since it holds a row's parts more often than a row. */
+  private int mostColumnsWithin(byte[] bytes, int from, int end) {
+    int most = 0;
+    Deque<BitSet> objects = new ArrayDeque<>();
+    try (JsonParser parser = open(bytes, from, end)) {
+      for (JsonToken token; (token = parser.nextToken()) != null; ) {
+        switch (token) {
+          case START_ARRAY -> parser.skipChildren();
+          case START_OBJECT -> objects.push(new BitSet());
+          case END_OBJECT -> most = Math.max(most, objects.pop().cardinality());
+          case PROPERTY_NAME -> {
+            int column = names.find(parser.currentName()).column();
+            if (column >= 0 && !names.isAdded(column)) {
+              objects.element().set(column);
+            }
+          }
+          case VALUE_STRING -> {
+            if (parser.getString().startsWith("{")) {
+              byte[] inner = parser.getString().getBytes(UTF_8);
+              most = Math.max(most, mostColumnsWithin(inner, 0, inner.length));
+            }
+          }
+          default -> {}
+        }
+      }
+      return most;
+    } catch (JacksonException _) {
+      return 0;
+    }
+  }
+
+  private static JsonParser open(byte[] bytes, int from, int end) {
+    Reader text = new InputStreamReader(new ByteArrayInputStream(bytes, from, end - from), UTF_8);
+    return GeneralParser.JSON.createParser(ObjectReadContext.empty(), text);
+  }
+
   private @Nullable String foreignFields(JsonValue event, BitSet found) throws UnreadableEvent {
     Set<String> shown = new LinkedHashSet<>();
     event.forEachField((name, _) -> {
@@ -142,8 +213,7 @@ final class Wrappers {
   private static @Nullable String nameWithin(
       byte[] bytes, int from, int end, Predicate<String> wanted) {
     String name = null;
-    Reader text = new InputStreamReader(new ByteArrayInputStream(bytes, from, end - from), UTF_8);
-    try (JsonParser parser = GeneralParser.JSON.createParser(ObjectReadContext.empty(), text)) {
+    try (JsonParser parser = open(bytes, from, end)) {
       for (JsonToken token; (token = parser.nextToken()) != null; ) {
         if (name == null && token == JsonToken.PROPERTY_NAME && wanted.test(parser.currentName())) {
           name = parser.currentName();

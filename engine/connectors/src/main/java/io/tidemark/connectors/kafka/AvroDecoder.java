@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class AvroDecoder implements RecordDecoder {
   private static final int SETTLE_AT_BYTES = 256 << 10;
 
-  /** A smaller record cannot come to much JSON, so it is not worth measuring. */
-  private static final int MEASURED_BYTES = 2 << 10;
-
   private final Schemas schemas;
   private final boolean keysHaveLengths;
   private final boolean avroKeys;
@@ -73,9 +70,9 @@ final class AvroDecoder implements RecordDecoder {
 
   private int measure(byte[] bytes, int start, int length) {
     try {
-      return length < MEASURED_BYTES
+      return length < Schemas.HEADER_BYTES
           ? 0
-          : text.measure(
+          : text.weigh(
               schemas.of(bytes, start, length),
               bytes,
               start + Schemas.HEADER_BYTES,

@@ -29,13 +29,18 @@ final class FetchAnswers {
     RETRY
   }
 
-  /** Where a partition stood when it was asked for. */
+  /**
+   * Where a partition stood when it was asked for.
+   *
+   * @param searchOffset where the fetch looks for transactions' markers, or -1 if it is for events
+   */
   record Asked(
       PartitionBuffer partition,
       long offset,
       int leaderEpoch,
       long deletesKnownMillis,
-      boolean looksBack) {}
+      boolean looksBack,
+      long searchOffset) {}
 
   final HoleFinder holes = new HoleFinder();
 
@@ -71,6 +76,9 @@ final class FetchAnswers {
       return Next.GO_ON;
     }
     Errors error = Errors.forCode(data.errorCode());
+    if (asked.searchOffset() >= 0 && (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE)) {
+      return search(asked, data, error == Errors.NONE);
+    }
     if (asked.looksBack() && (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE)) {
       return lookBack(asked, data);
     }
@@ -122,6 +130,26 @@ final class FetchAnswers {
       asked.partition().hideLastEpoch();
     }
     return Next.GO_ON;
+  }
+
+  /** Whatever is wrong with the log shows in the next fetch for events. */
+  private Next search(Asked asked, PartitionData data, boolean isInLog) {
+    synchronized (partitions) {
+      PartitionBuffer partition = asked.partition();
+      partition.trouble = null;
+      try {
+        if (!isInLog || FetchResponse.isDivergingEpoch(data)) {
+          partition.abandonSearch();
+          return Next.RETRY;
+        }
+        partition.searched(FetchResponse.recordsOrFail(data).batches(), data.highWatermark());
+      } catch (KafkaException _) {
+        partition.abandonSearch();
+        return Next.RETRY;
+      }
+      partitions.offer(partition);
+      return Next.GO_ON;
+    }
   }
 
   private Next lookBack(Asked asked, PartitionData data) throws UnreadableLog {
@@ -203,7 +231,9 @@ final class FetchAnswers {
   /** Returns whether the partition has neither been sought nor parked since. */
   private boolean isCurrent(Asked asked) {
     synchronized (partitions) {
-      return partitions.has(asked.partition()) && asked.partition().fetchOffset() == asked.offset();
+      return partitions.has(asked.partition())
+          && asked.partition().fetchOffset() == asked.offset()
+          && asked.partition().searchOffset() == asked.searchOffset();
     }
   }
 }

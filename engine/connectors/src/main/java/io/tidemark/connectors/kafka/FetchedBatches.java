@@ -122,7 +122,7 @@ record FetchedBatches(
     return count;
   }
 
-  static boolean isAbortMarker(DefaultRecordBatch batch) {
+  static boolean isAbortMarker(RecordBatch batch) {
     var records = batch.iterator();
     return records.hasNext()
         && ControlRecordType.parse(records.next().key()) == ControlRecordType.ABORT;

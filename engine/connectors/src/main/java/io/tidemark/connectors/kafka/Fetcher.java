@@ -82,6 +82,9 @@ final class Fetcher {
     long lastRecordNanos;
     boolean inFlight;
 
+    /** Whether the last fetch looked for markers. Those for events take turns with such. */
+    boolean searched;
+
     Line(long nowNanos) {
       pausedUntilNanos = nowNanos;
       sentNanos = nowNanos - PACE_NANOS;
@@ -253,7 +256,13 @@ final class Fetcher {
       } else if (tombstones.wantsSetting() && link.brokers().ready(leader)) {
         tombstones.ask(leader);
       } else if (link.brokers().ready(leader)) {
-        send(layout, leader, line, led, byLeader.size());
+        if (line.searched) {
+          send(layout, leader, line, led, byLeader.size());
+        }
+        line.searched = !line.inFlight && search(layout, leader, line, led);
+        if (!line.inFlight) {
+          send(layout, leader, line, led, byLeader.size());
+        }
       } else {
         wakeAt(clock.nanos() + TopicLink.RETRY_NANOS);
       }
@@ -321,7 +330,8 @@ final class Fetcher {
                   partition.fetchOffset(),
                   lastEpoch.orElse(SourceReader.NO_MARK),
                   partition.deletesKnownMillis(),
-                  partition.looksBack()));
+                  partition.looksBack(),
+ -1));
           wanted.put(
               new TopicPartition(link.topic(), partition.index),
               new FetchRequest.PartitionData(
@@ -331,6 +341,8 @@ final class Fetcher {
                   bytes,
                   Optional.ofNullable(layout.leaderEpochs().get(partition.index)),
                   lastEpoch));
+        } else if (partition.searchOffset() >= 0) {
+          caughtUp = false;
         } else {
           partitions.leaveOut(partition);
         }
@@ -343,6 +355,42 @@ final class Fetcher {
     long quietNanos = asked.size() == led.size() ? clock.nanos() - line.lastRecordNanos : 0;
     int waitMillis =
         caughtUp ? Math.clamp(quietNanos / 1_000_000, LEAST_WAIT_MILLIS, MOST_WAIT_MILLIS) : 0;
+    Fetch fetch = new Fetch(layout, leader, clock.nanos(), clock.wallMillis(), caughtUp, asked);
+    request(line, fetch, wanted, IsolationLevel.READ_COMMITTED, waitMillis, fetchBytes);
+  }
+
+  /**
+   * Asks for what follows the fetches that wait for markers, and returns whether there are any. It
+   * keeps nothing, so it needs no room. A marker may lie behind another, open transaction.
+   */
+  private boolean search(Layout layout, Node leader, Line line, List<PartitionBuffer> led) {
+    Map<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();
+    Map<Integer, Asked> asked = new HashMap<>();
+    int fetchBytes = Math.clamp(budget.quota() / 2, LEAST_FETCH_BYTES, line.mostBytes);
+    synchronized (partitions) {
+      List<PartitionBuffer> searching = led.stream().filter(each -> each.searchOffset() >= 0).toList();
+      for (PartitionBuffer partition : searching) {
+        asked.put(
+            partition.index,
+            new Asked(partition, partition.fetchOffset(), SourceReader.NO_MARK, 0, false, partition.searchOffset()));
+        wanted.put(
+            new TopicPartition(link.topic(), partition.index),
+            new FetchRequest.PartitionData(
+                layout.id(),
+                partition.searchOffset(),
+                FetchRequest.INVALID_LOG_START_OFFSET,
+                Math.max(fetchBytes / searching.size(), Math.min(fetchBytes, 2 * partition.batchBytes)),
+                Optional.ofNullable(layout.leaderEpochs().get(partition.index))));
+      }
+    }
+    if (!asked.isEmpty()) {
+      Fetch fetch = new Fetch(layout, leader, clock.nanos(), clock.wallMillis(), false, asked);
+      request(line, fetch, wanted, IsolationLevel.READ_UNCOMMITTED, 0, fetchBytes);
+    }
+    return !asked.isEmpty();
+  }
+
+  private void request(Line line, Fetch fetch, Map<TopicPartition, FetchRequest.PartitionData> wanted, IsolationLevel isolation, int waitMillis, int fetchBytes) {
     FetchRequest.Builder request =
         new FetchRequest.Builder(
                 FIRST_VERSION_WITH_TOPIC_IDS,
@@ -352,13 +400,12 @@ final class Fetcher {
                 waitMillis,
                 /* minBytes= */ 1,
                 wanted)
-            .isolationLevel(IsolationLevel.READ_COMMITTED)
+            .isolationLevel(isolation)
             .setMaxBytes(fetchBytes);
-    Fetch fetch = new Fetch(layout, leader, clock.nanos(), clock.wallMillis(), caughtUp, asked);
     line.inFlight = true;
     line.sentNanos = fetch.nanos();
     line.waitEndNanos = fetch.nanos() + Duration.ofMillis(waitMillis).toNanos();
-    link.brokers().send(leader, request, waitMillis, response -> onAnswer(line, fetch, response));
+    link.brokers().send(fetch.leader(), request, waitMillis, response -> onAnswer(line, fetch, response));
   }
 
   /**

@@ -26,6 +26,9 @@ final class PartitionBuffer {
   /** A batch, and the bytes that are free once it is read: batches of one fetch share an array. */
   private record Held(DefaultRecordBatch batch, long freedBytes) {}
 
+  /** A fetch that waits for the markers of its transactions. */
+  private record Unsettled(FetchedBatches fetched, long askedMillis, boolean first) {}
+
   final String identity;
   final int index;
   long limit = SourceReader.UNLIMITED;
@@ -58,7 +61,8 @@ final class PartitionBuffer {
   private final Object lock;
   private final FetchBudget budget;
   private final Deque<Held> batches = new ArrayDeque<>();
-  private final TakenTransactions transactions = new TakenTransactions();
+  private final TransactionEnds transactions = new TransactionEnds();
+  private @Nullable Unsettled unsettled;
   private long heldBytes;
   private @Nullable OpenBatch resting;
 
@@ -176,17 +180,52 @@ final class PartitionBuffer {
   }
 
   boolean wantsMore(long chunkBytes, long horizonMillis) {
-    return parked ? !isHeldBack(horizonMillis) : heldBytes <= chunkBytes || undecided;
+    return unsettled == null && (parked ? !isHeldBack(horizonMillis) : heldBytes <= chunkBytes || undecided);
+  }
+
+  /** Returns where to look for the markers that the last fetch waits for, or else -1. */
+  long searchOffset() {
+    return unsettled == null ? -1 : transactions.searchOffset();
+  }
+
+  /** Takes what a fetch from there has brought. */
+  void searched(Iterable<? extends RecordBatch> later, long logEnd) {
+    transactions.search(later, logEnd);
+    settle();
+  }
+
+  /** Gives up the fetch that waits for markers, so that it is made again. */
+  void abandonSearch() {
+    if (unsettled != null) {
+      free(unsettled.fetched.heapBytes());
+      unsettled = null;
+    }
   }
 
   /** Takes batches whose bytes the budget has granted, and which may be the first ever read. */
   void append(FetchedBatches fetched, long lastStableOffset, long askedMillis, boolean first)
       throws UnreadableLog {
-    transactions.follow(fetched);
+    if (!fetched.all().isEmpty() && fetched.all().getFirst().partitionLeaderEpoch() < leastNextEpoch) {
+      throw truncation();
+    }
+    heldBytes += fetched.heapBytes();
+    // It falls if an unread tail is lost. Kept higher, it would stand for an endless backlog.
+    stableEnd = lastStableOffset < 0 ? stableEnd : lastStableOffset;
+    transactions.begin(fetched);
+    unsettled = new Unsettled(fetched, askedMillis, first);
+    settle();
+  }
+
+  /** Lets the last fetch be read, once it is known how all its transactions end. */
+  private void settle() {
+    Unsettled waited = unsettled;
+    if (waited == null || transactions.isSearching()) {
+      return;
+    }
+    unsettled = null;
+    FetchedBatches fetched = transactions.finish(waited.fetched);
+    free(waited.fetched.heapBytes() - fetched.heapBytes());
     if (!fetched.all().isEmpty()) {
-      if (fetched.all().getFirst().partitionLeaderEpoch() < leastNextEpoch) {
-        throw truncation();
-      }
       RecordBatch last = fetched.all().getLast();
       fetchOffset = Math.max(fetchOffset, last.nextOffset());
       fetchedMark = last.partitionLeaderEpoch();
@@ -199,11 +238,7 @@ final class PartitionBuffer {
     for (DefaultRecordBatch batch : fetched.committed()) {
       batches.add(new Held(batch, --left == 0 ? fetched.heapBytes() : 0));
     }
-    heldBytes += fetched.heapBytes();
-    // It falls if an unread tail is lost. Kept higher, it would stand for a backlog that never
-    // ends.
-    stableEnd = lastStableOffset < 0 ? stableEnd : lastStableOffset;
-    deletesKnownMillis = first || isCaughtUp() ? askedMillis : deletesKnownMillis;
+    deletesKnownMillis = waited.first || isCaughtUp() ? waited.askedMillis : deletesKnownMillis;
   }
 
   /** Returns the next slice to cut, or null if there was only a gap to pass. */
@@ -251,7 +286,7 @@ final class PartitionBuffer {
     free(heldBytes);
     batches.clear();
     deletesKnownMillis = fetchOffset == position ? deletesKnownMillis : 0;
-    transactions.rewind(position);
+    unsettled = null;
     fetchOffset = position;
     fetchedMark = deliveredMark;
     leastNextEpoch = SourceReader.NO_MARK;

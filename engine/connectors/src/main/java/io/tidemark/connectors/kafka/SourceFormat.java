@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.json.DecimalTexts;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.avro.RegistryMonitor;
@@ -92,7 +93,9 @@ final class SourceFormat {
             .skip(columns.size() - source.addedValues().size())
             .map(Column::name)
             .collect(Collectors.toSet());
-    parser = new ValueParser(timestampUnit(options), defaults, debezium, added);
+    boolean decimalsAreText =
+        debezium && options.choice("decimal_handling_mode", "unknown", "string").equals("string");
+    parser = new ValueParser(timestampUnit(options), defaults, debezium, added, new DecimalTexts(decimalsAreText));
     keyColumnType =
         parts.keySet().stream()
             .filter(column -> parts.get(column) == RecordColumns.Part.KEY)
@@ -178,7 +181,7 @@ final class SourceFormat {
       style = firstKeyVersion ? KeyDecoder.Style.SPELLED_OR_BINARY : KeyDecoder.Style.ANY;
     }
     ChangeEvents changes =
-        debezium ? new ChangeEvents(read, registry != null, stopsAtTruncate) : null;
+        debezium ? new ChangeEvents(read, parser.decimals(), registry != null, stopsAtTruncate) : null;
     return new UpsertDecoder(read, primaryKey, style, parser, changes);
   }
 

@@ -29,7 +29,9 @@ final class Tombstones {
   private boolean known;
   private boolean wanted;
 
-  /** Whether the setting has been asked for since a fetch last passed by it. */
+  /** Whether a fetch waits for the setting, and whether that has been asked for since. */
+  private boolean awaited;
+
   private boolean rechecked;
 
   private boolean hidden;
@@ -72,15 +74,18 @@ final class Tombstones {
     }
     wanted = clock.nanos() - outdatedNanos >= 0;
     if (!known) {
+      awaited = true;
       return false;
     }
     boolean trails = clock.wallMillis() - sinceMillis >= retentionMillis;
     if (!trails && sinceMillis > deletes.goneBeforeMillis()) {
+      awaited = false;
       rechecked = false;
       return true;
     }
     if (wanted && !rechecked) {
       // A setting that is outdated may let a fetch pass, but may not stop the source.
+      awaited = true;
       return false;
     }
 
@@ -100,11 +105,13 @@ final class Tombstones {
   /** Asks a broker that is ready. */
   void ask(Node broker) {
     asking = true;
+    boolean forWaitingFetch = awaited;
+    long askedNanos = clock.nanos();
     link.brokers()
-        .send(broker, link.settingQuestion(TopicConfig.DELETE_RETENTION_MS_CONFIG), this::onAnswer);
+        .send(broker, link.settingQuestion(TopicConfig.DELETE_RETENTION_MS_CONFIG), response -> onAnswer(response, forWaitingFetch, askedNanos));
   }
 
-  private void onAnswer(ClientResponse response) {
+  private void onAnswer(ClientResponse response, boolean forWaitingFetch, long askedNanos) {
     asking = false;
     if (response.responseBody() instanceof DescribeConfigsResponse answer) {
       for (var result : answer.data().results()) {
@@ -112,9 +119,9 @@ final class Tombstones {
           hidden = result.configs().isEmpty();
           retentionMillis = hidden ? 0 : Long.parseLong(result.configs().getFirst().value());
           known = true;
-          rechecked = true;
+          rechecked = forWaitingFetch;
           wanted = false;
-          outdatedNanos = clock.nanos() + SETTING_LASTS_NANOS;
+          outdatedNanos = askedNanos + SETTING_LASTS_NANOS;
         }
       }
     }

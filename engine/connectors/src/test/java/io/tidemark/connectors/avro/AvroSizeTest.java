@@ -1,5 +1,6 @@
 package io.tidemark.connectors.avro;
 
+import org.apache.avro.SchemaBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +19,24 @@ class AvroSizeTest {
     assertThat(text.bytes().length).isLessThan(100);
     text.add(NULLS, manyNulls, 0, manyNulls.length, null);
     assertThat(text.size()).isEqualTo(measured).isGreaterThan(40_000);
+  }
+
+  @Test
+  void aTinyValueWeighsWhatItComesTo() throws UnreadableAvro {
+    Schema nested = Schema.create(Schema.Type.NULL);
+    for (int level = 0; level < 12; level++) {
+      nested =
+          SchemaBuilder.record("level" + level).fields().name("a").type(nested).noDefault().name("b").type(nested).noDefault().endRecord();
+    }
+    assertWeighed(NULLS, new byte[] {-128, -128, 1, 0});
+    assertWeighed(nested, new byte[0]);
+  }
+
+  private static void assertWeighed(Schema schema, byte[] value) throws UnreadableAvro {
+    AvroToJson text = new AvroToJson(List.of());
+    int weight = text.weigh(schema, value, 0, value.length);
+    text.add(schema, value, 0, value.length, null);
+    assertThat(weight).isEqualTo(text.size()).isGreaterThan(40_000);
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.tidemark.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.connectors.SourceReader;
 import java.nio.ByteBuffer;
@@ -32,11 +31,18 @@ class PartitionBufferTest {
   }
 
   @Test
-  void aTransactionThatTurnsOutAbortedAfterItsEventsWereTakenStopsTheReader() throws UnreadableLog {
-    fetch(event(0), 2);
+  void anUnlistedTransactionIsLeftOutHoweverFarAwayItsMarkerIs() throws UnreadableLog {
+    fetch(event(0), 4);
+    partition.searched(event(1).batches(), 4);
+    assertThat(partition.isReady(SourceReader.UNLIMITED)).isFalse();
+    assertThat(partition.searchOffset()).isEqualTo(2);
+    partition.searched(marker(2, ControlRecordType.ABORT).batches(), 4);
 
-    assertThatThrownBy(() -> fetch(marker(1, ControlRecordType.ABORT), 2))
-        .hasMessageContaining("offset 0 as committed");
+    fetch(event(1), 4);
+    fetch(marker(2, ControlRecordType.ABORT), 4);
+
+    assertThat(partition.nextOrder(SourceReader.UNLIMITED)).isNull();
+    assertThat(partition.position()).isEqualTo(3);
   }
 
   @Test
@@ -59,11 +65,13 @@ class PartitionBufferTest {
   @Test
   void aProducerMayAbortItsNextTransaction() throws UnreadableLog {
     fetch(event(0), 4);
+    partition.searched(marker(1, ControlRecordType.COMMIT).batches(), 4);
     fetch(marker(1, ControlRecordType.COMMIT), 4, abortedFrom(2));
     fetch(event(2), 4, abortedFrom(2));
     fetch(marker(3, ControlRecordType.ABORT), 4, abortedFrom(2));
 
     assertThat(partition.isCaughtUp()).isTrue();
+    assertThat(partition.nextOrder(SourceReader.UNLIMITED)).isNotNull();
   }
 
   private void fetch(MemoryRecords records, long stableEnd, AbortedTransaction... aborted)

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import java.time.Duration;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.RowFormat;
@@ -35,6 +36,9 @@ import java.util.function.Consumer;
 final class UpsertRunner implements NodeRunner {
   /** Stands for a key's stored record where a row of the batch is expected. */
   private static final int STORED = -1;
+
+  /** How far a record's time may lie from the epoch's, and still be of the present. */
+  private static final long PRESENT_MILLIS = Duration.ofHours(1).toMillis();
 
   private final OperatorNode.Upserting node;
   private final PartialUpdates partialUpdates;
@@ -82,6 +86,7 @@ final class UpsertRunner implements NodeRunner {
       known.addFrom(before.isNull(key) ? tombstones : before, key);
     }
     Vector[] stored = format.decodeToEnds(keys, known, null, keys.size);
+    forgetFalseTimes(batch, stored, turn.timeMicros() / 1000);
     Map<Integer, List<Integer>> partial = keysWithPartialUpdates(batch);
     Map<Integer, PartialUpdates.Outcome> outcomes = new HashMap<>();
     partial.forEach((key, rows) ->
@@ -133,6 +138,17 @@ final class UpsertRunner implements NodeRunner {
     }
     storeTombstones(turn.state(), keys, beside);
     new ValueChanges(keys, before, after).apply(turn.state(), node.table(), reader, activeRoutes);
+  }
+
+  /** A record of the present follows one that was read earlier, however far ahead that is dated. */
+  private void forgetFalseTimes(Batch batch, Vector[] stored, long nowMillis) {
+    long[] storedMillis = ((LongVector) stored[width + Upserts.TIME_MILLIS]).values;
+    for (int row = 0; row < batch.size(); row++) {
+      if (storedMillis[numbers[row]] > nowMillis + PRESENT_MILLIS
+          && Math.abs(field(batch.columns(), Upserts.TIME_MILLIS, row) - nowMillis) <= PRESENT_MILLIS) {
+        storedMillis[numbers[row]] = Long.MIN_VALUE;
+      }
+    }
   }
 
   /** Returns the batch's rows of those keys for which the last record may not tell everything. */

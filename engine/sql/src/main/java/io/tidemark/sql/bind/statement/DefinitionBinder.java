@@ -44,7 +44,7 @@ final class DefinitionBinder {
   /** Those that say how to reach a source's events, and not which they are or what they mean. */
   private static final Pattern CONNECTION_OPTION =
       Pattern.compile(
-          "brokers|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema|on_truncate");
+          "brokers|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema|on_truncate|decimal_handling_mode");
 
   private static final List<String> SYSTEM_SCHEMAS =
       List.of("tidemark", "pg_catalog", "information_schema");

@@ -1,0 +1,43 @@
+package io.tidemark.connectors.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An envelope is told from a row whatever shape the decoder has learned, and whatever is wanted. */
+class EnvelopeTest {
+  private static final String ROW = "{\"id\":1,\"item\":\"tea\",\"n\":2,\"body\":{\"n\":1}}";
+  private static final String ENVELOPE = "{\"id\":9,\"body\":{\"item\":\"tea\",\"n\":3}}";
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void anEnvelopeThatFitsTheShapeOfTheRowsIsRejected(int wantedColumns) {
+    BitSet wanted = new BitSet();
+    wanted.set(0, wantedColumns);
+    JsonDecoder decoder =
+        new JsonDecoder(
+            List.of(
+                new Column("id", SqlType.BIGINT),
+                new Column("item", SqlType.TEXT),
+                new Column("n", SqlType.INTEGER)),
+            wanted);
+    byte[] bytes = (ROW + ENVELOPE + " ".repeat(64)).getBytes(UTF_8);
+    List<Integer> rejected = new ArrayList<>();
+    for (int round = 0; round < 4; round++) {
+      Events events = new Events().in(bytes);
+      for (int event = 0; event < 100; event++) {
+        var _ = events.add(0, ROW.length());
+      }
+      var _ = events.add(ROW.length(), ROW.length() + ENVELOPE.length());
+      decoder.addAll(events, (event, _) -> rejected.add(event));
+    }
+    assertThat(rejected).containsExactly(100, 100, 100, 100);
+  }
+}
