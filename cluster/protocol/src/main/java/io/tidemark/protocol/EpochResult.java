@@ -34,14 +34,14 @@ public record EpochResult(
    * Where one reader stood at the barrier.
    *
    * @param view the new view that it reads for, or null for the live reader
-   * @param offsets the next offset of each of its partitions
+   * @param offsets the next offset of each of its partitions, or none of a source that is not read
    * @param marks those of the offsets
    * @param failure why it has stopped for good
    * @param obstacle why one of its partitions waits for now
    * @param cutOff whether that is because this worker cannot fetch it, which another may
    * @param rejected what the live reader has rejected in the epoch
    * @param owed how the epoch has changed the audit of a replay
-   * @param holes those that the live reader knows of
+   * @param holes those that the reader knows of
    */
   public record Reading(
       RelationId source,

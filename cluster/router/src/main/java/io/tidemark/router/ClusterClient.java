@@ -211,7 +211,7 @@ public final class ClusterClient implements Cluster {
 
   @Override
   public CompletableFuture<Void> waitForOffset(String source, int partition, long offset) {
-    return new OffsetWait(visibility, clock(), source, partition, offset).start();
+    return new OffsetWait(visibility, wakeUp, loop, clock(), source, partition, offset).start();
   }
 
   @Override

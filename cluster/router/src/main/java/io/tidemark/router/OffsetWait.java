@@ -1,5 +1,6 @@
 package io.tidemark.router;
 
+import io.tidemark.runtime.Loop;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Relation;
@@ -15,25 +16,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Waits until all later queries see an event. A source's offsets may be past the event's because
- * they belong to an earlier topic of that name, so without a sign that the source still follows its
+ * they belong to an earlier topic of that name, so without a sign from after the call that the source still follows its
  * topic, the leader gets time to notice that and stop it. It belongs to the client's loop.
  */
 final class OffsetWait {
-  private static final Duration LEVEL = Duration.ofSeconds(1);
+  private static final Duration BETWEEN_WAKE_UPS = Duration.ofMillis(50);
 
   /** With its brokers down a source shows neither, and what it has read counts. */
   private static final Duration TIME_TO_NOTICE = Duration.ofSeconds(3);
 
   private final Visibility visibility;
+  private final WakeUp wakeUp;
+  private final Loop loop;
   private final Clock clock;
   private final long startedNanos;
   private final String source;
   private final int partition;
   private final long offset;
   private @Nullable EpochSnapshot first;
+  private boolean awaitsSign;
 
-  OffsetWait(Visibility visibility, Clock clock, String source, int partition, long offset) {
+  OffsetWait(Visibility visibility, WakeUp wakeUp, Loop loop, Clock clock, String source, int partition, long offset) {
     this.visibility = visibility;
+    this.wakeUp = wakeUp;
+    this.loop = loop;
     this.clock = clock;
     this.startedNanos = clock.nanos();
     this.source = source;
@@ -43,7 +49,17 @@ final class OffsetWait {
 
   /** Cancel the result to stop waiting. */
   CompletableFuture<Void> start() {
-    return visibility.await(this::isOver, null);
+    CompletableFuture<Void> result = visibility.await(this::isOver, null);
+    loop.execute(() -> keepAwake(result));
+    return result;
+  }
+
+  /** The sign comes with an epoch, which a resting cluster has to be asked for. */
+  private void keepAwake(CompletableFuture<Void> result) {
+    if (awaitsSign && !result.isDone()) {
+      wakeUp.askIfDue();
+      loop.schedule(BETWEEN_WAKE_UPS, () -> keepAwake(result));
+    }
   }
 
   private boolean isOver(EpochSnapshot epoch) {
@@ -62,12 +78,12 @@ final class OffsetWait {
     SourceProgress before = first.sources().get(read.id());
     SourceProgress now = requireNonNull(epoch.sources().get(read.id()));
     // By the leader's clock alone, since this node's may be wrong.
-    long behindMillis = epoch.committed().wallMillis() - now.completeMillis();
+    long calledMillis =
+        first.committed().wallMillis() + Math.max(0, startedNanos - first.heardNanos()) / 1_000_000;
+    awaitsSign = true;
     return before == null
         || !Arrays.equals(before.offsets(), now.offsets())
-        || now.completeMillis() > before.completeMillis()
-        || read.paused()
-        || behindMillis <= LEVEL.toMillis()
+        || now.completeMillis() > calledMillis
         || clock.nanos() - startedNanos > TIME_TO_NOTICE.toNanos();
   }
 }

@@ -1,5 +1,9 @@
 package io.tidemark.dataflow;
 
+import static java.util.Collections.nCopies;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import io.tidemark.plan.Relation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -38,6 +42,27 @@ class StoredRejectionsTest {
       })
   void anyOtherMayBe(String reason) {
     assertThat(listed(reason)).isOne();
+  }
+
+  @Test
+  void aFloodOfOneSourcesEventsLeavesThoseOfAnother() {
+    Engine engine =
+        new Engine(1024, 1)
+            .create("CREATE SOURCE quiet (n int) WITH (connector = 'test')")
+            .create("CREATE SOURCE noisy (n int) WITH (connector = 'test')")
+            .create("CREATE MATERIALIZED VIEW counts AS SELECT source, count(*) FROM tidemark.rejected_events GROUP BY 1");
+    Relation rejections = engine.relation("tidemark.rejections");
+    engine.change(
+        rejections,
+        IntStream.range(0, 5000).mapToObj(n -> List.of("quiet", "0", "" + n, "bad", "")).toList(),
+        1);
+    // Equal rows all go to one shard.
+    for (int epoch = 0; epoch < 4; epoch++) {
+      engine.commit().change(rejections, nCopies(2000, List.of("noisy", "0", "0", "bad", "")), 1);
+    }
+    int kept = engine.commit().read("tidemark.rejected_events").size();
+    assertThat(kept).isLessThan(5000 + 3000);
+    assertThat(engine.read("counts")).containsExactly("noisy," + (kept - 5000), "quiet,5000");
   }
 
   private static long listed(String reason) {

@@ -1,5 +1,10 @@
 package io.tidemark.dataflow;
 
+import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -90,6 +95,27 @@ class UnknownValuesTest {
     send("1,4,NULL,1,30,0,f,\\x04,f,0");
     assertThat(engine.read("total")).containsExactly("4");
     assertThat(send("1,5,old,0,10,0,f").read("copy")).containsExactly("1,4,old");
+  }
+
+  @Test
+  void eachValueComesFromTheLastRecordThatHasItHoweverThePartitionsInterleave() {
+    Random random = new Random(1);
+    for (int key = 0; key < 40; key++) {
+      List<Deque<String>> partitions = Stream.<Deque<String>>generate(ArrayDeque::new).limit(3).toList();
+      int[] values = new int[2];
+      for (int time = 0; time < 6; time++) {
+        int leftOut = time == 0 ? 0 : 2 * random.nextInt(1, 4);
+        values[0] = (leftOut & 2) == 0 ? time : values[0];
+        values[1] = (leftOut & 4) == 0 ? time : values[1];
+        partitions
+            .get(time / 2)
+            .add("%d,%d,%d,%d,%d,%d,f,\\x0%d,f,-9223372036854775808".formatted(key, time, time, time / 2, time, time, leftOut));
+      }
+      while (!partitions.stream().allMatch(Deque::isEmpty)) {
+        Optional.ofNullable(partitions.get(random.nextInt(3)).poll()).ifPresent(this::send);
+      }
+      assertThat(engine.lookUp("copy", "" + key)).containsExactly(key + "," + values[0] + "," + values[1]);
+    }
   }
 
   @Test

@@ -11,9 +11,16 @@ import java.util.stream.Stream;
  * Where compaction or retention has removed records that an upsert source had not read. A record
  * that may be the next one of such a record's key must not take values from a row that is older
  * than the hole.
+ *
+ * @param compacted whether any reader of the source, of upserts or not, has ever met compaction
  */
-public record LogHoles(List<Hole> holes) {
+public record LogHoles(List<Hole> holes, boolean compacted) {
   public static final LogHoles NONE = new LogHoles(List.of());
+  public static final LogHoles COMPACTED = new LogHoles(List.of(), true);
+
+  public LogHoles(List<Hole> holes) {
+    this(holes, false);
+  }
 
   /**
    * The offsets from the first removed record up to where the log then ended. After retention there
@@ -47,17 +54,26 @@ public record LogHoles(List<Hole> holes) {
 
   /** Returns the holes of both. */
   public LogHoles plus(LogHoles more) {
-    return more.holes.isEmpty()
-        ? this
-        : needed(Stream.concat(holes.stream(), more.holes.stream()), new long[0]);
+    return new LogHoles(
+        more.holes.isEmpty()
+            ? holes
+            : needed(Stream.concat(holes.stream(), more.holes.stream()), new long[0]),
+        compacted || more.compacted);
   }
 
   /** Returns those that still matter to a source at these offsets. */
   public LogHoles after(long[] offsets) {
-    return needed(holes.stream(), offsets);
+    return new LogHoles(needed(holes.stream(), offsets), compacted);
   }
 
-  private static LogHoles needed(Stream<Hole> holes, long[] offsets) {
+  /** Returns those of one partition. */
+  public LogHoles in(int partition) {
+    return holes.isEmpty()
+        ? this
+        : new LogHoles(holes.stream().filter(hole -> hole.partition == partition).toList());
+  }
+
+  private static List<Hole> needed(Stream<Hole> holes, long[] offsets) {
     SortedMap<Integer, List<Hole>> byPartition = new TreeMap<>();
     holes
         .distinct()
@@ -71,7 +87,7 @@ public record LogHoles(List<Hole> holes) {
             kept.add(hole);
           }
         });
-    return new LogHoles(byPartition.values().stream().flatMap(List::stream).toList());
+    return byPartition.values().stream().flatMap(List::stream).toList();
   }
 
   /** Returns a record's {@link Upserts#WHOLE_SINCE_MILLIS}. */

@@ -1,5 +1,7 @@
 package io.tidemark.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.Simulation;
@@ -42,6 +44,27 @@ class OffsetWaitTest {
     log.setIdentity("another");
     log.setReachable(true);
     assertThat(settled(session.latest().thenAccept(_ -> {}))).isCompleted();
+    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompletedExceptionally();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTopicThatWasCreatedAgainJustNowHasNoneOfTheOldOffsets(boolean paused) {
+    SimulatedCluster cluster = new SimulatedCluster(simulation, 3, bank.logs);
+    simulation.runFor(Duration.ofSeconds(2));
+    Session session = cluster.sessionOn(simulation.nodes().getFirst());
+    Bank.SCHEMA.forEach(sql -> assertThat(settled(session.define(sql))).isCompleted());
+    String source = Collections.min(bank.logs.keySet());
+    EventLog log = bank.logs.get(source);
+    log.append(0, 1, 2, 3);
+    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompleted();
+    if (paused) {
+      assertThat(settled(session.define("ALTER SOURCE " + source + " PAUSE"))).isCompleted();
+      log.append(0, 1, 2, 3);
+      simulation.runFor(Duration.ofSeconds(2));
+    }
+
+    log.setIdentity("another");
     assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompletedExceptionally();
   }
 

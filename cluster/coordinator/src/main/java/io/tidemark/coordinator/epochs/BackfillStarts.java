@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor.Found;
@@ -37,6 +38,10 @@ final class BackfillStarts {
   private final Build build;
   private final Map<RelationId, SourceProgress> sources;
   private final Function<RelationId, @Nullable Found> logs;
+
+  /** Whether any reader of a source has passed over records that compaction had removed. */
+  private final Predicate<RelationId> metCompaction;
+
   private final Map<RelationId, SortedMap<RelationId, long[]>> starts = new HashMap<>();
   private final Coverage coverage;
   private final SortedMap<RelationId, SourceGaps> gaps = new TreeMap<>();
@@ -47,11 +52,13 @@ final class BackfillStarts {
       Catalog catalog,
       Build build,
       Map<RelationId, SourceProgress> sources,
-      Function<RelationId, @Nullable Found> logs) {
+      Function<RelationId, @Nullable Found> logs,
+      Predicate<RelationId> metCompaction) {
     this.catalog = catalog;
     this.build = build;
     this.sources = sources;
     this.logs = logs;
+    this.metCompaction = metCompaction;
     coverage = new Coverage(catalog, sources, this::asPlanned);
     viewsOf(catalog, build).forEach(this::plan);
   }
@@ -200,6 +207,11 @@ final class BackfillStarts {
                 ? "the topic of source %s is compacted, which removes history".formatted(source)
                 : "the topic of source %s may be compacted, and its login lacks the right DESCRIBE_CONFIGS to find out"
                     .formatted(source));
+      } else if (!count.holder().equals(view.name()) && metCompaction.test(count.source())) {
+        lack(
+            view,
+            "the topic of source %s was compacted, so \"%s\" may lack events"
+                .formatted(source, count.holder()));
       }
     }
   }

@@ -173,6 +173,11 @@ final class Backfills {
                         : ""));
   }
 
+  private boolean hasMetCompaction(RelationId source) {
+    SourceProgress read = state.history().latest().sources().get(source);
+    return read != null && read.holes() != null && read.holes().compacted();
+  }
+
   private static boolean mayHaveInherited(CommittedEpoch epoch, RelationId source) {
     SourceProgress read = epoch.sources().get(source);
     RejectedOffsets list = read == null ? null : read.rejected();
@@ -315,7 +320,7 @@ final class Backfills {
     if (silence.isPresent() || !buildSources.knowsLogs(catalog, build, sources)) {
       return null;
     }
-    BackfillStarts starts = new BackfillStarts(catalog, build, sources, watch::found);
+    BackfillStarts starts = new BackfillStarts(catalog, build, sources, watch::found, this::hasMetCompaction);
     String refusal = starts.refusal();
     if (refusal != null) {
       fail(view.id(), refusal);

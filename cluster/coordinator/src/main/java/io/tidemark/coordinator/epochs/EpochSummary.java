@@ -120,7 +120,7 @@ final class EpochSummary {
     LogHoles all =
         Stream.concat(
                 Stream.ofNullable(before == null ? null : before.holes()),
-                readings(feed, null).map(Reading::holes))
+                readings().filter(reading -> reading.source().equals(feed.source())).map(Reading::holes))
             .reduce(LogHoles.NONE, LogHoles::plus)
             .after(offsets);
     return all.equals(LogHoles.NONE) ? null : all;
@@ -153,8 +153,11 @@ final class EpochSummary {
     return lag;
   }
 
-  /** A partition that rests between two readers stays where it was. */
+  /** A partition stays where it was while it rests between two readers, or its source is not read. */
   private long[] offsets(EpochPlan.Feed feed, @Nullable RelationId view, long[] unread) {
+    if (view == null && !feed.reading()) {
+      return unread;
+    }
     Map<Integer, Long> resting = new TreeMap<>();
     resting(feed).forEach(partition -> resting.put(partition, unread[partition]));
     return oneForEachPartition(
@@ -190,14 +193,16 @@ final class EpochSummary {
   private int[] marks(EpochPlan.Feed feed, long[] offsets) {
     int[] marks = new int[feed.starts().length];
     SourceProgress before = previous.sources().get(feed.source());
-    resting(feed)
+    (feed.reading() ? resting(feed) : IntStream.range(0, marks.length))
         .forEach(partition ->
             marks[partition] =
                 before != null
                         && partition < before.marks().length
                         && before.offsets()[partition] == offsets[partition]
                     ? before.marks()[partition]
-                    : SourceReader.NO_MARK);
+                    : partition < feed.marks().length && feed.starts()[partition] == offsets[partition]
+                        ? feed.marks()[partition]
+                        : SourceReader.NO_MARK);
     readings(feed, null)
         .forEach(reading -> reading.marks().forEach((partition, mark) -> marks[partition] = mark));
     return marks;

@@ -91,6 +91,10 @@ final class LogEnds {
   }
 
   private static void add(Deque<Sample> samples, Sample sample) {
+    // An end that the log has lost may never be reached, and would hold back all later ones.
+    while (!samples.isEmpty() && !covers(sample.offsets, samples.getLast().offsets)) {
+      samples.removeLast();
+    }
     if (samples.size()
         >= Math.clamp(
             MOST_OFFSETS / Math.max(1, sample.offsets.length), LEAST_SAMPLES, MOST_SAMPLES)) {

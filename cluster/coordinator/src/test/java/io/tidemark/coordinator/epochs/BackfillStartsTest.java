@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceMonitor.Cleanup;
@@ -25,6 +27,7 @@ class BackfillStartsTest {
   private static final Cleanup COMPACT = new Cleanup(false, true, true, 0);
 
   private final Map<RelationId, SourceProgress> progress = new HashMap<>();
+  private final Set<RelationId> compacted = new HashSet<>();
   private Catalog catalog = Catalog.EMPTY;
   private Found log = new Found("log", new long[] {0}, new long[] {100}, 0);
 
@@ -69,6 +72,18 @@ class BackfillStartsTest {
     assertThat(replace(view, false, source).refusal()).contains("is compacted");
     assertThat(replace(view, false, older).refusal()).isNull();
     assertThat(replace(view, true, newer).refusal()).isNull();
+  }
+
+  @Test
+  void aNewerViewMayLackWhatCompactionRemovedBeforeItWasTurnedOff() {
+    RelationId view = view("v", source("a", 0));
+    RelationId later = source("b", 0);
+    RelationId other = view("w", later);
+    assertThat(replace(view, false, other).refusal()).isNull();
+
+    compacted.add(later);
+    assertThat(replace(view, false, other).refusal()).contains("source b", "was compacted");
+    assertThat(replace(view, true, other).refusal()).isNull();
   }
 
   @Test
@@ -118,7 +133,7 @@ class BackfillStartsTest {
 
   private BackfillStarts replace(RelationId old, boolean discards, RelationId... inputs) {
     Catalog building = catalog.adding(List.of(definition("v", inputs)), List.of(old), discards);
-    return new BackfillStarts(building, building.builds().getLast(), progress, _ -> log);
+    return new BackfillStarts(building, building.builds().getLast(), progress, _ -> log, compacted::contains);
   }
 
   private RelationId source(String name, long origin) {

@@ -34,6 +34,15 @@ class LogEndsTest {
   }
 
   @Test
+  void anEndThatWasLostBeforeItWasReadHoldsNoLaterProofBack() {
+    ask(100, 25, 25);
+    commit(150, 5);
+    ask(200, 6, 6);
+
+    assertThat(commit(250, 6)).isEqualTo(new Reached(200, 200));
+  }
+
+  @Test
   void offsetsBeyondAnEndThatWasAskedForBeforeTheyWereReadProveThatMoment() {
     commit(50, 10);
     ask(100, 20, 20);

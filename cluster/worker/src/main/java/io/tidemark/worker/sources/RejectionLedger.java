@@ -27,12 +27,12 @@ final class RejectionLedger {
 
   /**
    * Notes what a replay has rejected. Before the audit's start no tally tells whether the source
-   * did so too, and it may well have counted an event that fails only for an added column.
+   * did so too, and it may well have counted an event that fails for a reason which is new.
    */
   synchronized void addReplayed(
-      RelationId view, int partition, long offset, boolean forAddedColumn) {
+      RelationId view, int partition, long offset, boolean isForNewReason) {
     long[] from = judging(view).auditedFrom();
-    if (forAddedColumn && from != null && !ReplayAudit.covers(from, partition, offset)) {
+    if (isForNewReason && from != null && !ReplayAudit.covers(from, partition, offset)) {
       owed.merge(view, RejectedOffsets.Tally.DOUBT, RejectedOffsets.Tally::plus);
     }
     book(view, partition, offset, false);

@@ -36,6 +36,7 @@ final class SourcePosition implements AutoCloseable {
   private Places expected = new Places(new long[0], new int[0]);
   private @Nullable SourceReader reader;
   private boolean announces;
+  private boolean metCompaction;
 
   SourcePosition(Connectors connectors, Relation.Source source, Runnable onArrival) {
     this.onArrival = onArrival;
@@ -123,7 +124,8 @@ final class SourcePosition implements AutoCloseable {
 
   /** Returns the holes that this reader or an earlier one has found. */
   synchronized LogHoles holes() {
-    return reader != null ? reader.holes() : requireNonNullElse(holes, LogHoles.NONE);
+    LogHoles found = reader != null ? reader.holes() : requireNonNullElse(holes, LogHoles.NONE);
+    return metCompaction ? found.plus(LogHoles.COMPACTED) : found;
   }
 
   /** See {@link SourceReader#needsAllBefore}. A reader that has failed for less goes on. */
@@ -201,6 +203,7 @@ final class SourcePosition implements AutoCloseable {
   public synchronized void close() {
     if (reader != null) {
       positions();
+      metCompaction |= reader.holes().compacted();
       holes = holes == null ? null : holes();
       reader.close();
       reader = null;

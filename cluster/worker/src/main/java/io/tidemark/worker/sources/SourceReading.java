@@ -63,6 +63,9 @@ final class SourceReading implements AutoCloseable {
   /** The cursors of replays that have joined, which a lane may still be polling. */
   private final List<SourcePosition> retired = new ArrayList<>();
 
+  /** What those have met. */
+  private LogHoles replayedHoles = LogHoles.NONE;
+
   private Set<RelationId> liveViews = Set.of();
   private RejectionLedger ledger = new RejectionLedger(List.of());
   private int livePolls;
@@ -260,18 +263,20 @@ final class SourceReading implements AutoCloseable {
   }
 
   private EpochResult.Reading reading(@Nullable RelationId view, SourcePosition cursor) {
+    // Each heartbeat repeats the readings, so they leave out offsets that cannot have moved.
+    boolean stands = view == null && !reading;
     return new EpochResult.Reading(
         source.id(),
         view,
-        cursor.positions(),
-        cursor.marks(),
+        stands ? new TreeMap<>() : cursor.positions(),
+        stands ? new TreeMap<>() : cursor.marks(),
         // Only the views that need those events fail, and the source does not stop.
         view == null && cursor.lacksEvents() ? null : cursor.failure(),
         cursor.obstacle(),
         cursor.isCutOff(),
         view == null ? ledger.rejectedLive() : RejectedOffsets.NONE,
         view == null ? RejectedOffsets.Tally.ZERO : ledger.owedBy(view),
-        view == null ? cursor.holes() : LogHoles.NONE);
+        view == null ? cursor.holes() : replayedHoles.plus(cursor.holes()));
   }
 
   private boolean isHeldForMeeting() {
@@ -297,6 +302,7 @@ final class SourceReading implements AutoCloseable {
     for (RelationId view : livePolls > 0 ? List.<RelationId>of() : replayingViews()) {
       if (requireNonNull(replays.get(view)).positions().equals(live.positions())) {
         retired.add(requireNonNull(replays.remove(view)));
+        replayedHoles = replayedHoles.plus(retired.getLast().holes());
         joined.add(view);
         liveViews = new HashSet<>(liveViews);
         liveViews.add(view);

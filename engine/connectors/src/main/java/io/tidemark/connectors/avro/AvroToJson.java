@@ -1,5 +1,6 @@
 package io.tidemark.connectors.avro;
 
+import io.tidemark.plan.Rejections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -207,7 +208,7 @@ public final class AvroToJson {
 
   /** Writes one value for a kind of column, which is {@code UNKNOWN} if it feeds none directly. */
   private void write(Schema schema, ByteBuffer in, int depth, Kind column, boolean isRow) {
-    check(depth < MAX_DEPTH && text.size() < limit, "it is too deep or too large");
+    check(depth < MAX_DEPTH && text.size() < limit, Rejections.TOO_LARGE);
     switch (schema.getType()) {
       case NULL -> json.writeNull();
       case BOOLEAN -> {
@@ -306,7 +307,7 @@ public final class AvroToJson {
   /** Writes a text that an interval refuses, since it would read the bare number as seconds. */
   private boolean wroteUnknownUnit(LogicalType type, Number value, Kind column) {
     if (column == Kind.INTERVAL && type instanceof LogicalType.Unknown(String name)) {
-      json.writeString(value + " (in the unit of " + name + ", which is not known)");
+      json.writeString(value + " (in the unit of " + name + ", " + Rejections.UNKNOWN_UNIT);
       return true;
     }
     return false;

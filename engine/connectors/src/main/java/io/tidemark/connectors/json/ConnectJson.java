@@ -1,5 +1,6 @@
 package io.tidemark.connectors.json;
 
+import io.tidemark.plan.Rejections;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.avro.AvroToJson;
@@ -106,7 +107,7 @@ final class ConnectJson {
       }
     }
     if (schema.end - schema.from > MAX_SCHEMA_BYTES) {
-      throw new UnreadableEvent("the event's \"schema\" has over 1 MiB");
+      throw new UnreadableEvent(Rejections.LARGE_SCHEMA);
     }
     JsonNode tree = schema.tree();
     Plan plan =

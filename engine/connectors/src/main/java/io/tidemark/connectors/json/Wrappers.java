@@ -1,5 +1,6 @@
 package io.tidemark.connectors.json;
 
+import io.tidemark.plan.Rejections;
 import java.util.Deque;
 import java.util.ArrayDeque;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -137,9 +138,9 @@ final class Wrappers {
         if (names.find(name).column() < 0
             && mostColumnsWithin(value.bytes, value.from, value.end) > Math.max(1, columnsFound)) {
           throw new UnreadableEvent(
-              ("the event has more columns inside its field %s than at the top level, where they"
+              ("the event has more columns inside its field %s %s, where they"
                       + " are read: if it is a row all the same, add that field as a column")
-                  .formatted(quoted(name)));
+                  .formatted(quoted(name), Rejections.HOLDS_ROW));
         }
       });
       return null;

@@ -5,7 +5,7 @@ import java.util.List;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /**
- * Notes the {@link LogHoles} in what a reader fetches, once it is told to. Safe from any thread.
+ * Notes the {@link LogHoles} in what a reader fetches. Until it is told to watch, it notes only that there are some. Safe from any thread.
  */
 final class HoleFinder {
   private volatile boolean watching;
@@ -22,7 +22,7 @@ final class HoleFinder {
 
   /** Looks through the batches that a fetch from an offset has brought. */
   synchronized void search(int partition, long offset, FetchedBatches fetched, long logEnd) {
-    if (!watching || fetched.all().isEmpty()) {
+    if (fetched.all().isEmpty()) {
       return;
     }
     for (LogHoles.Hole hole : all.holes()) {
@@ -31,6 +31,10 @@ final class HoleFinder {
       }
     }
     if (!fetched.hasGapFrom(offset)) {
+      return;
+    }
+    all = all.plus(LogHoles.COMPACTED);
+    if (!watching) {
       return;
     }
     long from = offset;

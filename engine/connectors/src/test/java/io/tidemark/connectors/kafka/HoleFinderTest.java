@@ -43,7 +43,7 @@ class HoleFinderTest {
     fetch(0, 3, 2);
     finder.watch(LogHoles.NONE, new long[] {3});
     fetch(3, 5, 3, 4);
-    assertThat(finder.all()).isEqualTo(LogHoles.NONE);
+    assertThat(finder.all()).isEqualTo(LogHoles.COMPACTED);
     fetch(5, 20, 5, 7, 8);
     assertThat(finder.all().holes()).containsExactly(new LogHoles.Hole(0, 6, 20, 71));
     // What was read since then may have lost its successor to a further cleaning.
@@ -53,6 +53,6 @@ class HoleFinderTest {
     finder.watch(LogHoles.NONE, new long[] {9});
     assertThat(finder.all().holes()).containsExactly(new LogHoles.Hole(0, 9, 22, 121));
     finder.watch(LogHoles.NONE, new long[] {22});
-    assertThat(finder.all()).isEqualTo(LogHoles.NONE);
+    assertThat(finder.all()).isEqualTo(LogHoles.COMPACTED);
   }
 }

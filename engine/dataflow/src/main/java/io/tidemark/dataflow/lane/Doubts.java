@@ -2,33 +2,40 @@ package io.tidemark.dataflow.lane;
 
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** What an upsert source has to remember about a row for the updates that leave values out. */
 final class Doubts {
+  /** Takes the place of a lender that all columns share, and says that each has its own. */
+  private static final long BY_COLUMN = -2;
+
   /** The columns whose values are not known. */
   final BitSet outdated;
 
   /** The columns whose values come from another partition, in which later records may be unread. */
-  final BitSet borrowed;
+  final SortedMap<Integer, Lender> borrowed = new TreeMap<>();
 
-  /** That partition, and the key's greatest time there so far. */
-  long lender;
-
-  long lenderMillis;
+  /** That partition, or -1 if none has had the key yet, and the key's greatest time there so far. */
+  record Lender(long partition, long millis) {}
 
   Doubts() {
     outdated = new BitSet();
-    borrowed = new BitSet();
   }
 
   Doubts(byte[] stored) {
     ByteBuffer in = ByteBuffer.wrap(stored);
-    lender = in.getLong();
-    lenderMillis = in.getLong();
+    Lender shared = new Lender(in.getLong(), in.getLong());
     byte[] first = new byte[in.getInt()];
     in.get(first);
     outdated = BitSet.valueOf(first);
-    borrowed = BitSet.valueOf(in);
+    if (shared.partition != BY_COLUMN) {
+      BitSet.valueOf(in).stream().forEach(column -> borrowed.put(column, shared));
+      return;
+    }
+    while (in.hasRemaining()) {
+      borrowed.put(in.getInt(), new Lender(in.getInt(), in.getLong()));
+    }
   }
 
   boolean isEmpty() {
@@ -37,13 +44,14 @@ final class Doubts {
 
   byte[] toBytes() {
     byte[] first = outdated.toByteArray();
-    byte[] second = borrowed.toByteArray();
-    return ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES + first.length + second.length)
-        .putLong(lender)
-        .putLong(lenderMillis)
-        .putInt(first.length)
-        .put(first)
-        .put(second)
-        .array();
+    int lendersBytes = borrowed.size() * (2 * Integer.BYTES + Long.BYTES);
+    ByteBuffer out =
+        ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES + first.length + lendersBytes)
+            .putLong(BY_COLUMN)
+            .putLong(0)
+            .putInt(first.length)
+            .put(first);
+    borrowed.forEach((column, lender) -> out.putInt(column).putInt((int) lender.partition).putLong(lender.millis));
+    return out.array();
   }
 }

@@ -159,16 +159,15 @@ final class PartialUpdates {
       given.set(0, width);
       given.andNot(leftOut);
       if (!step.supersedes(owner, millis)) {
-        lend(step, given);
+        lend(step, leftOut);
         return;
       }
       leftOut.stream().filter(column -> !isKnown(column, step.row)).forEach(doubts.outdated::set);
       if (step.partition != owner) {
-        doubts.borrowed.or(leftOut);
-        doubts.lender = owner;
-        doubts.lenderMillis = millis;
+        Doubts.Lender lender = new Doubts.Lender(owner, millis);
+        leftOut.stream().forEach(column -> doubts.borrowed.putIfAbsent(column, lender));
       }
-      doubts.borrowed.and(leftOut);
+      doubts.borrowed.keySet().removeIf(given::get);
       give(step.row, given);
       owner = step.partition;
       millis = Math.max(millis, step.millis);
@@ -184,19 +183,28 @@ final class PartialUpdates {
     }
 
     /** Takes a record that comes after its successor, which may have left its values out. */
-    private void lend(Step step, BitSet given) {
-      given.and(doubts.borrowed);
-      if (given.isEmpty() || !step.supersedes(doubts.lender, doubts.lenderMillis)) {
-        return;
-      }
-      if (field(columns, Upserts.UNREAD, step.row) != 0
-          || field(columns, Upserts.TOMBSTONE, step.row) != 0) {
-        forget(given, step.row);
-      } else {
+    private void lend(Step step, BitSet leftOut) {
+      boolean hasValues =
+          field(columns, Upserts.UNREAD, step.row) == 0
+              && field(columns, Upserts.TOMBSTONE, step.row) == 0;
+      BitSet given = new BitSet();
+      BitSet lost = new BitSet();
+      doubts.borrowed.replaceAll((column, lender) -> {
+        boolean keeps =
+            leftOut.get(column)
+                && lender.millis() >= field(columns, Upserts.WHOLE_SINCE_MILLIS, step.row);
+        if (keeps || !step.supersedes(lender.partition(), lender.millis())) {
+          return lender;
+        }
+        (hasValues && !leftOut.get(column) ? given : lost).set(column);
+        return new Doubts.Lender(step.partition, Math.max(lender.millis(), step.millis));
+      });
+      if (!given.isEmpty()) {
         give(step.row, given);
       }
-      doubts.lender = step.partition;
-      doubts.lenderMillis = Math.max(doubts.lenderMillis, step.millis);
+      if (!lost.isEmpty()) {
+        forget(lost, step.row);
+      }
     }
 
     private void give(int row, BitSet given) {

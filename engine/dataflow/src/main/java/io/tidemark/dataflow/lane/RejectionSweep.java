@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.function.BiPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.dataflow.bytes.Counts;
@@ -38,8 +39,11 @@ final class RejectionSweep {
   /** What all shards together keep. A chunk has 1 to 32 events. */
   private static final int KEPT_CHUNKS = 64 << 10;
 
-  /** Has the number of the last chunk that was deleted for its age. */
+  /** Has the number of the last chunk that has become old. */
   private static final byte[] TRIMMED = "trimmed".getBytes(UTF_8);
+
+  /** Has the {@link SparedRejections}. */
+  private static final byte[] SPARED = "spared".getBytes(UTF_8);
 
   private static final int PAGE_CHUNKS = 64;
 
@@ -135,7 +139,7 @@ final class RejectionSweep {
   boolean trim(
       OperatorNode.Appending rejections, ShardWriter state, Supplier<ActiveRoutes> readers) {
     BytesVector stored = new BytesVector();
-    state.get(rejections.counter(), vectorOf(COUNT, TRIMMED), stored);
+    state.get(rejections.counter(), vectorOf(COUNT, TRIMMED, SPARED), stored);
     long lastSurplus = Counts.read(stored, 0) - keptChunks;
     long trimmed = Counts.read(stored, 1);
     long last = Math.min(lastSurplus, trimmed + keptChunks);
@@ -143,22 +147,27 @@ final class RejectionSweep {
       return false;
     }
     Chunks format = new Chunks(rejections.input().types(), rejections.input().key());
-    byte[] number = new byte[Varints.MAX_BYTES];
-    while (trimmed < last) {
-      BytesVector keys = new BytesVector();
-      BytesVector nulls = new BytesVector();
-      while (trimmed < last && keys.size < PAGE_CHUNKS) {
-        keys.add(number, 0, Varints.write(number, 0, ++trimmed));
-        nulls.addNull();
+    SparedRejections spared = new SparedRejections(stored.isNull(2) ? "" : stored.text(2));
+    for (long first = trimmed + 1; first <= last; first += PAGE_CHUNKS) {
+      for (long number = first; number <= Math.min(last, first + PAGE_CHUNKS - 1); number++) {
+        BytesVector key = keyOf(number);
+        BytesVector chunk = new BytesVector();
+        state.get(rejections.table(), key, chunk);
+        Batch events = format.read(key, chunk);
+        for (int row = 0; row < events.size(); row++) {
+          spared.add(((BytesVector) events.column(0)).text(row), number);
+        }
       }
-      ActiveRoutes activeRoutes = readers.get();
-      if (activeRoutes.isListening()) {
-        BytesVector chunks = new BytesVector();
-        state.get(rejections.table(), keys, chunks);
-        activeRoutes.retract(format, keys, chunks);
-      }
-      state.put(rejections.table(), keys, nulls);
+      spared.takeSurplus(sources, keptChunks).forEach((number, names) -> {
+        BytesVector key = keyOf(number);
+        BytesVector chunk = new BytesVector();
+        state.get(rejections.table(), key, chunk);
+        if (!chunk.isNull(0)) {
+          retain((_, name) -> !names.contains(name), key, chunk, format, rejections, state, readers);
+        }
+      });
     }
+    state.put(rejections.counter(), vectorOf(SPARED), vectorOf(spared.format().getBytes(UTF_8)));
     BytesVector reached = new BytesVector();
     Counts.append(reached, last);
     state.put(rejections.counter(), vectorOf(TRIMMED), reached);
@@ -182,7 +191,8 @@ final class RejectionSweep {
     BytesVector keys = new BytesVector();
     BytesVector chunk = new BytesVector();
     byte[] after = null;
-    for (int left = keptChunks;
+    // The old chunks that were spared come on top of the others.
+    for (int left = 2 * keptChunks;
         left > 0 && state.scan(rejections.table(), KeyRange.ALL, after, 1, keys, chunk) > 0;
         left--) {
       after = keys.bytes(0);
@@ -226,22 +236,35 @@ final class RejectionSweep {
       BytesVector chunks = new BytesVector();
       int count = state.scan(rejections.table(), KeyRange.ALL, after, PAGE_CHUNKS, keys, chunks);
       after = count == PAGE_CHUNKS ? keys.bytes(count - 1) : null;
-      BytesVector changedKeys = new BytesVector();
-      BytesVector changedChunks = new BytesVector();
-      BytesVector removed = new BytesVector();
-      format.retain(
+      retain(
           (chunk, name) -> owners.own(name, Varints.read(keys.data, keys.starts[chunk])),
-          keys,
-          chunks,
-          changedKeys,
-          changedChunks,
-          removed);
-      if (changedKeys.size > 0) {
-        state.put(rejections.table(), changedKeys, changedChunks);
-        readers.get().retract(format, changedKeys, removed);
-      }
+          keys, chunks, format, rejections, state, readers);
     } while (after != null && ++pages < pagesPerEpoch);
     return after;
+  }
+
+  /** Deletes the events that fail a test of their chunk's position and their source's name. */
+  private static void retain(
+      BiPredicate<Integer, String> kept,
+      BytesVector keys,
+      BytesVector chunks,
+      Chunks format,
+      OperatorNode.Appending rejections,
+      ShardWriter state,
+      Supplier<ActiveRoutes> readers) {
+    BytesVector changedKeys = new BytesVector();
+    BytesVector changedChunks = new BytesVector();
+    BytesVector removed = new BytesVector();
+    format.retain(kept, keys, chunks, changedKeys, changedChunks, removed);
+    if (changedKeys.size > 0) {
+      state.put(rejections.table(), changedKeys, changedChunks);
+      readers.get().retract(format, changedKeys, removed);
+    }
+  }
+
+  private static BytesVector keyOf(long chunk) {
+    byte[] number = new byte[Varints.MAX_BYTES];
+    return vectorOf(Arrays.copyOf(number, Varints.write(number, 0, chunk)));
   }
 
   /** Reads ids, each perhaps with a colon and its number of earlier chunks. */
