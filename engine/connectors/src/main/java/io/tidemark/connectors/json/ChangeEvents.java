@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Opens Debezium's change events, one at a time, with or without Kafka Connect's wrapper. */
 public final class ChangeEvents {
   private final ConnectJson connect;
-  private final DecimalTexts decimals;
+  private final boolean decimalsAreText;
   private final boolean spelled;
   private final boolean stopsAtTruncate;
   private boolean truncates;
@@ -18,8 +18,8 @@ public final class ChangeEvents {
   private boolean updates;
 
   /** Events are {@code spelled} if their values were already rewritten by an Avro schema. */
-  public ChangeEvents(List<Column> columns, DecimalTexts decimals, boolean spelled, boolean stopsAtTruncate) {
-    this.decimals = decimals;
+  public ChangeEvents(List<Column> columns, boolean decimalsAreText, boolean spelled, boolean stopsAtTruncate) {
+    this.decimalsAreText = decimalsAreText;
     this.stopsAtTruncate = stopsAtTruncate;
     connect = new ConnectJson(columns);
     this.spelled = spelled;
@@ -111,6 +111,6 @@ public final class ChangeEvents {
   }
 
   private JsonValue plain(JsonValue row) throws UnreadableEvent {
-    return typed ? row : connect.withoutSchema(row, decimals);
+    return typed ? row : connect.withoutSchema(row, decimalsAreText);
   }
 }

@@ -36,6 +36,11 @@ final class ConnectJson {
   private static final int MAX_VARINT_BYTES = 10;
   private static final String SCALED_DECIMAL = "io.debezium.data.VariableScaleDecimal";
 
+  /** Base64 that is not empty. */
+  private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]+={0,2}");
+
+  private static final Pattern DIGITS = Pattern.compile("\\d+");
+
   /** How to rewrite a value. */
   private sealed interface Plan {}
 
@@ -53,7 +58,7 @@ final class ConnectJson {
   private record Pair(Plan key, Plan value) implements Plan {}
 
   /** An object whose fields come with no schema. */
-  private record Untyped(DecimalTexts decimals) implements Plan {}
+  private record Untyped(boolean decimalsAreText) implements Plan {}
 
   private record Known(JsonValue schema, Plan plan) {}
 
@@ -87,8 +92,8 @@ final class ConnectJson {
   }
 
   /** Rewrites a row that Debezium wrote with no schema, as far as its columns leave no doubt. */
-  JsonValue withoutSchema(JsonValue row, DecimalTexts decimals) throws UnreadableEvent {
-    return rewritten(row, new Untyped(decimals));
+  JsonValue withoutSchema(JsonValue row, boolean decimalsAreText) throws UnreadableEvent {
+    return rewritten(row, new Untyped(decimalsAreText));
   }
 
   private JsonValue rewritten(JsonValue value, Plan plan) throws UnreadableEvent {
@@ -218,7 +223,7 @@ final class ConnectJson {
               switch (plan) {
                 case Struct struct -> struct.fields.get(name);
                 case Entries map -> map.value;
-                case Untyped untyped -> impliedPlan(name, field, untyped.decimals);
+                case Untyped untyped -> impliedPlan(name, field, untyped);
                 default -> null;
               };
           copied[0] = inner == null ? copied[0] : writePart(copied[0], field, inner);
@@ -244,19 +249,17 @@ final class ConnectJson {
     return part.end;
   }
 
-  private @Nullable Plan impliedPlan(String name, JsonValue field, DecimalTexts decimals) throws UnreadableEvent {
+  private @Nullable Plan impliedPlan(String name, JsonValue field, Untyped row) throws UnreadableEvent {
     int column = names.find(name).column();
-    return column < 0 ? null : impliedPlan(columns.get(column), field, decimals);
+    return column < 0 ? null : impliedPlan(columns.get(column).type(), field, row);
   }
 
-  private static @Nullable Plan impliedPlan(Column column, JsonValue value, DecimalTexts decimals) throws UnreadableEvent {
-    SqlType type = column.type();
+  private static @Nullable Plan impliedPlan(SqlType type, JsonValue value, Untyped row) throws UnreadableEvent {
     SqlType elementType = type.element();
     if (elementType != null) {
-      Column each = new Column(column.name(), elementType);
       Plan[] element = {AS_IT_IS};
       value.forEachElement(
-          (_, item) -> element[0] = requireNonNullElse(impliedPlan(each, item, decimals), element[0]));
+          (_, item) -> element[0] = requireNonNullElse(impliedPlan(elementType, item, row), element[0]));
       return element[0].equals(AS_IT_IS) ? null : new Each(element[0]);
     }
     Schema schema =
@@ -266,13 +269,29 @@ final class ConnectJson {
           case BYTEA -> BYTES;
           case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> {
             if (value.startsWith('"')) {
-              decimals.check(column.name(), value.text());
+              checkIsNoBase64(value.text(), row.decimalsAreText);
             }
             yield value.startsWith('{') ? SCALED : null;
           }
           default -> null;
         };
     return schema == null ? null : new Stored(schema, type);
+  }
+
+  /** Some strings, such as "1200", are both a number and base64. Only the user knows which. */
+  private static void checkIsNoBase64(String text, boolean decimalsAreText) throws UnreadableEvent {
+    if (text.length() % 4 != 0 || !BASE64.matcher(text).matches() || text.equalsIgnoreCase("Infinity")) {
+      return;
+    } else if (!DIGITS.matcher(text).matches()) {
+      throw new UnreadableEvent(
+          "a decimal in base64 has its scale only in the schema: set Kafka Connect's"
+              + " schemas.enable to true, or Debezium's decimal.handling.mode to string");
+    } else if (!decimalsAreText) {
+      throw new UnreadableEvent(
+          Wrappers.quoted(text)
+              + " may be a decimal in base64: if Debezium's decimal.handling.mode is string,"
+              + " give the source decimal_handling_mode = 'string'");
+    }
   }
 
   /** A value in another form, such as a decimal as a number, is left for its column to read. */

@@ -33,7 +33,7 @@ public final class KeyDecoder {
 
   private final JsonDecoder rows;
   private final ConnectJson connect;
-  private final DecimalTexts decimals;
+  private final boolean decimalsAreText;
   private final Style style;
   private final boolean primary;
 
@@ -46,7 +46,7 @@ public final class KeyDecoder {
     all.set(0, columns.size());
     rows = new JsonDecoder(columns, all, List.of(), values);
     connect = new ConnectJson(columns);
-    decimals = values.decimals();
+    decimalsAreText = values.decimalsAreText();
     this.style = style;
     this.primary = primary;
     only = columns.size() == 1 ? columns.getFirst().type().kind() : null;
@@ -134,7 +134,7 @@ public final class KeyDecoder {
   /** Adds the key's columns from a row of Debezium's, whose schema may have been applied. */
   @Nullable String addFromRow(JsonValue row, boolean typed) {
     try {
-      return addPlain(typed ? row : connect.withoutSchema(row, decimals));
+      return addPlain(typed ? row : connect.withoutSchema(row, decimalsAreText));
     } catch (UnreadableEvent e) {
       return e.reason();
     }
@@ -175,7 +175,7 @@ public final class KeyDecoder {
     if (members != null && members.isConnects()) {
       return addPlain(connect.unwrap(members));
     }
-    return style == Style.DEBEZIUM ? addPlain(connect.withoutSchema(object, decimals)) : rows.addScanned();
+    return style == Style.DEBEZIUM ? addPlain(connect.withoutSchema(object, decimalsAreText)) : rows.addScanned();
   }
 
   private @Nullable String addPlain(JsonValue key) {

@@ -30,14 +30,14 @@ import org.jspecify.annotations.Nullable;
  * @param defaults by column, the text of its value in an event that lacks the field
  * @param jsonInStrings whether a string for a json or a jsonb holds its text, as Debezium's does
  * @param added the names of the columns that came by ADD COLUMN
- * @param decimals judges Debezium's strings for numbers, if they have no schema
+ * @param decimalsAreText whether Debezium is said to send decimals as text, and not in base64
  */
 public record ValueParser(
     @Nullable TimeUnit timestampUnit,
     Map<String, String> defaults,
     boolean jsonInStrings,
     Set<String> added,
-    DecimalTexts decimals) {
+    boolean decimalsAreText) {
   public static final ValueParser DEFAULT = new ValueParser(null);
 
   /** The limits keep arithmetic on a number cheap. */
@@ -49,7 +49,7 @@ public record ValueParser(
   private static final int NANO_DIGITS = 3;
 
   public ValueParser(@Nullable TimeUnit timestampUnit) {
-    this(timestampUnit, Map.of(), false, Set.of(), new DecimalTexts(false));
+    this(timestampUnit, Map.of(), false, Set.of(), false);
   }
 
   /** Returns whether {@link #parse} takes a value's JSON for this type, with a string's quotes. */

@@ -84,13 +84,20 @@ final class AvroDecoder implements RecordDecoder {
 
   @Override
   public void addUnread(int partition, RecordCursor record) {
+    rewritten.keyLength = -1;
+    rewritten.valueLength = -1;
     try {
       rewritten.keyStart = text.size();
       rewritten.keyLength = rewriteKey(record);
-    } catch (UnreadableAvro e) {
-      return;
+    } catch (UnreadableAvro badKey) {
+      try {
+        rewritten.valueStart = text.size();
+        rewritten.valueLength =
+            rewrite(true, null, record.bytes, record.valueStart, record.valueLength);
+      } catch (UnreadableAvro badValue) {
+        return;
+      }
     }
-    rewritten.valueLength = -1;
     json.addUnread(partition, standIn(record));
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.json.DecimalTexts;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.avro.RegistryMonitor;
@@ -95,7 +94,7 @@ final class SourceFormat {
             .collect(Collectors.toSet());
     boolean decimalsAreText =
         debezium && options.choice("decimal_handling_mode", "unknown", "string").equals("string");
-    parser = new ValueParser(timestampUnit(options), defaults, debezium, added, new DecimalTexts(decimalsAreText));
+    parser = new ValueParser(timestampUnit(options), defaults, debezium, added, decimalsAreText);
     keyColumnType =
         parts.keySet().stream()
             .filter(column -> parts.get(column) == RecordColumns.Part.KEY)
@@ -181,7 +180,7 @@ final class SourceFormat {
       style = firstKeyVersion ? KeyDecoder.Style.SPELLED_OR_BINARY : KeyDecoder.Style.ANY;
     }
     ChangeEvents changes =
-        debezium ? new ChangeEvents(read, parser.decimals(), registry != null, stopsAtTruncate) : null;
+        debezium ? new ChangeEvents(read, parser.decimalsAreText(), registry != null, stopsAtTruncate) : null;
     return new UpsertDecoder(read, primaryKey, style, parser, changes);
   }
 

@@ -72,9 +72,7 @@ final class UpsertDecoder implements RecordDecoder {
   /** The key's row is outdated by the record, so the key is told of it. */
   private void addKeyAlone(int partition, RecordCursor record) {
     int row = positions[Upserts.OFFSET].size;
-    if ((record.keyLength < 0 ? addKeyOfValue(record) : RecordColumns.addKey(record, keys)) != null
-        || IntStream.range(0, keyColumns.length).anyMatch(key -> keys.column(key).isNull(row))) {
-      keys.keepFirst(row);
+    if (!isKey(RecordColumns.addKey(record, keys), row) && !isKey(addKeyOfValue(record), row)) {
       return;
     }
     values.addNulls();
@@ -86,7 +84,18 @@ final class UpsertDecoder implements RecordDecoder {
     addPosition(partition, record, false, true);
   }
 
-  /** Adds the key of a record that has it only in its value, or returns why it cannot. */
+  /** Returns whether a whole key has been added, and otherwise takes back what has. */
+  private boolean isKey(@Nullable String problem, int row) {
+    boolean isWhole =
+        problem == null
+            && IntStream.range(0, keyColumns.length).noneMatch(key -> keys.column(key).isNull(row));
+    if (!isWhole) {
+      keys.keepFirst(row);
+    }
+    return isWhole;
+  }
+
+  /** Adds the key that a record's value names, or returns why it cannot. */
   private @Nullable String addKeyOfValue(RecordCursor record) {
     if (record.valueLength < 0) {
       return "the record is empty";

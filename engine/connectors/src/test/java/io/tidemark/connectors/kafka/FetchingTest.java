@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +28,7 @@ class FetchingTest implements SourceReader.Sink {
   private final LoopbackBroker broker;
   private final Relation.Source relation;
   private final KafkaSource source;
+  private final AtomicInteger decoders = new AtomicInteger();
 
   FetchingTest() throws IOException {
     broker = new LoopbackBroker(surroundings.clock(), _ -> "{\"n\": 1}".getBytes(UTF_8));
@@ -59,6 +62,23 @@ class FetchingTest implements SourceReader.Sink {
   }
 
   @Test
+  void aDecoderThatHasGrownToALargeEventIsNotKept() throws IOException {
+    byte[] large = ("{\"n\": 1" + " ".repeat(200_000) + "}").getBytes(UTF_8);
+    try (LoopbackBroker other = new LoopbackBroker(surroundings.clock(), _ -> large)) {
+      other.flow(60);
+      KafkaSource wide =
+          KafkaSource.of(
+              relation,
+              new SourceOptions(Map.of("format", "json", "topic", "t", "brokers", other.address())));
+      try (SourceReader reader = reader(wide, new FetchBudget(1 << 30))) {
+        TestTopic.await(() -> reader.poll(1, SourceReader.UNLIMITED, this) > 0);
+        TestTopic.await(() -> reader.poll(1, SourceReader.UNLIMITED, this) > 0);
+      }
+    }
+    assertThat(decoders).hasValue(2);
+  }
+
+  @Test
   void aBrokerThatKeepsRefusingIsConnectedToAnew() {
     try (TopicLink link = new TopicLink(source, surroundings)) {
       Brokers brokers = link.brokers();
@@ -80,11 +100,18 @@ class FetchingTest implements SourceReader.Sink {
   }
 
   private SourceReader reader(FetchBudget budget) {
+    return reader(source, budget);
+  }
+
+  private SourceReader reader(KafkaSource source, FetchBudget budget) {
     WantedColumns wanted = new WantedColumns(Sources.allColumns(relation));
     SourceReader reader =
         new KafkaReader(
             new TopicLink(source, surroundings),
-            source.format().decoders(wanted, surroundings.clock()),
+            () -> {
+              decoders.incrementAndGet();
+              return source.format().decoders(wanted, surroundings.clock()).get();
+            },
             budget,
             surroundings);
     try (SourceMonitor monitor = source.monitor(surroundings)) {

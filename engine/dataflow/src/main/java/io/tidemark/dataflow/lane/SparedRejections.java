@@ -51,7 +51,8 @@ final class SparedRejections {
       names.add(source.name());
       names.addAll(source.formerNames());
     }
-    int share = Math.clamp(keptChunks / Math.max(LEAST_SHARES, names.size()), 1, MOST_CHUNKS);
+    // A lone source has nobody to be spared from.
+    int share = sources.size() < 2 ? 0 : Math.clamp(keptChunks / Math.max(LEAST_SHARES, names.size()), 1, MOST_CHUNKS);
     SortedMap<Long, Set<String>> surplus = new TreeMap<>();
     byName.forEach((name, chunks) -> {
       while (chunks.size() > (names.contains(name) ? share : 0)) {

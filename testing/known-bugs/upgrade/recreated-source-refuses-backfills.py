@@ -1,0 +1,43 @@
+#!/usr/bin/env python3
+"""After the upgrade, no view can be made over a source that was dropped and created again under 0.1.0 to widen a numeric column.
+
+Steps: in release 0.1.0 (commit d2c1bdf), a source with `price numeric(4, 2)` rejects 500. It is dropped and created again with
+`numeric(8, 2)`, and accepts all events. Upgrade, and create a second view.
+Right: the view counts all events. CONTROL=1 gives the first source another name.
+"""
+import os
+
+from rig import Short, bar
+
+
+def check(rig):
+    environment, clone = {name: value for name, value in os.environ.items() if name != "TIDEMARK_BUILD"}, rig.folder / "released"
+    if os.environ.get("RELEASE"):  # A tree of 0.1.0 that is built already.
+        clone = os.environ["RELEASE"]
+    else:
+        for command in (["git", "clone", "-q", "--no-checkout", ".", clone], ["git", "-C", clone, "checkout", "-q", "d2c1bdf"], [clone / "bin/tidemark", "build"]):
+            if rig.spawn("build", command, env=environment).wait():
+                raise OSError("cannot build the release: " + (rig.folder / "build.log").read_text()[-300:])
+    rig.start_broker()
+    cluster = rig.cluster()
+    cluster.launcher, cluster.environment = f"{clone}/bin/tidemark", environment
+    sql, kafka = cluster.up("--nodes", 1, "--shards", 8).session(), rig.producer()
+    kafka.create("orders")
+    for price in 1, 500, 1:
+        kafka.send("orders", None, b'{"price": %d}' % price)
+    for name, digits in ("trial" if os.environ.get("CONTROL") else "orders", 4), ("orders", 8):
+        sql.query(rig.source(name, f"price numeric({digits}, 2)", topic="orders"))
+        sql.query(f"CREATE MATERIALIZED VIEW sales AS SELECT sum(price) FROM {name}")
+        sql.read(f"SELECT wait_for_offset('{name}', 0, 2)")
+        if digits == 4:
+            sql.query(f"DROP SOURCE {name} CASCADE")
+    cluster.down()
+    cluster.launcher, cluster.environment = "bin/tidemark", None
+    sql = cluster.up().session()
+    counted = sql.read("TABLE sales")
+    if refusal := sql.refusal("CREATE MATERIALIZED VIEW twin AS SELECT max(price) FROM orders"):
+        raise Short(f"the source has accepted all events, {counted}, and yet: {refusal}")
+    return sql.read("TABLE twin")
+
+
+bar(check)
