@@ -1,11 +1,11 @@
 package io.tidemark.router;
 
-import io.tidemark.runtime.Loop;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Loop;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Waits until all later queries see an event. A source's offsets may be past the event's because
- * they belong to an earlier topic of that name, so without a sign from after the call that the source still follows its
- * topic, the leader gets time to notice that and stop it. It belongs to the client's loop.
+ * they belong to an earlier topic of that name, so without a sign from after the call that the
+ * source still follows its topic, the leader gets time to notice that and stop it. It belongs to
+ * the client's loop.
  */
 final class OffsetWait {
   private static final Duration BETWEEN_WAKE_UPS = Duration.ofMillis(50);
@@ -36,7 +37,14 @@ final class OffsetWait {
   private @Nullable EpochSnapshot first;
   private boolean awaitsSign;
 
-  OffsetWait(Visibility visibility, WakeUp wakeUp, Loop loop, Clock clock, String source, int partition, long offset) {
+  OffsetWait(
+      Visibility visibility,
+      WakeUp wakeUp,
+      Loop loop,
+      Clock clock,
+      String source,
+      int partition,
+      long offset) {
     this.visibility = visibility;
     this.wakeUp = wakeUp;
     this.loop = loop;

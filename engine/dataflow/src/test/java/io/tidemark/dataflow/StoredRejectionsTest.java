@@ -1,12 +1,12 @@
 package io.tidemark.dataflow;
 
 import static java.util.Collections.nCopies;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import io.tidemark.plan.Relation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.Relation;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -50,7 +50,8 @@ class StoredRejectionsTest {
         new Engine(1024, 1)
             .create("CREATE SOURCE quiet (n int) WITH (connector = 'test')")
             .create("CREATE SOURCE noisy (n int) WITH (connector = 'test')")
-            .create("CREATE MATERIALIZED VIEW counts AS SELECT source, count(*) FROM tidemark.rejected_events GROUP BY 1");
+            .create(
+                "CREATE MATERIALIZED VIEW counts AS SELECT source, count(*) FROM tidemark.rejected_events GROUP BY 1");
     Relation rejections = engine.relation("tidemark.rejections");
     engine.change(
         rejections,

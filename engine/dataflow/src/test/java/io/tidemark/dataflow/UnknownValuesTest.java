@@ -1,15 +1,15 @@
 package io.tidemark.dataflow;
 
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What an upsert source does not know of a row fails the reads that need it, and no others. */
@@ -101,7 +101,8 @@ class UnknownValuesTest {
   void eachValueComesFromTheLastRecordThatHasItHoweverThePartitionsInterleave() {
     Random random = new Random(1);
     for (int key = 0; key < 40; key++) {
-      List<Deque<String>> partitions = Stream.<Deque<String>>generate(ArrayDeque::new).limit(3).toList();
+      List<Deque<String>> partitions =
+          Stream.<Deque<String>>generate(ArrayDeque::new).limit(3).toList();
       int[] values = new int[2];
       for (int time = 0; time < 6; time++) {
         int leftOut = time == 0 ? 0 : 2 * random.nextInt(1, 4);
@@ -109,12 +110,15 @@ class UnknownValuesTest {
         values[1] = (leftOut & 4) == 0 ? time : values[1];
         partitions
             .get(time / 2)
-            .add("%d,%d,%d,%d,%d,%d,f,\\x0%d,f,-9223372036854775808".formatted(key, time, time, time / 2, time, time, leftOut));
+            .add(
+                "%d,%d,%d,%d,%d,%d,f,\\x0%d,f,-9223372036854775808"
+                    .formatted(key, time, time, time / 2, time, time, leftOut));
       }
       while (!partitions.stream().allMatch(Deque::isEmpty)) {
         Optional.ofNullable(partitions.get(random.nextInt(3)).poll()).ifPresent(this::send);
       }
-      assertThat(engine.lookUp("copy", "" + key)).containsExactly(key + "," + values[0] + "," + values[1]);
+      assertThat(engine.lookUp("copy", "" + key))
+          .containsExactly(key + "," + values[0] + "," + values[1]);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.plan;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.types.Batch;
@@ -8,6 +7,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
+import java.util.List;
 
 /** Makes the events of {@link SystemRelations#REJECTIONS}. */
 public final class Rejections {

@@ -1,7 +1,5 @@
 package io.tidemark.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.Simulation;
@@ -9,19 +7,25 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OffsetWaitTest {
   private final Simulation simulation = new Simulation(1);
   private final Bank bank = new Bank();
+  private final String source = Collections.min(bank.logs.keySet());
+  private final EventLog log = bank.logs.get(source);
+  private final Session session;
+
+  OffsetWaitTest() {
+    SimulatedCluster cluster = new SimulatedCluster(simulation, 3, bank.logs);
+    simulation.runFor(Duration.ofSeconds(2));
+    session = cluster.sessionOn(simulation.nodes().getFirst());
+    Bank.SCHEMA.forEach(sql -> assertThat(settled(session.define(sql))).isCompleted());
+  }
 
   @Test
   void anOffsetCountsUnlessItsTopicHasBeenCreatedAgain() {
-    SimulatedCluster cluster = new SimulatedCluster(simulation, 3, bank.logs);
-    simulation.runFor(Duration.ofSeconds(2));
-    Session session = cluster.sessionOn(simulation.nodes().getFirst());
-    Bank.SCHEMA.forEach(sql -> assertThat(settled(session.define(sql))).isCompleted());
-    String source = Collections.min(bank.logs.keySet());
-    EventLog log = bank.logs.get(source);
     while (log.ends()[0] == 0) {
       log.append(simulation.random(), 0);
     }
@@ -50,12 +54,6 @@ class OffsetWaitTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aTopicThatWasCreatedAgainJustNowHasNoneOfTheOldOffsets(boolean paused) {
-    SimulatedCluster cluster = new SimulatedCluster(simulation, 3, bank.logs);
-    simulation.runFor(Duration.ofSeconds(2));
-    Session session = cluster.sessionOn(simulation.nodes().getFirst());
-    Bank.SCHEMA.forEach(sql -> assertThat(settled(session.define(sql))).isCompleted());
-    String source = Collections.min(bank.logs.keySet());
-    EventLog log = bank.logs.get(source);
     log.append(0, 1, 2, 3);
     assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompleted();
     if (paused) {

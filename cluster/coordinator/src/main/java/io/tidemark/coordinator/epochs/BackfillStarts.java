@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor.Found;
@@ -24,6 +23,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;

@@ -320,7 +320,8 @@ final class Backfills {
     if (silence.isPresent() || !buildSources.knowsLogs(catalog, build, sources)) {
       return null;
     }
-    BackfillStarts starts = new BackfillStarts(catalog, build, sources, watch::found, this::hasMetCompaction);
+    BackfillStarts starts =
+        new BackfillStarts(catalog, build, sources, watch::found, this::hasMetCompaction);
     String refusal = starts.refusal();
     if (refusal != null) {
       fail(view.id(), refusal);

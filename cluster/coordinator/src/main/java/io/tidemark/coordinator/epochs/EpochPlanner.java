@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -33,6 +32,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -200,8 +200,7 @@ final class EpochPlanner {
   }
 
   /** Returns an upsert source's holes, with those of the gaps that it is about to pass. */
-  static @Nullable LogHoles knownHoles(
-      Relation.Source source, @Nullable SourceProgress committed) {
+  static @Nullable LogHoles knownHoles(Relation.Source source, @Nullable SourceProgress committed) {
     if (!Upserts.feed(source)) {
       return null;
     } else if (committed == null) {

@@ -120,7 +120,9 @@ final class EpochSummary {
     LogHoles all =
         Stream.concat(
                 Stream.ofNullable(before == null ? null : before.holes()),
-                readings().filter(reading -> reading.source().equals(feed.source())).map(Reading::holes))
+                readings()
+                    .filter(reading -> reading.source().equals(feed.source()))
+                    .map(Reading::holes))
             .reduce(LogHoles.NONE, LogHoles::plus)
             .after(offsets);
     return all.equals(LogHoles.NONE) ? null : all;
@@ -153,7 +155,9 @@ final class EpochSummary {
     return lag;
   }
 
-  /** A partition stays where it was while it rests between two readers, or its source is not read. */
+  /**
+   * A partition stays where it was while it rests between two readers, or its source is not read.
+   */
   private long[] offsets(EpochPlan.Feed feed, @Nullable RelationId view, long[] unread) {
     if (view == null && !feed.reading()) {
       return unread;
@@ -200,7 +204,8 @@ final class EpochSummary {
                         && partition < before.marks().length
                         && before.offsets()[partition] == offsets[partition]
                     ? before.marks()[partition]
-                    : partition < feed.marks().length && feed.starts()[partition] == offsets[partition]
+                    : partition < feed.marks().length
+                            && feed.starts()[partition] == offsets[partition]
                         ? feed.marks()[partition]
                         : SourceReader.NO_MARK);
     readings(feed, null)

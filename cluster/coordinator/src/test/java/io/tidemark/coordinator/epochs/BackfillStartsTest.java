@@ -1,7 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceMonitor.Cleanup;
@@ -15,8 +13,10 @@ import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -133,7 +133,8 @@ class BackfillStartsTest {
 
   private BackfillStarts replace(RelationId old, boolean discards, RelationId... inputs) {
     Catalog building = catalog.adding(List.of(definition("v", inputs)), List.of(old), discards);
-    return new BackfillStarts(building, building.builds().getLast(), progress, _ -> log, compacted::contains);
+    return new BackfillStarts(
+        building, building.builds().getLast(), progress, _ -> log, compacted::contains);
   }
 
   private RelationId source(String name, long origin) {

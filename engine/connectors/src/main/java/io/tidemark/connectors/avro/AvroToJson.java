@@ -1,9 +1,9 @@
 package io.tidemark.connectors.avro;
 
-import io.tidemark.plan.Rejections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tidemark.plan.Rejections;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
@@ -172,7 +172,8 @@ public final class AvroToJson {
     int bytes = before + 1;
     switch (schema.getType()) {
       case ARRAY, MAP -> bytes = MEASURED_NAMES_BYTES;
-      case ENUM -> bytes += schema.getEnumSymbols().stream().mapToInt(String::length).max().orElse(0);
+      case ENUM ->
+          bytes += schema.getEnumSymbols().stream().mapToInt(String::length).max().orElse(0);
       case UNION -> {
         for (Schema branch : schema.getTypes()) {
           bytes = addNames(branch, bytes, depth + 1);
@@ -180,7 +181,9 @@ public final class AvroToJson {
       }
       case RECORD -> {
         for (Schema.Field field : schema.getFields()) {
-          bytes = addNames(field.schema(), bytes + field.name().length() + "\"\":null,".length(), depth + 1);
+          bytes =
+              addNames(
+                  field.schema(), bytes + field.name().length() + "\"\":null,".length(), depth + 1);
         }
       }
       default -> {}
@@ -188,7 +191,8 @@ public final class AvroToJson {
     return bytes
         + switch (LogicalType.of(schema)) {
           case LogicalType.Bits(int length) -> Math.clamp(length, 0, MAX_BITS);
-          case LogicalType.Decimal(int scale) -> Math.clamp(Math.abs((long) scale), 0, MAX_DECIMAL_BYTES);
+          case LogicalType.Decimal(int scale) ->
+              Math.clamp(Math.abs((long) scale), 0, MAX_DECIMAL_BYTES);
           case LogicalType.ScaledBytes _, LogicalType.ScaledRecord _ -> MAX_DECIMAL_BYTES;
           default -> 0;
         };

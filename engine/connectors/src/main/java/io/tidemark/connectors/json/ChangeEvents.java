@@ -18,7 +18,8 @@ public final class ChangeEvents {
   private boolean updates;
 
   /** Events are {@code spelled} if their values were already rewritten by an Avro schema. */
-  public ChangeEvents(List<Column> columns, boolean decimalsAreText, boolean spelled, boolean stopsAtTruncate) {
+  public ChangeEvents(
+      List<Column> columns, boolean decimalsAreText, boolean spelled, boolean stopsAtTruncate) {
     this.decimalsAreText = decimalsAreText;
     this.stopsAtTruncate = stopsAtTruncate;
     connect = new ConnectJson(columns);

@@ -36,7 +36,8 @@ final class ColumnNames {
    */
   ColumnNames(List<Column> columns, List<Integer> primaryKey, int firstAdded) {
     this.firstAdded = firstAdded;
-    unknown = new Match(-1, false, columns.isEmpty() ? Wrappers.ROW : Wrappers.ANY | Wrappers.FOREIGN);
+    unknown =
+        new Match(-1, false, columns.isEmpty() ? Wrappers.ROW : Wrappers.ANY | Wrappers.FOREIGN);
     for (int i = 0; i < columns.size(); i++) {
       String name = columns.get(i).name();
       boolean ofRow = !primaryKey.contains(i) || primaryKey.size() == columns.size();

@@ -1,11 +1,11 @@
 package io.tidemark.connectors.json;
 
-import io.tidemark.plan.Rejections;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.avro.UnreadableAvro;
 import io.tidemark.connectors.json.JsonValue.Envelope;
+import io.tidemark.plan.Rejections;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.nio.ByteBuffer;
@@ -249,17 +249,19 @@ final class ConnectJson {
     return part.end;
   }
 
-  private @Nullable Plan impliedPlan(String name, JsonValue field, Untyped row) throws UnreadableEvent {
+  private @Nullable Plan impliedPlan(String name, JsonValue field, Untyped row)
+      throws UnreadableEvent {
     int column = names.find(name).column();
     return column < 0 ? null : impliedPlan(columns.get(column).type(), field, row);
   }
 
-  private static @Nullable Plan impliedPlan(SqlType type, JsonValue value, Untyped row) throws UnreadableEvent {
+  private static @Nullable Plan impliedPlan(SqlType type, JsonValue value, Untyped row)
+      throws UnreadableEvent {
     SqlType elementType = type.element();
     if (elementType != null) {
       Plan[] element = {AS_IT_IS};
-      value.forEachElement(
-          (_, item) -> element[0] = requireNonNullElse(impliedPlan(elementType, item, row), element[0]));
+      value.forEachElement((_, item) ->
+          element[0] = requireNonNullElse(impliedPlan(elementType, item, row), element[0]));
       return element[0].equals(AS_IT_IS) ? null : new Each(element[0]);
     }
     Schema schema =
@@ -280,7 +282,9 @@ final class ConnectJson {
 
   /** Some strings, such as "1200", are both a number and base64. Only the user knows which. */
   private static void checkIsNoBase64(String text, boolean decimalsAreText) throws UnreadableEvent {
-    if (text.length() % 4 != 0 || !BASE64.matcher(text).matches() || text.equalsIgnoreCase("Infinity")) {
+    if (text.length() % 4 != 0
+        || !BASE64.matcher(text).matches()
+        || text.equalsIgnoreCase("Infinity")) {
       return;
     } else if (!DIGITS.matcher(text).matches()) {
       throw new UnreadableEvent(

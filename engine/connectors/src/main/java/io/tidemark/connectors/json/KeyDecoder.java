@@ -175,7 +175,9 @@ public final class KeyDecoder {
     if (members != null && members.isConnects()) {
       return addPlain(connect.unwrap(members));
     }
-    return style == Style.DEBEZIUM ? addPlain(connect.withoutSchema(object, decimalsAreText)) : rows.addScanned();
+    return style == Style.DEBEZIUM
+        ? addPlain(connect.withoutSchema(object, decimalsAreText))
+        : rows.addScanned();
   }
 
   private @Nullable String addPlain(JsonValue key) {

@@ -1,8 +1,8 @@
 package io.tidemark.connectors.json;
 
-import java.time.LocalDate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;

@@ -1,15 +1,15 @@
 package io.tidemark.connectors.json;
 
-import io.tidemark.plan.Rejections;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.plan.Rejections;
 import io.tidemark.types.Column;
 import java.io.ByteArrayInputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;

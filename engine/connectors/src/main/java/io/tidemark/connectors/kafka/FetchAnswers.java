@@ -76,7 +76,8 @@ final class FetchAnswers {
       return Next.GO_ON;
     }
     Errors error = Errors.forCode(data.errorCode());
-    if (asked.searchOffset() >= 0 && (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE)) {
+    if (asked.searchOffset() >= 0
+        && (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE)) {
       return search(asked, data, error == Errors.NONE);
     }
     if (asked.looksBack() && (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE)) {

@@ -331,7 +331,7 @@ final class Fetcher {
                   lastEpoch.orElse(SourceReader.NO_MARK),
                   partition.deletesKnownMillis(),
                   partition.looksBack(),
- -1));
+                  -1));
           wanted.put(
               new TopicPartition(link.topic(), partition.index),
               new FetchRequest.PartitionData(
@@ -368,18 +368,26 @@ final class Fetcher {
     Map<Integer, Asked> asked = new HashMap<>();
     int fetchBytes = Math.clamp(budget.quota() / 2, LEAST_FETCH_BYTES, line.mostBytes);
     synchronized (partitions) {
-      List<PartitionBuffer> searching = led.stream().filter(each -> each.searchOffset() >= 0).toList();
+      List<PartitionBuffer> searching =
+          led.stream().filter(each -> each.searchOffset() >= 0).toList();
       for (PartitionBuffer partition : searching) {
         asked.put(
             partition.index,
-            new Asked(partition, partition.fetchOffset(), SourceReader.NO_MARK, 0, false, partition.searchOffset()));
+            new Asked(
+                partition,
+                partition.fetchOffset(),
+                SourceReader.NO_MARK,
+                0,
+                false,
+                partition.searchOffset()));
         wanted.put(
             new TopicPartition(link.topic(), partition.index),
             new FetchRequest.PartitionData(
                 layout.id(),
                 partition.searchOffset(),
                 FetchRequest.INVALID_LOG_START_OFFSET,
-                Math.max(fetchBytes / searching.size(), Math.min(fetchBytes, 2 * partition.batchBytes)),
+                Math.max(
+                    fetchBytes / searching.size(), Math.min(fetchBytes, 2 * partition.batchBytes)),
                 Optional.ofNullable(layout.leaderEpochs().get(partition.index))));
       }
     }
@@ -390,7 +398,13 @@ final class Fetcher {
     return !asked.isEmpty();
   }
 
-  private void request(Line line, Fetch fetch, Map<TopicPartition, FetchRequest.PartitionData> wanted, IsolationLevel isolation, int waitMillis, int fetchBytes) {
+  private void request(
+      Line line,
+      Fetch fetch,
+      Map<TopicPartition, FetchRequest.PartitionData> wanted,
+      IsolationLevel isolation,
+      int waitMillis,
+      int fetchBytes) {
     FetchRequest.Builder request =
         new FetchRequest.Builder(
                 FIRST_VERSION_WITH_TOPIC_IDS,
@@ -405,7 +419,8 @@ final class Fetcher {
     line.inFlight = true;
     line.sentNanos = fetch.nanos();
     line.waitEndNanos = fetch.nanos() + Duration.ofMillis(waitMillis).toNanos();
-    link.brokers().send(fetch.leader(), request, waitMillis, response -> onAnswer(line, fetch, response));
+    link.brokers()
+        .send(fetch.leader(), request, waitMillis, response -> onAnswer(line, fetch, response));
   }
 
   /**

@@ -5,7 +5,8 @@ import java.util.List;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /**
- * Notes the {@link LogHoles} in what a reader fetches. Until it is told to watch, it notes only that there are some. Safe from any thread.
+ * Notes the {@link LogHoles} in what a reader fetches. Until it is told to watch, it notes only
+ * that there are some. Safe from any thread.
  */
 final class HoleFinder {
   private volatile boolean watching;

@@ -180,7 +180,8 @@ final class PartitionBuffer {
   }
 
   boolean wantsMore(long chunkBytes, long horizonMillis) {
-    return unsettled == null && (parked ? !isHeldBack(horizonMillis) : heldBytes <= chunkBytes || undecided);
+    return unsettled == null
+        && (parked ? !isHeldBack(horizonMillis) : heldBytes <= chunkBytes || undecided);
   }
 
   /** Returns where to look for the markers that the last fetch waits for, or else -1. */
@@ -205,7 +206,8 @@ final class PartitionBuffer {
   /** Takes batches whose bytes the budget has granted, and which may be the first ever read. */
   void append(FetchedBatches fetched, long lastStableOffset, long askedMillis, boolean first)
       throws UnreadableLog {
-    if (!fetched.all().isEmpty() && fetched.all().getFirst().partitionLeaderEpoch() < leastNextEpoch) {
+    if (!fetched.all().isEmpty()
+        && fetched.all().getFirst().partitionLeaderEpoch() < leastNextEpoch) {
       throw truncation();
     }
     heldBytes += fetched.heapBytes();

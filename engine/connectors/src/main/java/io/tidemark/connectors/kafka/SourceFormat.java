@@ -180,7 +180,9 @@ final class SourceFormat {
       style = firstKeyVersion ? KeyDecoder.Style.SPELLED_OR_BINARY : KeyDecoder.Style.ANY;
     }
     ChangeEvents changes =
-        debezium ? new ChangeEvents(read, parser.decimalsAreText(), registry != null, stopsAtTruncate) : null;
+        debezium
+            ? new ChangeEvents(read, parser.decimalsAreText(), registry != null, stopsAtTruncate)
+            : null;
     return new UpsertDecoder(read, primaryKey, style, parser, changes);
   }
 

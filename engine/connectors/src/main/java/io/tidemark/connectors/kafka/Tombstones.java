@@ -108,7 +108,10 @@ final class Tombstones {
     boolean forWaitingFetch = awaited;
     long askedNanos = clock.nanos();
     link.brokers()
-        .send(broker, link.settingQuestion(TopicConfig.DELETE_RETENTION_MS_CONFIG), response -> onAnswer(response, forWaitingFetch, askedNanos));
+        .send(
+            broker,
+            link.settingQuestion(TopicConfig.DELETE_RETENTION_MS_CONFIG),
+            response -> onAnswer(response, forWaitingFetch, askedNanos));
   }
 
   private void onAnswer(ClientResponse response, boolean forWaitingFetch, long askedNanos) {

@@ -1,11 +1,11 @@
 package io.tidemark.connectors.avro;
 
-import org.apache.avro.SchemaBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
 import org.junit.jupiter.api.Test;
 
 class AvroSizeTest {
@@ -26,7 +26,15 @@ class AvroSizeTest {
     Schema nested = Schema.create(Schema.Type.NULL);
     for (int level = 0; level < 12; level++) {
       nested =
-          SchemaBuilder.record("level" + level).fields().name("a").type(nested).noDefault().name("b").type(nested).noDefault().endRecord();
+          SchemaBuilder.record("level" + level)
+              .fields()
+              .name("a")
+              .type(nested)
+              .noDefault()
+              .name("b")
+              .type(nested)
+              .noDefault()
+              .endRecord();
     }
     assertWeighed(NULLS, new byte[] {-128, -128, 1, 0});
     assertWeighed(nested, new byte[0]);

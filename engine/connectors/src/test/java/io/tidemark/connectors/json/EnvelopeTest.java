@@ -11,7 +11,9 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An envelope is told from a row whatever shape the decoder has learned, and whatever is wanted. */
+/**
+ * An envelope is told from a row whatever shape the decoder has learned, and whatever is wanted.
+ */
 class EnvelopeTest {
   private static final String ROW = "{\"id\":1,\"item\":\"tea\",\"n\":2,\"body\":{\"n\":1}}";
   private static final String ENVELOPE = "{\"id\":9,\"body\":{\"item\":\"tea\",\"n\":3}}";

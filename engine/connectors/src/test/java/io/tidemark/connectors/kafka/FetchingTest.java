@@ -1,7 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +16,8 @@ import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Node;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -69,7 +69,8 @@ class FetchingTest implements SourceReader.Sink {
       KafkaSource wide =
           KafkaSource.of(
               relation,
-              new SourceOptions(Map.of("format", "json", "topic", "t", "brokers", other.address())));
+              new SourceOptions(
+                  Map.of("format", "json", "topic", "t", "brokers", other.address())));
       try (SourceReader reader = reader(wide, new FetchBudget(1 << 30))) {
         TestTopic.await(() -> reader.poll(1, SourceReader.UNLIMITED, this) > 0);
         TestTopic.await(() -> reader.poll(1, SourceReader.UNLIMITED, this) > 0);

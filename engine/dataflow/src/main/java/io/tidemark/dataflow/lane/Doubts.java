@@ -16,7 +16,9 @@ final class Doubts {
   /** The columns whose values come from another partition, in which later records may be unread. */
   final SortedMap<Integer, Lender> borrowed = new TreeMap<>();
 
-  /** That partition, or -1 if none has had the key yet, and the key's greatest time there so far. */
+  /**
+   * That partition, or -1 if none has had the key yet, and the key's greatest time there so far.
+   */
   record Lender(long partition, long millis) {}
 
   Doubts() {
@@ -51,7 +53,8 @@ final class Doubts {
             .putLong(0)
             .putInt(first.length)
             .put(first);
-    borrowed.forEach((column, lender) -> out.putInt(column).putInt((int) lender.partition).putLong(lender.millis));
+    borrowed.forEach((column, lender) ->
+        out.putInt(column).putInt((int) lender.partition).putLong(lender.millis));
     return out.array();
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.function.BiPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.dataflow.bytes.Counts;
@@ -22,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -158,14 +158,23 @@ final class RejectionSweep {
           spared.add(((BytesVector) events.column(0)).text(row), number);
         }
       }
-      spared.takeSurplus(sources, keptChunks).forEach((number, names) -> {
-        BytesVector key = keyOf(number);
-        BytesVector chunk = new BytesVector();
-        state.get(rejections.table(), key, chunk);
-        if (!chunk.isNull(0)) {
-          retain((_, name) -> !names.contains(name), key, chunk, format, rejections, state, readers);
-        }
-      });
+      spared
+          .takeSurplus(sources, keptChunks)
+          .forEach((number, names) -> {
+            BytesVector key = keyOf(number);
+            BytesVector chunk = new BytesVector();
+            state.get(rejections.table(), key, chunk);
+            if (!chunk.isNull(0)) {
+              retain(
+                  (_, name) -> !names.contains(name),
+                  key,
+                  chunk,
+                  format,
+                  rejections,
+                  state,
+                  readers);
+            }
+          });
     }
     state.put(rejections.counter(), vectorOf(SPARED), vectorOf(spared.format().getBytes(UTF_8)));
     BytesVector reached = new BytesVector();
@@ -238,7 +247,12 @@ final class RejectionSweep {
       after = count == PAGE_CHUNKS ? keys.bytes(count - 1) : null;
       retain(
           (chunk, name) -> owners.own(name, Varints.read(keys.data, keys.starts[chunk])),
-          keys, chunks, format, rejections, state, readers);
+          keys,
+          chunks,
+          format,
+          rejections,
+          state,
+          readers);
     } while (after != null && ++pages < pagesPerEpoch);
     return after;
   }

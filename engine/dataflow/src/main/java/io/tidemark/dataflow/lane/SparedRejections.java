@@ -29,11 +29,13 @@ final class SparedRejections {
   private final SortedMap<String, Deque<Long>> byName = new TreeMap<>();
 
   SparedRejections(String stored) {
-    stored.lines().forEach(line -> {
-      String[] words = line.split(" ", -1);
-      String name = new String(HexFormat.of().parseHex(words[0]), UTF_8);
-      Stream.of(words).skip(1).forEach(chunk -> add(name, Long.parseLong(chunk)));
-    });
+    stored
+        .lines()
+        .forEach(line -> {
+          String[] words = line.split(" ", -1);
+          String name = new String(HexFormat.of().parseHex(words[0]), UTF_8);
+          Stream.of(words).skip(1).forEach(chunk -> add(name, Long.parseLong(chunk)));
+        });
   }
 
   /** Notes that a chunk which has become old has events of this name. */
@@ -52,7 +54,10 @@ final class SparedRejections {
       names.addAll(source.formerNames());
     }
     // A lone source has nobody to be spared from.
-    int share = sources.size() < 2 ? 0 : Math.clamp(keptChunks / Math.max(LEAST_SHARES, names.size()), 1, MOST_CHUNKS);
+    int share =
+        sources.size() < 2
+            ? 0
+            : Math.clamp(keptChunks / Math.max(LEAST_SHARES, names.size()), 1, MOST_CHUNKS);
     SortedMap<Long, Set<String>> surplus = new TreeMap<>();
     byName.forEach((name, chunks) -> {
       while (chunks.size() > (names.contains(name) ? share : 0)) {

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import java.time.Duration;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.RowFormat;
@@ -18,6 +17,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -145,7 +145,8 @@ final class UpsertRunner implements NodeRunner {
     long[] storedMillis = ((LongVector) stored[width + Upserts.TIME_MILLIS]).values;
     for (int row = 0; row < batch.size(); row++) {
       if (storedMillis[numbers[row]] > nowMillis + PRESENT_MILLIS
-          && Math.abs(field(batch.columns(), Upserts.TIME_MILLIS, row) - nowMillis) <= PRESENT_MILLIS) {
+          && Math.abs(field(batch.columns(), Upserts.TIME_MILLIS, row) - nowMillis)
+              <= PRESENT_MILLIS) {
         storedMillis[numbers[row]] = Long.MIN_VALUE;
       }
     }
