@@ -75,11 +75,16 @@ final class TransactionEnds {
     }
     List<DefaultRecordBatch> committed =
         fetched.committed().stream()
-            .filter(batch -> !(endOf(batch) instanceof End end && end.aborted))
+            .filter(batch -> !isAborted(batch))
             .toList();
     known.values().removeIf(end -> end.marker < fetched.all().getLast().nextOffset());
     return new FetchedBatches(
         committed, fetched.all(), committed.isEmpty() ? 0 : fetched.heapBytes());
+  }
+
+  private boolean isAborted(DefaultRecordBatch batch) {
+    End end = endOf(batch);
+    return end != null && end.aborted;
   }
 
   private @Nullable End endOf(DefaultRecordBatch batch) {
