@@ -74,9 +74,7 @@ final class TransactionEnds {
       return fetched;
     }
     List<DefaultRecordBatch> committed =
-        fetched.committed().stream()
-            .filter(batch -> !isAborted(batch))
-            .toList();
+        fetched.committed().stream().filter(batch -> !isAborted(batch)).toList();
     known.values().removeIf(end -> end.marker < fetched.all().getLast().nextOffset());
     return new FetchedBatches(
         committed, fetched.all(), committed.isEmpty() ? 0 : fetched.heapBytes());
