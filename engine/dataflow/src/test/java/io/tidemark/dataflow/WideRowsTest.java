@@ -80,6 +80,23 @@ class WideRowsTest {
   }
 
   @Test
+  void aWideHopPausesWithinOneWideRow() {
+    view("SELECT id, hop, note FROM t CROSS JOIN generate_series(1, 1000) hop");
+    engine.insert("t", "1,1," + "x".repeat(20_000));
+    assertThat(largestEpochBytes()).isLessThan(5 << 20);
+    assertThat(engine.read("v")).containsExactly("1000");
+  }
+
+  @Test
+  void aJoinPausesAfterOneWideRowAmongShortOnes() {
+    view("SELECT u.id a, t.id b, t.note FROM u JOIN t USING (k)");
+    engine.insert("t", rows(0, 300, id -> "1," + "x".repeat(id == 7 ? 200_000 : 1))).commit();
+    engine.insert("u", rows(0, 64, _ -> "1,y"));
+    assertThat(largestEpochBytes()).isLessThan(3 << 20);
+    assertThat(engine.read("v")).containsExactly("19200");
+  }
+
+  @Test
   void wideRowsExpireInSteps() {
     view("SELECT id, note FROM t WHERE to_timestamp(k) > now()");
     engine.insert("t", rows(0, 600, _ -> "5," + "x".repeat(30_000))).commit();

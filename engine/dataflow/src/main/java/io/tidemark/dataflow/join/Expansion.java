@@ -59,8 +59,8 @@ public final class Expansion {
     if (backlog.isEmpty()
         && outputBytes() <= MAX_BYTES_AT_ONCE
         && allowance.covers(outputBytes())) {
-      expand(output);
-      return false;
+      expand(0, copies, output);
+return false;
     }
     backlog.add(
         0,
@@ -70,9 +70,17 @@ public final class Expansion {
         state);
     while (!backlog.isEmpty() && allowance.isLeft()) {
       changes.load(backlog.peek(state).changes());
-      expand(output);
-      backlog.remove(state);
-    }
+      // One wide row may be too much with all its copies.
+      Backlog.Progress reached = backlog.progress();
+      int from = reached == null ? 0 : reached.position().key();
+      int to = from + Math.clamp(2 * MAX_BYTES_AT_ONCE / Allowance.bytesOf(changes.rows()), 1, copies - from);
+      expand(from, to, output);
+      if (to == copies) {
+        backlog.remove(state);
+      } else {
+        backlog.pause(new Backlog.Progress(new SideTable.Position(to, new byte[0]), new long[0]));
+      }
+}
     backlog.save(state);
     return !backlog.isEmpty();
   }
@@ -81,10 +89,11 @@ public final class Expansion {
     return copies * Allowance.bytesOf(changes.rows());
   }
 
-  private void expand(Consumer<Batch> output) {
+  /** Pairs the changes with a range of the constant rows. */
+private void expand(int from, int to, Consumer<Batch> output) {
     int count = 0;
     for (int row = 0; row < changes.size(); row++) {
-      for (int constant = 0; constant < copies; constant++) {
+      for (int constant = from; constant < to; constant++) {
         rowOf[count] = row;
         constantOf[count] = constant;
         weights[count] = changes.weights[row];
@@ -97,7 +106,7 @@ public final class Expansion {
     if (count > 0) {
       send(count, output);
     }
-    allowance.pay(outputBytes());
+    allowance.pay((to - from) * Allowance.bytesOf(changes.rows()));
   }
 
   private void send(int count, Consumer<Batch> output) {

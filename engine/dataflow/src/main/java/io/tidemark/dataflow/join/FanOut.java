@@ -8,10 +8,12 @@ final class FanOut {
   private long pairs;
   private long bytes;
   private long widestRowBytes;
+private long mostRowBytes;
 
   /** Adds the pairs of one key's changes with some rows of the other side. */
   void add(JoinChanges changes, int key, long rows, long rowBytes) {
     pairs += changes.countOf(key) * rows;
+mostRowBytes = Math.max(mostRowBytes, rowBytes);
     widestRowBytes = Math.max(widestRowBytes, rowBytes / Math.max(1, rows));
     bytes +=
         changes.countOf(key) * (rowBytes + Allowance.ROW_OVERHEAD_BYTES * rows)
@@ -22,7 +24,16 @@ final class FanOut {
     return pairs;
   }
 
-  /** Returns the mean size of the other side's rows, for the key where that is largest. */
+  void noteRow(int rowBytes) {
+    widestRowBytes = Math.max(widestRowBytes, rowBytes);
+  }
+
+  /** Returns the most bytes of rows that were added together, which none of them can exceed. */
+  long mostRowBytes() {
+    return mostRowBytes;
+  }
+
+  /** Returns the size of the widest row that was noted, or else the largest mean size for a key. */
   long widestRowBytes() {
     return widestRowBytes;
   }

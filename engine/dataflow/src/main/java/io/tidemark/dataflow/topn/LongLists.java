@@ -230,6 +230,7 @@ public final class LongLists {
     }
     edits.store(rows, state);
     segment.resize(edits.moreRows, moreCopies);
+segment.widestRowBytes = Math.max(segment.widestRowBytes, edits.keys.used / edits.keys.size);
     if (segment.distinctRows > 2 * segmentRowsOf(edits.keys.used / edits.keys.size)) {
       summarize(partition, after, segment, 0, state);
     } else {
@@ -278,12 +279,13 @@ public final class LongLists {
       int full = segmentRowsOf(page.lengths[row]);
       if (piece.distinctRows >= full && page.size - row >= full) {
         piece.lastKey = page.bytes(row - 1);
+piece.endBefore(page, row);
         segments.save(piece, state);
         piece = new RankSummary(topN.ranking(), ranker.position(), old.lastKey);
       }
       long count = Counts.read(counts, row);
       var _ = ranker.place(page, row, count);
-      piece.append(ranker, count);
+      piece.append(ranker, count, page.lengths[row]);
     }
     segments.save(piece, state);
     flushIfFull();
@@ -341,7 +343,7 @@ public final class LongLists {
     long bytes = 0;
     for (RankSummary segment : segments.load(partition, null, state)) {
       leaders += 2L * segment.distinctRows;
-      bytes += 2L * segment.distinctRows * segment.lastKey.length;
+      bytes += 2L * segment.distinctRows * segment.widestRowBytes;
       if (!isShort(leaders, bytes)) {
         return false;
       }
@@ -386,18 +388,24 @@ public final class LongLists {
       RankSummary open =
           covered.isEmpty()
                   || covered.getLast().distinctRows
-                      >= segmentRowsOf(covered.getLast().lastKey.length)
+                      >= segmentRowsOf(covered.getLast().widestRowBytes)
               ? new RankSummary(topN.ranking(), start, partition)
               : covered.getLast();
       boolean isNew = open.distinctRows == 0;
       int taken = 0;
       while (taken < page.size
           && leadingRows.tally(ranker, page, taken, Counts.read(counts, taken), sign)) {
-        open.append(ranker, Counts.read(counts, taken++));
+        open.append(ranker, Counts.read(counts, taken), page.lengths[taken]);
+taken++;
       }
       if (taken > 0) {
         if (isNew) {
-          covered.clear();
+for (RankSummary full : covered) {
+  segments.delete(full, state);
+  full.endBefore(page, 0);
+  segments.save(full, state);
+}
+covered.clear();
           covered.add(open);
         } else {
           segments.delete(open, state);

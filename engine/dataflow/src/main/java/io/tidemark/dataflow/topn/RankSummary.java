@@ -16,9 +16,14 @@ final class RankSummary {
   /** The ranking as of which the output has these rows. It may be out of date. */
   PartitionRanker.Position shown;
 
-  byte[] lastKey;
-  int distinctRows;
+  /** The last row, or a shorter key between that and the next. */
+byte[] lastKey;
+
+int distinctRows;
   long copies;
+
+  /** The length of the longest row that it has got. */
+  int widestRowBytes;
 
   /** Rows that tie form a group. {@code ROW_NUMBER} has none. */
   private int groups;
@@ -34,7 +39,8 @@ final class RankSummary {
   }
 
   /** Adds a row after all others, which a ranker has just placed. */
-  void append(PartitionRanker ranker, long count) {
+  void append(PartitionRanker ranker, long count, int rowBytes) {
+widestRowBytes = Math.max(widestRowBytes, rowBytes);
     if (ranking != Rel.Ranking.ROW_NUMBER
         && (groups == 0 || !Arrays.equals(lastGroup, ranker.group()))) {
       lastGroup = ranker.group();
@@ -42,6 +48,16 @@ final class RankSummary {
       lastGroupCopies = 0;
     }
     resize(1, count);
+  }
+
+  /** Shortens the last key as far as the row after it allows, since each turn reads all keys. */
+  void endBefore(BytesVector rows, int next) {
+    int start = rows.starts[next];
+    int end = start + rows.lengths[next];
+    int length = 1 + Arrays.mismatch(lastKey, 0, lastKey.length, rows.data, start, end);
+    if (length < lastKey.length && start + length < end) {
+      lastKey = Arrays.copyOfRange(rows.data, start, start + length);
+    }
   }
 
   /** Returns whether {@link #resize} keeps the summary true when this row comes or goes. */
@@ -84,11 +100,11 @@ final class RankSummary {
     ByteBuffer out =
         ByteBuffer.allocate(
             4 * Long.BYTES
-                + 5 * Integer.BYTES
+                + 6 * Integer.BYTES
                 + strings.stream().mapToInt(string -> string.length).sum());
     out.putLong(shown.rowsSeen()).putLong(shown.place());
     strings.forEach(string -> out.putInt(string.length).put(string));
-    return out.putInt(distinctRows).putLong(copies).putInt(groups).putLong(lastGroupCopies).array();
+    return out.putInt(distinctRows).putLong(copies).putInt(groups).putLong(lastGroupCopies).putInt(widestRowBytes).array();
   }
 
   static RankSummary decode(Rel.Ranking ranking, byte[] lastKey, ByteBuffer in) {
@@ -101,6 +117,7 @@ final class RankSummary {
     segment.copies = in.getLong();
     segment.groups = in.getInt();
     segment.lastGroupCopies = in.getLong();
+segment.widestRowBytes = in.hasRemaining() ? in.getInt() : lastKey.length;
     return segment;
   }
 
