@@ -139,7 +139,10 @@ final class Engine {
 
   /** Finishes the builds, and switches to them. */
   Engine publish() {
-    commit();
+    return commit().switchToBuilds();
+  }
+
+  Engine switchToBuilds() {
     Catalog next = catalog;
     for (Build build : catalog.builds()) {
       next = next.publishing(build);
@@ -311,8 +314,10 @@ final class Engine {
 
   private void ingest() {
     Map<RelationId, Integer> before = new HashMap<>(replayed);
-    replayed.replaceAll(
-        (view, done) -> isLoaded(view) ? history.size() : (done + history.size()) / 2);
+    replayed.replaceAll((view, done) ->
+        isLoaded(view) || catalog.suspended().containsKey(view)
+            ? history.size()
+            : (done + history.size()) / 2);
     for (int i = Collections.min(before.values()); i < history.size(); i++) {
       int position = i;
       Events events = history.get(i);

@@ -3,9 +3,13 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.plan.CatalogChanges;
 import io.tidemark.plan.Statement;
 import io.tidemark.sql.ParsedStatement;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -38,6 +42,25 @@ class SlowedViewsTest {
     engine.commit().insert("u", rows(NOTE)).catchUp().slow("v").delete("u", rows("a"));
     assertThat(largestEpochBytes()).isLessThan(200_000);
     assertThat(engine.read("v")).isEmpty();
+  }
+
+  @Test
+  void aLongListOfWideRowsHasShortSummaries() {
+    engine.create("CREATE MATERIALIZED VIEW v AS SELECT * FROM u ORDER BY id DESC LIMIT 2000");
+    engine.commit().insert("u", rows("x".repeat(200_000))).catchUp();
+    BytesVector summaries = new BytesVector();
+    TableId ranking = new TableId(engine.relation("v").id(), 3, true);
+    engine
+        .shard(0)
+        .scan(
+            ViewGraph.segmentTable(ranking),
+            KeyRange.ALL,
+            null,
+            1000,
+            summaries,
+            new BytesVector());
+    assertThat(summaries.size).isGreaterThan(6);
+    assertThat(summaries.used).isLessThan(210_000);
   }
 
   @Test

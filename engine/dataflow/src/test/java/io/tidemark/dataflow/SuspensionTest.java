@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.dataflow.graph.StageSchedule;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.RelationId;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -168,6 +170,86 @@ class SuspensionTest {
       assertThat(shop.read("v")).isNotEmpty().isEqualTo(shop.read("twin"));
       assertThat(shop.read("above")).isEqualTo(shop.read("beside"));
     }
+  }
+
+  private static final String PATHS =
+      "(SELECT k, count(*) c FROM t a JOIN t b USING (k) JOIN t c USING (k) JOIN t d USING (k) JOIN t f USING (k) GROUP BY k) p";
+
+  /** Has some rows overflow each join of the views, and deletes them again. */
+  private static Engine overflowing(String views, boolean holds) {
+    Supplier<Engine> start =
+        () ->
+            new Engine(2, 1)
+                .create(Sql.source("orders", "k bigint, n bigint") + "CREATE TABLE t (k bigint)")
+                .create(views.replace("PATHS", PATHS))
+                .insert("orders", "1,1000")
+                .insert("t", "1")
+                .commit();
+    String[] hot = Collections.nCopies(7000, "0").toArray(String[]::new);
+    Catalog catalog = start.get().catalog();
+    while (true) {
+      Engine shop = start.get().adopt(catalog).insert("t", hot);
+      ViewFailure failure = catchThrowableOfType(ViewFailure.class, shop::step);
+      if (failure == null) {
+        shop.delete("t", hot).insert("orders", "1,200").step();
+        return shop;
+      }
+      catalog =
+          catalog.suspending(
+              failure.view(), failure.reason(), failure.operator(), holds && failure.canHold());
+    }
+  }
+
+  private static void resumeWithoutHistory(Engine shop, String view, String above) {
+    shop.replace("ALTER MATERIALIZED VIEW %s RESUME".formatted(view));
+    IntStream.range(0, 20).forEach(_ -> shop.step());
+    shop.switchToBuilds();
+    assertThat(((Relation.View) shop.relation(above)).backfills())
+        .doesNotContain(shop.relation("orders").id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SUMS LEFT JOIN PATHS", "PATHS LEFT JOIN SUMS", "SUMS FULL JOIN PATHS"})
+  void rowsThatHaveComeAndGoneNeverReachAHeldJoin(String join) {
+    Engine shop =
+        overflowing(
+            "CREATE MATERIALIZED VIEW v AS SELECT x::bigint, c FROM %s USING (k)"
+                .formatted(join.replace("SUMS", "(SELECT k, avg(n) x FROM orders GROUP BY k) r")),
+            true);
+    resumeWithoutHistory(shop, "v", "v");
+    assertThat(shop.insert("t", "1").commit().read("v")).containsExactly("600,32");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void twoViewsWithOneAboveAreResumedInTurn(boolean holds) {
+    Engine shop =
+        overflowing(
+            """
+            CREATE MATERIALIZED VIEW a AS SELECT c FROM PATHS;
+            CREATE MATERIALIZED VIEW b AS SELECT c FROM PATHS;
+            CREATE MATERIALIZED VIEW report AS SELECT s, a.c + b.c c FROM (SELECT sum(n) s FROM orders) r, a, b
+            """,
+            holds);
+    resumeWithoutHistory(shop, "a", "report");
+    assertThat(shop.catalog().suspended())
+        .containsOnlyKeys(shop.relation("b").id(), shop.relation("report").id());
+    resumeWithoutHistory(shop.insert("t", "1"), "b", "report");
+    assertThat(shop.catalog().suspended()).isEmpty();
+    assertThat(shop.commit().read("report")).containsExactly("1200,64");
+  }
+
+  @Test
+  void aJoinWithTooManyPairsIsHeldOnceItsViewIsInUse() {
+    Engine shop =
+        new Engine(1, 1)
+            .create("CREATE TABLE t (k bigint)")
+            .create("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t a, t b WHERE a.k <> b.k")
+            .commit();
+    shop.adopt(shop.catalog().updating(shop.relation("v").withBuilding(false)));
+    shop.insert("t", IntStream.range(0, 17_000).mapToObj(Integer::toString).toArray(String[]::new));
+    ViewFailure failure = catchThrowableOfType(ViewFailure.class, shop::step);
+    assertThat(failure).hasMessageContaining("250 million pairs").matches(ViewFailure::canHold);
   }
 
   @Test

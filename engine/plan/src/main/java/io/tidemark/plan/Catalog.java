@@ -1,5 +1,7 @@
 package io.tidemark.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -49,6 +51,9 @@ public record Catalog(
 
   /** Far more than a relation has within the life of a pin. */
   private static final int MAX_EARLIER_VERSIONS = 1000;
+
+  /** Stands for the operator of a suspension that only spreads to further views. */
+  private static final int NO_OPERATOR = -1;
 
   public Catalog {
     userRelations = RelationList.of(userRelations);
@@ -309,11 +314,13 @@ public record Catalog(
     if (holds) {
       held.putIfAbsent(view, List.of());
     }
-    (holds ? held : failed)
-        .computeIfPresent(
-            view,
-            (_, earlier) ->
-                Stream.concat(earlier.stream(), Stream.of(operator)).distinct().toList());
+    if (operator != NO_OPERATOR) {
+      (holds ? held : failed)
+          .computeIfPresent(
+              view,
+              (_, earlier) ->
+                  Stream.concat(earlier.stream(), Stream.of(operator)).distinct().toList());
+    }
     return new Catalog(
         version + 1,
         nextId,
@@ -325,6 +332,29 @@ public record Catalog(
         failed,
         held,
         earlierVersions);
+  }
+
+  /** Returns the catalog in which the held operators of some views count as failed for good. */
+  public Catalog givingUp(Collection<RelationId> views) {
+    Catalog result = this;
+    for (RelationId view : views) {
+      for (int operator : heldOperators.getOrDefault(view, List.of())) {
+        result = result.suspending(view, requireNonNull(suspended.get(view)), operator);
+      }
+    }
+    return result;
+  }
+
+  /** Returns the catalog in which new views are suspended along with those that they read. */
+  Catalog withInheritedSuspensions() {
+    Catalog result = this;
+    for (Map.Entry<RelationId, String> view : suspended.entrySet()) {
+      if (withDependents(view.getKey()).stream()
+          .anyMatch(each -> each instanceof Relation.View && !suspended.containsKey(each.id()))) {
+        result = result.suspending(view.getKey(), view.getValue(), NO_OPERATOR);
+      }
+    }
+    return result;
   }
 
   /** Returns whether an operator, counted from 1, keeps its input for later. */

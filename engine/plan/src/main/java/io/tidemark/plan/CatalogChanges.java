@@ -30,7 +30,7 @@ public final class CatalogChanges {
       case Statement.Steps steps ->
           withLiveState(Transactions.stage(catalog, steps, errors, rules));
       case Statement.Create create -> create(catalog, create, rules);
-      case Statement.Replace replace -> withLiveState(replace(catalog, replace, errors));
+      case Statement.Replace replace -> withLiveState(replace(catalog, replace, errors, rules));
       case Statement.Drop drop -> drop(catalog, drop);
       case Statement.Rename rename -> rename(catalog, rename);
       case Statement.AddColumns change -> Alterations.addColumns(catalog, change);
@@ -103,7 +103,7 @@ public final class CatalogChanges {
   }
 
   private static Catalog replace(
-      Catalog catalog, Statement.Replace replace, List<ViewError> errors) {
+      Catalog catalog, Statement.Replace replace, List<ViewError> errors, Rules rules) {
     refuseIfBeingReplaced(catalog, replace.replaced());
     RelationId old = replace.replaced().getFirst();
     // Only a new build revives a view that has stopped.
@@ -131,8 +131,12 @@ public final class CatalogChanges {
     replace.versions().forEach(version -> inputs.addAll(version.dependencies()));
     replace.versions().forEach(version -> inputs.remove(version.id()));
     refuseIfBeingReplaced(catalog, inputs);
-    refuseIfSuspended(catalog.removing(replace.replaced()), replace.versions());
-    return catalog.adding(replace.versions(), replace.replaced(), replace.discards());
+    // A view above may read a second suspended one, which could not be resumed first either.
+    refuseIfSuspended(
+        catalog.removing(replace.replaced()),
+        rules == Rules.V1 ? replace.versions() : replace.versions().subList(0, 1));
+    Catalog added = catalog.adding(replace.versions(), replace.replaced(), replace.discards());
+    return rules == Rules.V1 ? added : added.withInheritedSuspensions();
   }
 
   /** The state of a view that was suspended meanwhile is out of date. */

@@ -23,6 +23,7 @@ public final class Inbox {
   private final Channels received;
   private final Channels direct;
   private byte[] data = {};
+  private long appendedBytes;
 
   public Inbox(int channelCount) {
     received = new Channels(channelCount);
@@ -58,7 +59,17 @@ public final class Inbox {
 
   /** Returns the way into a channel for records that need no parcel. */
   public Destination destination(int channel) {
-    return (keys, values) -> direct.open(channel).append(keys, values);
+    return (keys, values) -> {
+      Records records = direct.open(channel);
+      appendedBytes -= records.keys.used + records.values.used;
+      records.append(keys, values);
+      appendedBytes += records.keys.used + records.values.used;
+    };
+  }
+
+  /** Returns the size of all records that have ever needed no parcel. */
+  public long appendedBytes() {
+    return appendedBytes;
   }
 
   public void forEachReceivedChannel(IntConsumer action) {

@@ -22,6 +22,15 @@ public sealed interface OperatorNode {
     return false;
   }
 
+  /** Returns the table by which its further ones are named. */
+  default TableId ownTable() {
+    return switch (this) {
+      case Unary unary -> unary.table();
+      case Joining joining -> joining.backlog();
+      case Bounding bounding -> bounding.tables().rows();
+    };
+  }
+
   /** A node with one input. */
   sealed interface Unary extends OperatorNode {
     NodeInput input();

@@ -124,8 +124,7 @@ public final class StageSchedule {
             add(
                 graph,
                 firstStage(graph, catalog),
-                new StoppedOperators(
-                    catalog, graph.relation().id(), graph.nodes(), List.of(), true)));
+                new StoppedOperators(catalog, graph.relation().id(), graph.nodes(), List.of())));
     pushDownPaths();
     tasks.stream().filter(task -> !follows(task) && !isStopped(task)).forEach(this::addRoutes);
     tasksByStage =

@@ -56,8 +56,7 @@ public final class StateReuse {
       int shardCount,
       Relation.View old,
       List<ViewError> errors,
-      boolean cautious,
-      boolean heldGoOn) {
+      boolean cautious) {
     this.catalog = catalog;
     this.shardCount = shardCount;
     this.old = old;
@@ -66,7 +65,7 @@ public final class StateReuse {
     oldCompiler = compile(old);
     oldNodes = oldCompiler.nodes();
     oldErrors = errors.stream().filter(error -> error.view().equals(old.id())).toList();
-    stopped = new StoppedOperators(catalog, old.id(), oldNodes, oldErrors, heldGoOn);
+    stopped = new StoppedOperators(catalog, old.id(), oldNodes, oldErrors);
     failures = new KeptFailures(catalog, old, oldNodes, oldErrors);
   }
 
@@ -89,35 +88,30 @@ public final class StateReuse {
       return ddl;
     }
     Build build = catalog.builds().getLast();
-    Heirs heirs = safestHeirs(catalog, build, shardCount, errors, false);
+    Heirs heirs = safestHeirs(catalog.givingUp(build.replaces()), build, shardCount, errors);
     // Building a held operator again is better if it takes no history: its cause may have gone.
     if (heirs.replays > 0
         && !catalog.heldOperators().isEmpty()
         && ddl.parts().stream()
             .anyMatch(part -> part instanceof Statement.Replace replace && replace.resumes())) {
-      Heirs resumed = safestHeirs(catalog, build, shardCount, errors, true);
+      Heirs resumed = safestHeirs(catalog, build, shardCount, errors);
       heirs = resumed.replays < heirs.replays ? resumed : heirs;
     }
     return withVersions(ddl, heirs.catalog, build);
   }
 
   private static Heirs safestHeirs(
-      Catalog staged, Build build, int shardCount, List<ViewError> errors, boolean heldGoOn) {
-    Heirs heirs = heirs(staged, build, shardCount, errors, false, heldGoOn);
+      Catalog staged, Build build, int shardCount, List<ViewError> errors) {
+    Heirs heirs = heirs(staged, build, shardCount, errors, false);
     if (!heirs.tookRisks) {
       return heirs;
     }
-    Heirs cautious = heirs(staged, build, shardCount, errors, true, heldGoOn);
+    Heirs cautious = heirs(staged, build, shardCount, errors, true);
     return cautious.replays <= heirs.replays ? cautious : heirs;
   }
 
   private static Heirs heirs(
-      Catalog staged,
-      Build build,
-      int shardCount,
-      List<ViewError> errors,
-      boolean cautious,
-      boolean heldGoOn) {
+      Catalog staged, Build build, int shardCount, List<ViewError> errors, boolean cautious) {
     Catalog catalog = staged;
     long replays = 0;
     boolean tookRisks = false;
@@ -126,7 +120,7 @@ public final class StateReuse {
       RelationId oldId = build.predecessorOf(view.id()).orElse(null);
       if (oldId != null && catalog.runsOperatorsOf(oldId)) {
         Relation.View old = (Relation.View) catalog.get(oldId);
-        StateReuse reuse = new StateReuse(catalog, shardCount, old, errors, cautious, heldGoOn);
+        StateReuse reuse = new StateReuse(catalog, shardCount, old, errors, cautious);
         Relation.View heir = reuse.heirOf(view);
         replays += reuse.replaysOf(heir);
         tookRisks |= reuse.tookRisks;

@@ -17,7 +17,7 @@ import java.util.List;
 final class StoppedOperators {
   private final Catalog catalog;
   private final List<OperatorNode> nodes;
-  private final boolean heldGoOn;
+
   private final BitSet outdated = new BitSet();
   private final BitSet partlySound = new BitSet();
 
@@ -25,31 +25,21 @@ final class StoppedOperators {
    * Finds them among a view's nodes.
    *
    * @param errors the view's own, of which those that last for good count as failures
-   * @param heldGoOn whether the operators that keep their input count as sound
    */
   StoppedOperators(
-      Catalog catalog,
-      RelationId view,
-      List<OperatorNode> nodes,
-      List<ViewError> errors,
-      boolean heldGoOn) {
+      Catalog catalog, RelationId view, List<OperatorNode> nodes, List<ViewError> errors) {
     this.catalog = catalog;
-    this.heldGoOn = heldGoOn;
+
     this.nodes = nodes;
     catalog
         .failedOperators()
         .getOrDefault(view, List.of())
         .forEach(operator -> outdated.set(operator - 1));
-    if (!heldGoOn) {
-      catalog
-          .heldOperators()
-          .getOrDefault(view, List.of())
-          .forEach(operator -> outdated.set(operator - 1));
-    }
+
     errors.stream()
         .filter(error -> error.lastsForGood() && error.operator() > 0)
         .forEach(error -> outdated.set(error.operator() - 1));
-    if (outdated.isEmpty() && !isOutdated(view)) {
+    if (outdated.isEmpty() && !catalog.hasMissedRows(view)) {
       return;
     }
     for (int node = 0; node < nodes.size(); node++) {
@@ -77,13 +67,9 @@ final class StoppedOperators {
   private boolean isOutdated(Edge edge) {
     return switch (edge.origin()) {
       case Edge.Upstream(int below) -> outdated.get(below);
-      case Edge.Stored(RelationId input) -> isOutdated(input);
+      case Edge.Stored(RelationId input) -> catalog.hasMissedRows(input);
       default -> false;
     };
-  }
-
-  private boolean isOutdated(RelationId view) {
-    return heldGoOn ? catalog.hasMissedRows(view) : catalog.suspended().containsKey(view);
   }
 
   boolean hasPartlySoundNodes() {

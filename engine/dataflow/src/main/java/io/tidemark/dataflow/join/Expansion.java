@@ -60,7 +60,7 @@ public final class Expansion {
         && outputBytes() <= MAX_BYTES_AT_ONCE
         && allowance.covers(outputBytes())) {
       expand(0, copies, output);
-return false;
+      return false;
     }
     backlog.add(
         0,
@@ -73,14 +73,17 @@ return false;
       // One wide row may be too much with all its copies.
       Backlog.Progress reached = backlog.progress();
       int from = reached == null ? 0 : reached.position().key();
-      int to = from + Math.clamp(2 * MAX_BYTES_AT_ONCE / Allowance.bytesOf(changes.rows()), 1, copies - from);
+      int to =
+          from
+              + Math.clamp(
+                  2 * MAX_BYTES_AT_ONCE / Allowance.bytesOf(changes.rows()), 1, copies - from);
       expand(from, to, output);
       if (to == copies) {
         backlog.remove(state);
       } else {
         backlog.pause(new Backlog.Progress(new SideTable.Position(to, new byte[0]), new long[0]));
       }
-}
+    }
     backlog.save(state);
     return !backlog.isEmpty();
   }
@@ -90,7 +93,7 @@ return false;
   }
 
   /** Pairs the changes with a range of the constant rows. */
-private void expand(int from, int to, Consumer<Batch> output) {
+  private void expand(int from, int to, Consumer<Batch> output) {
     int count = 0;
     for (int row = 0; row < changes.size(); row++) {
       for (int constant = from; constant < to; constant++) {

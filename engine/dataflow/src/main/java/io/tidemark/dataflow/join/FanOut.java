@@ -8,12 +8,12 @@ final class FanOut {
   private long pairs;
   private long bytes;
   private long widestRowBytes;
-private long mostRowBytes;
+  private long mostRowBytes;
 
   /** Adds the pairs of one key's changes with some rows of the other side. */
   void add(JoinChanges changes, int key, long rows, long rowBytes) {
     pairs += changes.countOf(key) * rows;
-mostRowBytes = Math.max(mostRowBytes, rowBytes);
+    mostRowBytes = Math.max(mostRowBytes, rowBytes);
     widestRowBytes = Math.max(widestRowBytes, rowBytes / Math.max(1, rows));
     bytes +=
         changes.countOf(key) * (rowBytes + Allowance.ROW_OVERHEAD_BYTES * rows)

@@ -49,9 +49,9 @@ final class Overflow {
     while (fanOut.bytes() <= maxBytes || (extraRows -= PAGE_ROWS) >= 0) {
       boolean more = state.scanPage(table, range, after, PAGE_ROWS, scanned.keys, scanned.values);
       fanOut.add(changes, key, scanned.size(), scanned.keys.used);
-for (int row = 0; row < scanned.size(); row++) {
-  fanOut.noteRow(scanned.keys.lengths[row]);
-}
+      for (int row = 0; row < scanned.size(); row++) {
+        fanOut.noteRow(scanned.keys.lengths[row]);
+      }
       after = more ? scanned.keys.bytes(scanned.size() - 1) : null;
       if (after == null) {
         return;

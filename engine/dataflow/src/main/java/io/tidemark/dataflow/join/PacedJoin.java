@@ -2,7 +2,6 @@ package io.tidemark.dataflow.join;
 
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.scratch.Allowance;
-import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
@@ -39,14 +38,14 @@ public final class PacedJoin {
       JoinOperator join,
       TableId backlog,
       Lag lag,
-      FanOutBudget budget,
+      Allowance allowance,
       int shardCount,
       Consumer<ViewError> errors) {
     this.join = join;
     this.backlog = new Backlog(backlog);
     this.view = backlog.relation();
     this.lag = lag;
-    allowance = new Allowance(budget, view);
+    this.allowance = allowance;
     maxCopies = Long.MAX_VALUE / 2 / shardCount;
     this.errors = errors;
   }
@@ -89,6 +88,26 @@ public final class PacedJoin {
   }
 
   /**
+   * Takes changes as {@link #process} does, but only puts them off, however many pairs they make.
+   */
+  public void hold(List<Records> inputs, long nowMicros, ShardWriter state) {
+    backlog.load(state);
+    if (backlog.isStopped()) {
+      return;
+    }
+    boolean wasBehind = !backlog.isEmpty();
+    for (int turn = 0; turn < inputs.size(); turn++) {
+      int side = turn ^ join.firstSide();
+      if (inputs.get(side).size() > 0) {
+        var _ = join.load(side, inputs.get(side), state);
+        putOff(side, join.measure(side, MAX_STEP_BYTES, state), state);
+      }
+    }
+    backlog.save(state);
+    lag.note(wasBehind, !backlog.isEmpty(), nowMicros, state);
+  }
+
+  /**
    * Lets rows through only while a count of all shards' output would fit into a bigint. It would
    * otherwise wrap around in silence.
    */
@@ -113,13 +132,18 @@ public final class PacedJoin {
     if (backlog.isEmpty() && allowance.tryPay(fanOut.bytes())) {
       var _ = join.pair(side, null, _ -> true, state);
     } else if (fanOut.pairs() <= MAX_PAIRS) {
-      Side late = join.sides().get(side);
-      late.table.putOff(late.changes, state);
-      backlog.add(side, late.changes, _ -> fanOut.widestRowBytes(), MAX_STEP_BYTES, state);
+      putOff(side, fanOut, state);
     } else {
       backlog.stop();
       errors.accept(ViewError.joinTooLarge(view, MAX_PAIRS));
     }
+  }
+
+  private void putOff(int side, FanOut fanOut, ShardWriter state) {
+    Side late = join.sides().get(side);
+    late.table.putOff(late.changes, state);
+    long rowBytes = allowance.isSlowed() ? fanOut.mostRowBytes() : fanOut.widestRowBytes();
+    backlog.add(side, late.changes, _ -> rowBytes, MAX_STEP_BYTES, state);
   }
 
   private void workOff(ShardWriter state) {

@@ -83,7 +83,7 @@ final class ActiveRoutes {
   void publish(Batch rows) {
     if (rows.size() > 0) {
       for (Route route : listening) {
-        workFor(route.task(), () -> wiring.send(route, rows));
+        workFor(wiring.answeringFor(route), () -> wiring.send(route, rows));
         wiring.settle();
       }
     }

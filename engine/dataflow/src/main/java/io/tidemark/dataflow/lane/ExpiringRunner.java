@@ -5,7 +5,6 @@ import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.scratch.Allowance;
-import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.dataflow.time.ChunkTimerTable;
 import io.tidemark.dataflow.time.RowTimerTable;
 import io.tidemark.dataflow.time.TimedChanges;
@@ -30,9 +29,9 @@ final class ExpiringRunner implements NodeRunner {
   private final TimedChanges timedChanges = new TimedChanges();
   private final BytesVector presentCounts = new BytesVector();
 
-  ExpiringRunner(OperatorNode.Expiring node, FanOutBudget budget, ErrorLog errors) {
+  ExpiringRunner(OperatorNode.Expiring node, Allowance allowance, ErrorLog errors) {
     view = node.table().relation();
-    allowance = new Allowance(budget, view);
+    this.allowance = allowance;
     this.errors = errors;
     costPerByte = node.retractable() ? Allowance.ORDERED_ROW_COST : 1;
     arriving = new CountedRows(node.input().types(), node.input().key());

@@ -72,7 +72,7 @@ final class InputQueue {
   InputQueue(StageSchedule.Task task, ShardWriter state) {
     this.task = task;
     this.state = state;
-    table = ViewGraph.queueTable(ownTable(task));
+    table = ViewGraph.queueTable(task.node().ownTable());
     BytesVector header = header(table, state);
     existed = !header.isNull(0);
     moreStored = existed;
@@ -83,13 +83,8 @@ final class InputQueue {
   }
 
   static boolean exists(StageSchedule.Task task, ShardWriter state) {
-    return task.canQueue() && !header(ViewGraph.queueTable(ownTable(task)), state).isNull(0);
-  }
-
-  static TableId ownTable(StageSchedule.Task task) {
-    return task.node() instanceof OperatorNode.Bounding bounding
-        ? bounding.tables().rows()
-        : ((OperatorNode.Unary) task.node()).table();
+    return task.canQueue()
+        && !header(ViewGraph.queueTable(task.node().ownTable()), state).isNull(0);
   }
 
   private static BytesVector header(TableId table, ShardWriter state) {
@@ -238,7 +233,7 @@ final class InputQueue {
       rows.values.addNull();
     }
     put(rows);
-    new Lag(ViewGraph.queueLagTable(ownTable(task)), errors)
+    new Lag(ViewGraph.queueLagTable(task.node().ownTable()), errors)
         .note(existed, exists, nowMicros, state);
   }
 

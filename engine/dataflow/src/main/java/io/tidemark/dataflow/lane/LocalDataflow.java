@@ -3,7 +3,6 @@ package io.tidemark.dataflow.lane;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.exchange.BlockDecoder;
-import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.OperatorNode;
@@ -38,7 +37,6 @@ public final class LocalDataflow implements Dataflow {
 
   private final Catalog catalog;
   private final StageSchedule schedule;
-  private final int shardCount;
   private final TaskIndex index;
   private final BitSet due = new BitSet();
   private final BitSet zonesChecked = new BitSet();
@@ -46,8 +44,7 @@ public final class LocalDataflow implements Dataflow {
   private final ActiveRoutes activeRoutes;
   private final Map<Integer, ActiveRoutes.Follower> followers = new HashMap<>();
   private final RejectionSweep rejectionSweep;
-  private boolean inStage;
-  private long stageStartNanos;
+  private final Feeding feeding;
 
   /** Other threads read this without waiting, and may see an earlier task. */
   private StageSchedule.@Nullable Task running;
@@ -61,9 +58,9 @@ public final class LocalDataflow implements Dataflow {
     this.index = index;
     this.catalog = catalog;
     this.schedule = schedule;
-    this.shardCount = shardCount;
     wiring = new Wiring(schedule, shardCount, limits);
     activeRoutes = new ActiveRoutes(wiring);
+    feeding = new Feeding(schedule, wiring, activeRoutes, shardCount);
     rejectionSweep = new RejectionSweep(catalog, shardCount, wiring.errors);
   }
 
@@ -126,13 +123,10 @@ public final class LocalDataflow implements Dataflow {
   @Override
   public void runStage(
       int stage, int shard, List<byte[]> parcels, ShardWriter state, EpochContext epoch) {
-    if (!inStage) {
-      inStage = true;
-      stageStartNanos = wiring.limits.fanOut().nanos();
-    }
+    feeding.enterStage(epoch.caution());
     wiring.enterStage(state);
     wiring.limits.accounts().enter(epoch.number(), stage);
-    wiring.limits.fanOut().slow(epoch.caution().slowed(), wiring.limits.slowedBytes(shardCount));
+
     open(parcels);
     due.clear();
     index.addPending(stage, shard, epoch, due);
@@ -200,13 +194,13 @@ public final class LocalDataflow implements Dataflow {
                 state,
                 hasRecords(task),
                 () -> hearersOfDeletions(task, shard, state, epoch, true));
-    boolean held = schedule.isHeld(task) || epoch.caution().halted().contains(task.view());
-    boolean slowed = isSlowed(task, epoch);
-    boolean queued = ((held || slowed) && task.canQueue()) || InputQueue.exists(task, state);
+    NodeRunner.Turn turn = feeding.turnOf(task, shard, state, epoch);
+    boolean queued = feeding.queues(task, turn);
     if ((task.node() instanceof OperatorNode.Grouping && unloadBlocks(task, queued))
         || hasRecords(task)
-        || (!held && (queued || task.node().runsWithoutInput(shard) || hasBacklog(task, state)))) {
-      run(task, new NodeRunner.Turn(shard, state, epoch, true, held), queued);
+        || (!turn.isHeld()
+            && (queued || task.node().runsWithoutInput(shard) || hasBacklog(task, state)))) {
+      run(task, turn, queued);
     }
     if (task.view().equals(SystemRelations.REJECTED_EVENTS.id())) {
       sweeping |=
@@ -219,11 +213,7 @@ public final class LocalDataflow implements Dataflow {
       loaderOf(task, shard, state, epoch).advance(() -> NodeRunners.rowsOf(task));
     }
     wakeReadersOf(task);
-    return sweeping || hasBacklog(task, state) || (queued && InputQueue.exists(task, state));
-  }
-
-  private boolean isSlowed(StageSchedule.Task task, EpochContext epoch) {
-    return !epoch.caution().slowed().isEmpty() && schedule.serves(task, epoch.caution().slowed());
+    return sweeping || hasBacklog(task, state) || (queued && Feeding.hasQueue(task, state));
   }
 
   private void wakeReadersOf(StageSchedule.Task task) {
@@ -312,38 +302,11 @@ public final class LocalDataflow implements Dataflow {
       }
     }
     if (queued) {
-      runThroughQueue(task, inputs, turn);
+      feeding.throughQueue(task, inputs, turn);
     } else {
-      Passes.forEach(
-          task, inputs, shardCount, (pass, isLast) -> runOn(task, pass, turn.with(state, isLast)));
+      feeding.atOnce(task, inputs, turn);
     }
     wiring.settle();
-  }
-
-  private void runOn(StageSchedule.Task task, List<Records> records, NodeRunner.Turn turn) {
-    wiring.runner(task, Passes.recordCount(records)).run(turn, records, activeRoutes);
-  }
-
-  /** A task that is no longer slowed takes more than comes, so that its queue ends. */
-  private void runThroughQueue(
-      StageSchedule.Task task, List<Records> inputs, NodeRunner.Turn turn) {
-    InputQueue queue = new InputQueue(task, turn.state());
-    queue.add(inputs);
-    boolean hasWork =
-        !queue.isEmpty()
-            || task.node().runsWithoutInput(turn.shard())
-            || hasBacklog(task, turn.state());
-    if (hasWork && !turn.isHeld()) {
-      boolean alone = task.node().inputs().getFirst().placement().equals(Distribution.singleton());
-      new SmallSteps(wiring, () -> wiring.limits.fanOut().nanos() - stageStartNanos, turn.state())
-          .take(
-              queue,
-              wiring.limits.slowedBytes(alone ? 1 : shardCount)
-                  + 2 * inputs.stream().mapToLong(Records::bytes).sum(),
-              isSlowed(task, turn.epoch()) ? 0 : 2L * Passes.recordCount(inputs),
-              (step, state) -> runOn(task, step, turn.with(state, true)));
-    }
-    queue.save(turn.timeMicros(), wiring.errors.at(task)::addCondition);
   }
 
   private void loadTablesAndConstants(ShardWriter state, EpochContext epoch) {
@@ -403,7 +366,7 @@ public final class LocalDataflow implements Dataflow {
 
   @Override
   public Output flush() {
-    inStage = false;
+    feeding.leaveStage();
     return wiring.flush();
   }
 }

@@ -35,7 +35,6 @@ import io.tidemark.dataflow.topn.PartitionRows;
 import io.tidemark.dataflow.topn.SharedThreshold;
 import io.tidemark.dataflow.topn.Shortlists;
 import io.tidemark.dataflow.topn.TopNOperator;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
@@ -43,6 +42,7 @@ import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +69,8 @@ record NodeRunners(
                 errors.countRejection(task.view());
                 rejections.accept(row);
               });
-      case OperatorNode.Expiring node -> new ExpiringRunner(node, fanOut, errors);
+      case OperatorNode.Expiring node ->
+          new ExpiringRunner(node, new Allowance(fanOut, task.view()), errors);
       case OperatorNode.Repeating node ->
           new OperatorRunner(
               node, (inputs, _, output) -> output.accept(inputs.getFirst().repeated(node.times())));
@@ -96,10 +97,10 @@ record NodeRunners(
       case OperatorNode.Ranking node ->
           node.hasLostRows()
               ? refusal(node)
-              : overKeptRows(task, node, kept -> ranking(node, kept));
-      case OperatorNode.Bounding node -> bounding(node);
+              : overKeptRows(task, node, kept -> ranking(task.view(), node, kept));
+      case OperatorNode.Bounding node -> bounding(task.view(), node);
       case OperatorNode.Unnesting node -> unnesting(task.view(), node);
-      case OperatorNode.Expanding node -> expanding(node);
+      case OperatorNode.Expanding node -> expanding(task.view(), node);
     };
   }
 
@@ -168,18 +169,13 @@ record NodeRunners(
       StageSchedule.Task task,
       OperatorNode.Top node,
       Function<@Nullable PartitionRows, NodeRunner> ranking) {
-    Edge edge = node.input().edges().getFirst();
-    return edge.origin() instanceof Edge.Upstream(int index)
-            && task.graph().nodes().get(index) instanceof OperatorNode.Grouping grouping
-            && grouping.table().ordered()
-            && !(task.graph().relation() instanceof Relation.View view
-                && view.inheritance() != null
-                && !view.inheritance().mayShareGroups(index, task.index()))
-        ? rereading(task.view(), edge, ranking::apply)
+    return task.findsItsRowsInGroups()
+        ? rereading(task.view(), node.input().edges().getFirst(), ranking::apply)
         : ranking.apply(null);
   }
 
-  private NodeRunner ranking(OperatorNode.Ranking node, @Nullable PartitionRows kept) {
+  private NodeRunner ranking(
+      RelationId view, OperatorNode.Ranking node, @Nullable PartitionRows kept) {
     TableId table = node.table();
     if (!table.ordered()) {
       return new OperatorRunner(node, new CandidateMerge(node.topN(), table));
@@ -191,7 +187,7 @@ record NodeRunners(
             ViewGraph.segmentTable(table),
             node.forgetsLosers(),
             LongLists.SEGMENT_ROWS,
-            new Allowance(fanOut, table.relation()));
+            new Allowance(fanOut, view));
     Operator top =
         node.forgetsLosers()
             ? new AppendedTopN(node.topN(), table, lists)
@@ -210,16 +206,12 @@ record NodeRunners(
     };
   }
 
-  private NodeRunner bounding(OperatorNode.Bounding node) {
+  private NodeRunner bounding(RelationId view, OperatorNode.Bounding node) {
     NodeInput rows = node.inputs().getFirst();
     TableId table = node.tables().rows();
     BoundFilter filter =
         new BoundFilter(
-            rows.types(),
-            rows.key(),
-            node.inclusive(),
-            node.tables(),
-            new Allowance(fanOut, table.relation()));
+            rows.types(), rows.key(), node.inclusive(), node.tables(), new Allowance(fanOut, view));
     Lag lag = lagOf(table);
     return (turn, inputs, activeRoutes) ->
         lag.note(
@@ -229,13 +221,10 @@ record NodeRunners(
             turn.state());
   }
 
-  private NodeRunner expanding(OperatorNode.Expanding node) {
+  private NodeRunner expanding(RelationId view, OperatorNode.Expanding node) {
     Expansion expansion =
         new Expansion(
-            node.input().types(),
-            node.constants(),
-            node.table(),
-            new Allowance(fanOut, node.table().relation()));
+            node.input().types(), node.constants(), node.table(), new Allowance(fanOut, view));
     Lag lag = lagOf(node.table());
     return (turn, inputs, activeRoutes) ->
         lag.note(
@@ -307,10 +296,25 @@ record NodeRunners(
                     pairs.weight(row)));
     PacedJoin paced =
         new PacedJoin(
-            join, node.backlog(), lagOf(node.backlog()), fanOut, shardCount, errors::addCondition);
-    return (turn, inputs, activeRoutes) ->
+            join,
+            node.backlog(),
+            lagOf(node.backlog()),
+            new Allowance(fanOut, view),
+            shardCount,
+            schedule.relationOf(view).building() ? errors::addCondition : NodeRunners::fail);
+    return (turn, inputs, activeRoutes) -> {
+      if (turn.isHeld()) {
+        paced.hold(inputs, turn.timeMicros(), turn.state());
+      } else {
         paced.process(
             inputs, turn.isLast(), turn.timeMicros(), turn.state(), activeRoutes::publish);
+      }
+    };
+  }
+
+  /** A view that is in use is suspended, and so keeps its state, where a new one would just end. */
+  private static void fail(ViewError error) {
+    throw new SqlException(error.state(), error.message());
   }
 
   private NodeRunner sifting(

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives a node its queue in steps that start with one key, and grow while they prove cheap. A short
  * record says nothing about its cost: it may delete a wide row, or meet a slow formula. An object
- * lasts for one turn, and counts the bytes that the node reads and writes.
+ * lasts for one turn, and counts the bytes that the node gets and puts. Scans go page by page.
  */
 final class SmallSteps implements ShardWriter {
   private static final int GROWTH = 4;
@@ -43,9 +43,10 @@ final class SmallSteps implements ShardWriter {
   /**
    * Takes at least one step, which may be empty, and goes on until bytes or time are used up.
    *
-   * @param leastRecords how many to take whatever they cost
+   * @param leastRecords how many to take however long they last
+   * @return the bytes that were used
    */
-  void take(
+  long take(
       InputQueue queue,
       long maxBytes,
       long leastRecords,
@@ -55,6 +56,8 @@ final class SmallSteps implements ShardWriter {
     long spentBytes = 0;
     long taken = 0;
     int records = 1;
+    long firstNanos = -1;
+    boolean growsForFree;
     do {
       List<Records> step = queue.take(records, stepBytes);
       int count = Passes.recordCount(step);
@@ -64,16 +67,22 @@ final class SmallSteps implements ShardWriter {
       writtenBytes = 0;
       node.accept(step, this);
       long bytes = Math.max(wiring.madeBytes() - madeBefore, Math.max(readBytes, writtenBytes));
+      long nanos = stageNanos.getAsLong() - nanosBefore;
+      firstNanos = firstNanos < 0 ? nanos : firstNanos;
+      // A step may be slow whatever its size, and tiny ones would then never end the queue.
+      growsForFree = nanos < 2 * firstNanos && records < MAX_STEP_RECORDS && bytes < stepBytes / 2;
       double room =
-          Math.min(
-              stepBytes / (bytes + 1.0), STEP_NANOS / (stageNanos.getAsLong() - nanosBefore + 1.0));
+          Math.min(stepBytes / (bytes + 1.0), growsForFree ? GROWTH : STEP_NANOS / (nanos + 1.0));
+      growsForFree &= count >= records;
       records = Math.clamp((long) (count * Math.min(GROWTH, room)), 1, MAX_STEP_RECORDS);
       spentBytes += bytes;
       taken += count;
     } while (!queue.isEmpty()
+        && spentBytes < maxBytes
         && (taken < leastRecords
-            || (spentBytes < maxBytes
-                && stageNanos.getAsLong() < Math.max(STAGE_NANOS, startNanos + SHORT_TURN_NANOS))));
+            || growsForFree
+            || stageNanos.getAsLong() < Math.max(STAGE_NANOS, startNanos + SHORT_TURN_NANOS)));
+    return spentBytes;
   }
 
   @Override
@@ -91,10 +100,7 @@ final class SmallSteps implements ShardWriter {
       int limit,
       BytesVector keys,
       BytesVector values) {
-    long before = (long) keys.used + values.used;
-    int rows = state.scan(table, range, after, limit, keys, values);
-    readBytes += (long) keys.used + values.used - before;
-    return rows;
+    return state.scan(table, range, after, limit, keys, values);
   }
 
   @Override

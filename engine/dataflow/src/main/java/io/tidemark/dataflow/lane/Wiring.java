@@ -63,6 +63,7 @@ final class Wiring {
 
   private final ScratchPool<BlockReceiver> blockReceivers;
   private final List<ScratchPool<?>> pools;
+  private final List<StageSchedule.Task> answering;
   private int flushes;
   private long grownBytes;
   private boolean inStage;
@@ -95,6 +96,7 @@ final class Wiring {
     directCombiners =
         new ScratchPool<>(budget, ofTasks, task -> newCombiner(task, true), Combiner::drain);
     List<Route> routes = schedule.routes();
+    answering = routes.stream().map(schedule::answeringFor).toList();
     blockSenders =
         new ScratchPool<>(
             budget, ofRoutes, route -> newBlockSender(routes.get(route)), BlockSender::drain);
@@ -127,6 +129,10 @@ final class Wiring {
 
   NodeRunner runner(StageSchedule.Task task, int rows) {
     return runners.take(task.number(), rows);
+  }
+
+  StageSchedule.Task answeringFor(Route route) {
+    return answering.get(route.number());
   }
 
   /** Sends rows along a route. */
@@ -192,6 +198,18 @@ final class Wiring {
   /** Returns about how much the lane holds for later nodes, of this stage and of others. */
   long madeBytes() {
     return pendingBytes() + inbox.directBytes();
+  }
+
+  /**
+   * Returns a number that rises by the records that a stage sends. It leaves out combiners, and is
+   * cheap.
+   */
+  long sentBytes() {
+    long bytes = inbox.appendedBytes();
+    for (Outbox outbox : outboxesByStage.values()) {
+      bytes += outbox.pendingBytes();
+    }
+    return bytes;
   }
 
   Dataflow.Output flush() {

@@ -38,7 +38,7 @@ final class ZoneRuleNotes {
     if (zones.isEmpty()) {
       return;
     }
-    TableId table = ViewGraph.zoneTable(tableOf(task.node()));
+    TableId table = ViewGraph.zoneTable(task.node().ownTable());
     BytesVector names = new BytesVector();
     BytesVector rules = new BytesVector();
     BytesVector noted = new BytesVector();
@@ -100,13 +100,5 @@ final class ZoneRuleNotes {
       // It is an interval, or its rows fail.
       return "";
     }
-  }
-
-  private static TableId tableOf(OperatorNode node) {
-    return switch (node) {
-      case OperatorNode.Unary unary -> unary.table();
-      case OperatorNode.Joining joining -> joining.backlog();
-      case OperatorNode.Bounding bounding -> bounding.tables().rows();
-    };
   }
 }

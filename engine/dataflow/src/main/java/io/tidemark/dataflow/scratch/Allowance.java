@@ -59,6 +59,11 @@ public final class Allowance {
     paidNanos = budget.nanos();
   }
 
+  /** Returns whether the view has lately been too much for an epoch. */
+  public boolean isSlowed() {
+    return budget.isSlowed(view);
+  }
+
   public void countInput(long bytes) {
     long room = slowed || HeapGuard.isCrowded() ? 0 : MAX_FREE_GROWTH_BYTES;
     freeBytes += Math.min(FREE_GROWTH * bytes, 2 * bytes + room);

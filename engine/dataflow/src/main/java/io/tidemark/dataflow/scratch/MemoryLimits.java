@@ -34,7 +34,7 @@ public record MemoryLimits(
    * many. One shard may get the rows of them all.
    */
   public long slowedBytes(int shards) {
-    return Math.min(4 * loadBytes, Runtime.getRuntime().maxMemory() / 16 / Math.max(4, shards));
+    return Math.min(4 * loadBytes, Runtime.getRuntime().maxMemory() / 32 / Math.max(2, shards));
   }
 
   public static MemoryLimits ofThisProcess(LongSupplier clockNanos) {

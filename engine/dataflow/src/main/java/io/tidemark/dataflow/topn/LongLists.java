@@ -230,7 +230,7 @@ public final class LongLists {
     }
     edits.store(rows, state);
     segment.resize(edits.moreRows, moreCopies);
-segment.widestRowBytes = Math.max(segment.widestRowBytes, edits.keys.used / edits.keys.size);
+    segment.widestRowBytes = Math.max(segment.widestRowBytes, edits.keys.used / edits.keys.size);
     if (segment.distinctRows > 2 * segmentRowsOf(edits.keys.used / edits.keys.size)) {
       summarize(partition, after, segment, 0, state);
     } else {
@@ -279,7 +279,7 @@ segment.widestRowBytes = Math.max(segment.widestRowBytes, edits.keys.used / edit
       int full = segmentRowsOf(page.lengths[row]);
       if (piece.distinctRows >= full && page.size - row >= full) {
         piece.lastKey = page.bytes(row - 1);
-piece.endBefore(page, row);
+        piece.endBefore(page, row);
         segments.save(piece, state);
         piece = new RankSummary(topN.ranking(), ranker.position(), old.lastKey);
       }
@@ -396,16 +396,16 @@ piece.endBefore(page, row);
       while (taken < page.size
           && leadingRows.tally(ranker, page, taken, Counts.read(counts, taken), sign)) {
         open.append(ranker, Counts.read(counts, taken), page.lengths[taken]);
-taken++;
+        taken++;
       }
       if (taken > 0) {
         if (isNew) {
-for (RankSummary full : covered) {
-  segments.delete(full, state);
-  full.endBefore(page, 0);
-  segments.save(full, state);
-}
-covered.clear();
+          for (RankSummary full : covered) {
+            segments.delete(full, state);
+            full.endBefore(page, 0);
+            segments.save(full, state);
+          }
+          covered.clear();
           covered.add(open);
         } else {
           segments.delete(open, state);

@@ -17,9 +17,9 @@ final class RankSummary {
   PartitionRanker.Position shown;
 
   /** The last row, or a shorter key between that and the next. */
-byte[] lastKey;
+  byte[] lastKey;
 
-int distinctRows;
+  int distinctRows;
   long copies;
 
   /** The length of the longest row that it has got. */
@@ -40,7 +40,7 @@ int distinctRows;
 
   /** Adds a row after all others, which a ranker has just placed. */
   void append(PartitionRanker ranker, long count, int rowBytes) {
-widestRowBytes = Math.max(widestRowBytes, rowBytes);
+    widestRowBytes = Math.max(widestRowBytes, rowBytes);
     if (ranking != Rel.Ranking.ROW_NUMBER
         && (groups == 0 || !Arrays.equals(lastGroup, ranker.group()))) {
       lastGroup = ranker.group();
@@ -104,7 +104,12 @@ widestRowBytes = Math.max(widestRowBytes, rowBytes);
                 + strings.stream().mapToInt(string -> string.length).sum());
     out.putLong(shown.rowsSeen()).putLong(shown.place());
     strings.forEach(string -> out.putInt(string.length).put(string));
-    return out.putInt(distinctRows).putLong(copies).putInt(groups).putLong(lastGroupCopies).putInt(widestRowBytes).array();
+    return out.putInt(distinctRows)
+        .putLong(copies)
+        .putInt(groups)
+        .putLong(lastGroupCopies)
+        .putInt(widestRowBytes)
+        .array();
   }
 
   static RankSummary decode(Rel.Ranking ranking, byte[] lastKey, ByteBuffer in) {
@@ -117,7 +122,7 @@ widestRowBytes = Math.max(widestRowBytes, rowBytes);
     segment.copies = in.getLong();
     segment.groups = in.getInt();
     segment.lastGroupCopies = in.getLong();
-segment.widestRowBytes = in.hasRemaining() ? in.getInt() : lastKey.length;
+    segment.widestRowBytes = in.hasRemaining() ? in.getInt() : lastKey.length;
     return segment;
   }
 

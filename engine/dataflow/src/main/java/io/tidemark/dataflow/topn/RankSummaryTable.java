@@ -45,7 +45,7 @@ record RankSummaryTable(TableId table, Rel.Ranking ranking) {
 
   /**
    * Returns a partition's segments in order. They are read page by page, since they may be many.
- * Those that have been passed may be changed meanwhile.
+   * Those that have been passed may be changed meanwhile.
    *
    * @param after the last key of the segment to start after, if not at the first
    */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.heap.HeapShard;
+import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.expression.function.Functions;
@@ -92,7 +93,7 @@ class JoinOperatorTest {
               core,
               new TableId(VIEW, 4, false),
               new Lag(new TableId(VIEW, 5, false), errors),
-              budget,
+              new Allowance(budget, VIEW),
               1,
               errors);
     }
