@@ -13,32 +13,52 @@ record Bisection(ShardReader reader, TableId table, BytesVector keys, BytesVecto
   /** A range with at most this many rows more than are wanted is read whole. */
   private static final int SLACK_ROWS = 32;
 
+  /** The first key of a range that can be among the wanted, and a key after its first page. */
+  private record Start(byte[] firstUseful, byte[] split) {}
+
   /** Appends up to so many rows, the greatest key first, and returns how many. */
   int appendLast(byte[] from, byte @Nullable [] to, int limit) {
-    BytesVector foundKeys = new BytesVector();
-    BytesVector foundValues = new BytesVector();
-    int wanted = limit;
-    while (wanted > 0) {
-      foundKeys.clear();
-      foundValues.clear();
-      int count =
-          reader.scan(
-              table, new KeyRange(from, to), null, wanted + SLACK_ROWS, foundKeys, foundValues);
-      if (count < wanted + SLACK_ROWS) {
-        for (int row = count - 1; row >= 0 && wanted > 0; row--, wanted--) {
-          keys.addFrom(foundKeys, row);
-          values.addFrom(foundValues, row);
-        }
+    int end = keys.size + limit;
+    while (keys.size < end) {
+      Start start = appendIfFew(new KeyRange(from, to), end - keys.size);
+      if (start == null) {
         break;
       }
-      from = foundKeys.bytes(count - wanted);
-      byte[] middle = middle(foundKeys.bytes(count - 1), to);
-      if (to == null || Arrays.compareUnsigned(middle, to) < 0) {
-        wanted -= appendLast(middle, to, wanted);
-        to = middle;
+      from = start.firstUseful;
+      if (to == null || Arrays.compareUnsigned(start.split, to) < 0) {
+        var _ = appendLast(start.split, to, end - keys.size);
+        to = start.split;
       }
     }
-    return limit - wanted;
+    return limit - (end - keys.size);
+  }
+
+  /** Appends the last rows if one page holds the range, and otherwise tells how that starts. */
+  private @Nullable Start appendIfFew(KeyRange range, int wanted) {
+    BytesVector foundKeys = new BytesVector();
+    BytesVector foundValues = new BytesVector();
+    int asked = wanted + SLACK_ROWS;
+    if (reader.scanPage(table, range, null, asked, foundKeys, foundValues)) {
+      int count = foundKeys.size;
+      byte[] last = foundKeys.bytes(count - 1);
+      byte[] firstUseful = foundKeys.bytes(Math.max(0, count - wanted));
+      if (count == asked) {
+        return new Start(firstUseful, middle(last, range.to()));
+      }
+      // Long rows cut a page short, also where none follows them.
+      BytesVector following = new BytesVector();
+      if (reader.scan(table, range, last, 1, following, new BytesVector()) > 0) {
+        byte[] next = following.bytes(0);
+        // As fractions, a key and one that goes on with zeros have nothing between them.
+        boolean goesOn = Arrays.mismatch(last, next) == last.length;
+        return new Start(firstUseful, goesOn ? next : middle(last, range.to()));
+      }
+    }
+    for (int row = foundKeys.size - 1; row >= Math.max(0, foundKeys.size - wanted); row--) {
+      keys.addFrom(foundKeys, row);
+      values.addFrom(foundValues, row);
+    }
+    return null;
   }
 
   /** Returns a key after the first, about halfway to the second. Both are read as fractions. */

@@ -46,6 +46,39 @@ class BackwardScanTest extends StoreStory {
     }
   }
 
+  @Test
+  void aReaderThatOnlyGoesForwardsIsAskedForSmallPagesOfWideRows() {
+    List<String> keys =
+        Stream.concat(Rows.keys(60).stream(), Stream.of("item 7\0", "item 7\0\0")).toList();
+    Rows.putAll(
+        shard(), PRICES, keys, key -> key + "x".repeat(key.contains("7") ? 3 << 20 : 300_000));
+    ShardReader stored = shard().snapshot(commit());
+    ShardReader forwardOnly =
+        new ShardReader() {
+          @Override
+          public void get(TableId table, BytesVector wanted, BytesVector values) {
+            stored.get(table, wanted, values);
+          }
+
+          @Override
+          public int scan(
+              TableId table,
+              KeyRange range,
+              byte[] after,
+              int limit,
+              BytesVector found,
+              BytesVector values) {
+            int rows = stored.scan(table, range, after, limit, found, values);
+            assertThat(limit == Integer.MAX_VALUE || values.used < 8 << 20).isTrue();
+            return rows;
+          }
+        };
+    for (int limit : List.of(1, 7, 100)) {
+      compare(forwardOnly, KeyRange.ALL, limit);
+    }
+    compare(forwardOnly, new KeyRange(new byte[0], "item 7\0\0".getBytes(UTF_8)), 3);
+  }
+
   private static void compare(ShardReader reader, KeyRange range, int limit) {
     BytesVector[] all = {new BytesVector(), new BytesVector()};
     BytesVector[] last = {new BytesVector(), new BytesVector()};

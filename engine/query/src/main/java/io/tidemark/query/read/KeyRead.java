@@ -10,8 +10,6 @@ import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlState;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,15 +45,10 @@ public record KeyRead(
       read.run();
       return true;
     } catch (EpochGone | NotInMemory | StorageFailure e) {
-      truncate(keys, before);
-      truncate(values, before);
+      FittingRows.truncate(keys, before);
+      FittingRows.truncate(values, before);
       return false;
     }
-  }
-
-  private static void truncate(BytesVector vector, int size) {
-    Arrays.fill(vector.nulls, size, vector.size, false);
-    vector.size = size;
   }
 
   /** Answers a request whose kind has been read. {@link #readAnswer} takes the answer apart. */
@@ -93,31 +86,15 @@ public record KeyRead(
    * takes fewer if they are long.
    */
   byte @Nullable [] run(ShardReader shard, BytesVector foundKeys, BytesVector foundValues) {
-    int before = foundKeys.size;
-    int keyBytes = foundKeys.used;
-    int valueBytes = foundValues.used;
-    for (int rows = whole ? keys.size : Math.min(maxRows, MAX_ROWS);
-        ;
-        rows = Math.max(1, rows / 4)) {
-      foundKeys.maxBytes = rows == 1 ? Integer.MAX_VALUE : keyBytes + MAX_BYTES;
-      foundValues.maxBytes = rows == 1 ? Integer.MAX_VALUE : valueBytes + MAX_BYTES;
-      try {
-        return whole
-            ? get(shard, rows, foundKeys, foundValues)
-            : scan(shard, rows, foundKeys, foundValues);
-      } catch (SqlException e) {
-        if (rows == 1 || e.state() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
-          throw e;
-        }
-        truncate(foundKeys, before);
-        truncate(foundValues, before);
-        foundKeys.used = keyBytes;
-        foundValues.used = valueBytes;
-      } finally {
-        foundKeys.maxBytes = Integer.MAX_VALUE;
-        foundValues.maxBytes = Integer.MAX_VALUE;
-      }
-    }
+    return FittingRows.<byte @Nullable []>read(
+        whole ? keys.size : Math.min(maxRows, MAX_ROWS),
+        MAX_BYTES,
+        foundKeys,
+        foundValues,
+        rows ->
+            whole
+                ? get(shard, rows, foundKeys, foundValues)
+                : scan(shard, rows, foundKeys, foundValues));
   }
 
   private byte @Nullable [] get(

@@ -30,6 +30,12 @@ public final class MergedRead implements RowSource {
   /** All shards together hand over about this many rows at a time. */
   private static final int BUFFERED_ROWS = 8192;
 
+  /** And about this many bytes, but at least a row each. */
+  private static final int BUFFERED_BYTES = 4 << 20;
+
+  private static final int LEAST_CHUNK_BYTES = 8 << 10;
+  private static final int MOST_CHUNK_BYTES = 1 << 20;
+
   /** A request costs more than this many rows that nobody needs. */
   private static final int ROWS_PER_REQUEST = 32;
 
@@ -162,7 +168,7 @@ public final class MergedRead implements RowSource {
           return new Step.Wait(answer);
         }
         stream.answer = null;
-        RangeRead.readAnswer(Futures.resultOf(answer), stream.keys, stream.values);
+        stream.hasMore = RangeRead.readAnswer(Futures.resultOf(answer), stream.keys, stream.values);
       }
       filled(asked.removeFirst());
     }
@@ -183,22 +189,25 @@ public final class MergedRead implements RowSource {
     stream.chunkRows = Math.min(Math.max(share, 2 * stream.chunkRows), most);
     ShardAccess access = execution.context().shards();
     ShardReader local = access.local(stream.shard);
-    RangeRead here = new RangeRead(layout.table(), rest, stream.chunkRows, backward);
+    int bytes = Math.clamp(BUFFERED_BYTES / streamCount, LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES);
+    RangeRead here = new RangeRead(layout.table(), rest, stream.chunkRows, bytes, backward);
     if (local != null
         && KeyRead.tryInPlace(
-            stream.keys, stream.values, () -> here.run(local, stream.keys, stream.values))) {
+            stream.keys,
+            stream.values,
+            () -> stream.hasMore = here.run(local, stream.keys, stream.values))) {
       filled(stream);
       return;
     }
     stream.chunkRows = Math.max(stream.chunkRows, Math.min(rows.batchRows(), ROWS_PER_REQUEST));
-    RangeRead read = new RangeRead(layout.table(), rest, stream.chunkRows, backward);
+    RangeRead read = new RangeRead(layout.table(), rest, stream.chunkRows, bytes, backward);
     stream.answer = access.read(stream.shard, read.encode(), false);
     asked.add(stream);
   }
 
   private void filled(Stream stream) {
     stream.row = 0;
-    stream.hasMore = stream.keys.size == stream.chunkRows;
+    stream.chunkRows = stream.keys.size;
     bufferedBytes += stream.keys.used + stream.values.used;
     memory.set(bufferedBytes);
     if (stream.keys.size > 0) {

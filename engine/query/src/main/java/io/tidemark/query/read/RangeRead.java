@@ -9,22 +9,39 @@ import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import java.util.Arrays;
 
-/** A read of the first few stored rows in a range of one shard's keys, or of the last few. */
-public record RangeRead(TableId table, KeyRange range, int maxRows, boolean backward) {
+/**
+ * A read of the first few stored rows in a range of one shard's keys, or of the last few.
+ *
+ * @param maxBytes about how much they may take, unless there is only one
+ */
+public record RangeRead(
+    TableId table, KeyRange range, int maxRows, int maxBytes, boolean backward) {
   /** Answers a request whose kind has been read. */
   public static byte[] serve(WireReader request, ShardReader shard) {
     BytesVector keys = new BytesVector();
     BytesVector values = new BytesVector();
-    new RangeRead(
-            request.readTable(), request.readRange(), request.readInt(), request.readBoolean())
-        .run(shard, keys, values);
-    return new WireWriter().writeVector(keys, 0).writeVector(values, 0).toBytes();
+    boolean hasMore =
+        new RangeRead(
+                request.readTable(),
+                request.readRange(),
+                request.readInt(),
+                request.readInt(),
+                request.readBoolean())
+            .run(shard, keys, values);
+    return new WireWriter()
+        .writeBoolean(hasMore)
+        .writeVector(keys, 0)
+        .writeVector(values, 0)
+        .toBytes();
   }
 
-  static void readAnswer(byte[] answer, BytesVector keys, BytesVector values) {
+  /** Appends an answer's rows, and returns whether more may follow. */
+  static boolean readAnswer(byte[] answer, BytesVector keys, BytesVector values) {
     WireReader in = new WireReader(answer);
+    boolean hasMore = in.readBoolean();
     in.readVector(keys);
     in.readVector(values);
+    return hasMore;
   }
 
   /** Returns what is left of a range once it has been read up to a key. */
@@ -34,12 +51,18 @@ public record RangeRead(TableId table, KeyRange range, int maxRows, boolean back
         : new KeyRange(Arrays.copyOf(lastKey, lastKey.length + 1), range.to());
   }
 
-  void run(ShardReader shard, BytesVector keys, BytesVector values) {
-    if (backward) {
-      shard.scanBackward(table, range, maxRows, keys, values);
-    } else {
-      shard.scan(table, range, null, maxRows, keys, values);
-    }
+  /** Appends the rows, and returns whether more may follow. */
+  boolean run(ShardReader shard, BytesVector keys, BytesVector values) {
+    return FittingRows.read(
+        maxRows,
+        maxBytes,
+        keys,
+        values,
+        rows ->
+            rows
+                == (backward
+                    ? shard.scanBackward(table, range, rows, keys, values)
+                    : shard.scan(table, range, null, rows, keys, values)));
   }
 
   byte[] encode() {
@@ -48,6 +71,7 @@ public record RangeRead(TableId table, KeyRange range, int maxRows, boolean back
         .writeTable(table)
         .writeRange(range)
         .writeLong(maxRows)
+        .writeLong(maxBytes)
         .writeBoolean(backward)
         .toBytes();
   }

@@ -127,9 +127,7 @@ public record Sweep(TableId table, List<Field> skipped, KeyRange range) {
     KeyRange rest = skipped.isEmpty() ? range : KeyRange.ALL;
     byte[] after = null;
     int chunkRows = FIRST_CHUNK_ROWS;
-    while (rest != null
-        && !found.isTooMany()
-        && reader.scan(table, rest, after, chunkRows, found.keys, found.values) == chunkRows) {
+    while (rest != null && !found.isTooMany() && scan(reader, rest, after, chunkRows, found)) {
       after = found.keys.bytes(found.keys.size - 1);
       chunkRows = Math.min(4 * chunkRows, MAX_CHUNK_ROWS);
       if (!skipped.isEmpty()) {
@@ -147,6 +145,17 @@ public record Sweep(TableId table, List<Field> skipped, KeyRange range) {
     if (found.keys.size > first) {
       found.parts.add(new SweptRows.Part(shard, first, found.keys.size));
     }
+  }
+
+  /** Appends up to so many rows, and returns whether more may follow. */
+  private boolean scan(
+      ShardReader reader, KeyRange rest, byte @Nullable [] after, int mostRows, Found found) {
+    return FittingRows.read(
+        mostRows,
+        MAX_BYTES,
+        found.keys,
+        found.values,
+        rows -> reader.scan(table, rest, after, rows, found.keys, found.values) == rows);
   }
 
   /** The rows so far. Workers' answers are added from any thread. */
