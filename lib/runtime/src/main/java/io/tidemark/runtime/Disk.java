@@ -36,6 +36,14 @@ public interface Disk {
     return 0;
   }
 
+  /**
+   * Tells whether so many bytes of commits may be written. Large ones must leave half of the
+   * reserve, or no commit could follow that frees space.
+   */
+  default boolean admitsCommits(long bytes) {
+    return true;
+  }
+
   /** Returns all the bytes of a small file. */
   default byte[] readAll(String name) {
     try (File file = open(name)) {

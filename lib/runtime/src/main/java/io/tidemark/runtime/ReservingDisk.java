@@ -15,6 +15,8 @@ import org.slf4j.LoggerFactory;
 public final class ReservingDisk implements Disk {
   private static final Logger LOG = LoggerFactory.getLogger(ReservingDisk.class);
   private static final String BALLAST = "reserve";
+  private static final int SMALL_WRITES_PER_BALLAST = 64;
+  private static final int MAX_SMALL_WRITE_BYTES = 64 << 10;
 
   private final Disk disk;
   private final Ballast ballast;
@@ -74,6 +76,12 @@ public final class ReservingDisk implements Disk {
   @Override
   public long reservedBytes() {
     return ballast.isHeld ? ballast.bytes : 2 * ballast.bytes;
+  }
+
+  @Override
+  public boolean admitsCommits(long bytes) {
+    return bytes <= Math.min(ballast.bytes / SMALL_WRITES_PER_BALLAST, MAX_SMALL_WRITE_BYTES)
+        || bytes + ballast.bytes / 2 <= (ballast.isHeld ? ballast.bytes : 0) + disk.freeBytes();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tidemark.storage.file;
 
 import io.tidemark.runtime.Disk;
 import io.tidemark.storage.format.Output;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -244,6 +245,10 @@ public final class WriteAheadLog {
     if (bytes > 0) {
       Disk.File current = currentFile();
       isAppending = true;
+      if (!folder.admitsCommits(bytes)) {
+        throw new UncheckedIOException(
+            new IOException("No space left on device, beyond the reserve for small commits"));
+      }
       records.drainTo(current);
       isAppending = false;
       written = start + bytes;

@@ -2,6 +2,7 @@ package io.tidemark.storage.node;
 
 import io.tidemark.runtime.Disk;
 import io.tidemark.storage.EpochGone;
+import io.tidemark.storage.NoRoom;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.file.Base;
 import io.tidemark.storage.file.FileKind;
@@ -48,7 +49,8 @@ final class Checkpointer {
   }
 
   /**
-   * Writes a checkpoint of a replica that the caller has claimed, unless the store has failed.
+   * Writes a checkpoint of a replica that the caller has claimed, unless the store has failed or
+   * the disk runs short.
    *
    * @param whileFrozen runs before the log position is chosen from which a restart goes on
    */
@@ -65,7 +67,8 @@ final class Checkpointer {
         SegmentStack stack = install(replica, checkpoint, created);
         replica.neededFrom = tail.position();
         saveLater(replica, stack);
-      } catch (EpochGone _) {
+      } catch (EpochGone | NoRoom _) {
+        replica.needsRewrite |= reason == Checkpoint.Reason.REWRITE;
         created.forEach(id -> files.folder.delete(FileKind.SEGMENT.fileName(id)));
       } catch (StorageFailure e) {
         files.fail(e);
@@ -133,13 +136,13 @@ final class Checkpointer {
   }
 
   private SegmentStack install(StoredReplica replica, Checkpoint checkpoint, List<Long> created) {
-    Segment segment = create(checkpoint::writeTo, created);
+    Segment segment = create(checkpoint::writeTo, replica.state.stack().fileBytes(), created);
     Segment archive = null;
     try {
       if (checkpoint.isArchive()) {
         archive = files.openSegment(segment.id, false);
       } else if (checkpoint.hasArchive()) {
-        archive = create(checkpoint::writeArchiveTo, created);
+        archive = create(checkpoint::writeArchiveTo, 0, created);
       }
       return replica.state.spiller.install(checkpoint, segment, archive);
     } finally {
@@ -150,11 +153,11 @@ final class Checkpointer {
     }
   }
 
-  private Segment create(Consumer<Disk.File> contents, List<Long> created) {
+  private Segment create(Consumer<Disk.File> contents, long replacedBytes, List<Long> created) {
     long id = files.manifest.newId();
     created.add(id);
     try (Disk.File file = files.folder.create(FileKind.SEGMENT.fileName(id))) {
-      contents.accept(file);
+      contents.accept(new RoomCheckedFile(file, files, replacedBytes));
       writtenBytes.addAndGet(file.size());
       return files.openSegment(id, false);
     }

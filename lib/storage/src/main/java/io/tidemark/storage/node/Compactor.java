@@ -26,7 +26,7 @@ final class Compactor {
 
   private static final int FILES_PER_ALLOWANCE = 16;
 
-  /** Opening a store copies the last file. */
+  /** Opening a store copies the last file, on a full disk into the reserve. */
   private static final long MAX_LOG_FILE_BYTES = 64 << 20;
 
   private final NodeFiles files;
@@ -180,6 +180,9 @@ final class Compactor {
   }
 
   private void limitLogFiles(long allowance) {
-    files.log.limitFileBytes(Math.min(allowance / FILES_PER_ALLOWANCE + 1, MAX_LOG_FILE_BYTES));
+    long reservedBytes = files.folder.reservedBytes();
+    long copyableBytes =
+        reservedBytes == 0 ? MAX_LOG_FILE_BYTES : Math.min(reservedBytes / 4, MAX_LOG_FILE_BYTES);
+    files.log.limitFileBytes(Math.min(allowance / FILES_PER_ALLOWANCE + 1, copyableBytes));
   }
 }

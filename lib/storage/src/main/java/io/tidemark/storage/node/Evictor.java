@@ -90,6 +90,11 @@ final class Evictor {
     if (victim == null || files.failure() != null) {
       return false;
     }
+    if (!checkpointer.fits(victim)) {
+      // Rows that are on disk already can still leave. For the others, the sources have to wait.
+      victim.ifUnclaimed(() -> evictRows(victim, (long) (KEPT_SHARE * rowMemory / all.size())));
+      return false;
+    }
     victim.ifUnclaimed(() -> {
       checkpointer.write(victim, Checkpoint.Reason.SPILL, () -> {});
       // New pins could otherwise keep eviction from ever getting to the rows.

@@ -1,0 +1,46 @@
+package io.tidemark.storage.node;
+
+import io.tidemark.runtime.Disk;
+import io.tidemark.storage.NoRoom;
+import java.nio.ByteBuffer;
+
+/**
+ * A new segment that throws {@link NoRoom} before it takes the space that commits need. Its size
+ * was only estimated, and others write to the disk meanwhile.
+ *
+ * @param replacedBytes the size of the files that may go once it is durable
+ */
+record RoomCheckedFile(Disk.File file, NodeFiles files, long replacedBytes) implements Disk.File {
+  @Override
+  public void append(ByteBuffer bytes) {
+    if (!files.hasRoomFor(bytes.remaining(), replacedBytes - file.size())) {
+      throw new NoRoom("the disk has no room for a segment");
+    }
+    file.append(bytes);
+  }
+
+  @Override
+  public long size() {
+    return file.size();
+  }
+
+  @Override
+  public void read(long position, ByteBuffer into) {
+    file.read(position, into);
+  }
+
+  @Override
+  public void truncate(long size) {
+    file.truncate(size);
+  }
+
+  @Override
+  public void sync() {
+    file.sync();
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+}

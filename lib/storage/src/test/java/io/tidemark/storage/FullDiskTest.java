@@ -1,0 +1,87 @@
+package io.tidemark.storage;
+
+import static io.tidemark.storage.Rows.PRICES;
+import static io.tidemark.storage.Rows.STOCK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.storage.node.StoreLimits;
+import io.tidemark.types.Stamp;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** However a disk has filled, the store can still commit a DROP, and that frees it. */
+class FullDiskTest extends StoreStory {
+  private static final int RESERVE_BYTES = 256 << 10;
+  private static final int DISK_BYTES = 8 << 20;
+
+  FullDiskTest() {
+    super(new StoreLimits(4 << 20, 64 << 20, 0));
+    node.machine.disk().setCapacity(DISK_BYTES);
+    node.machine.keepDiskReserve(RESERVE_BYTES);
+    node.sync();
+    node.machine.restart();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 100, 700})
+  void rowsThatOverrunTheDiskLeaveRoomForCommits(int rowsPerEpoch) {
+    Rows.put(shard(), STOCK, "lamp", "5");
+    Stamp committed = commit();
+    while (grow(rowsPerEpoch)) {
+      committed = shard().head();
+      node.store.retain(new Retention(committed, committed.epoch(), new long[0], _ -> false));
+    }
+    node.machine.kill();
+    node.machine.start();
+    shard().rollBackTo(committed.epoch());
+    for (int epoch = 0; epoch < 100; epoch++) {
+      Rows.put(shard(), STOCK, "note", epoch % 2 == 0 ? "x".repeat(500) : null);
+      commit();
+    }
+
+    for (int epoch = 0; epoch < 3; epoch++) {
+      Stamp stamp = commit();
+      node.store.retain(new Retention(stamp, stamp.epoch(), new long[0], PRICES::equals));
+      settle();
+    }
+    assertThat(node.machine.disk().usedBytes()).isLessThan(DISK_BYTES / 4);
+    assertThat(stockOf("lamp")).isEqualTo("5");
+  }
+
+  @Test
+  void anEvictionThatDoesNotFitIsPutOff() {
+    for (int epoch = 0; epoch < 8; epoch++) {
+      assertThat(grow(500)).isTrue();
+      Stamp head = shard().head();
+      node.store.retain(new Retention(head, head.epoch(), new long[0], _ -> false));
+      if (epoch == 3) {
+        node.machine.disk().setCapacity(node.machine.disk().usedBytes() + 2_200_000);
+      }
+    }
+    settle();
+    commit();
+  }
+
+  @Test
+  void aStoreOpensOnADiskThatOthersHaveFilled() {
+    for (int epoch = 0; epoch < 20; epoch++) {
+      assertThat(grow(50)).isTrue();
+    }
+    node.machine.kill();
+    node.machine.disk().setCapacity(node.machine.disk().usedBytes());
+    node.machine.start();
+    commit();
+  }
+
+  /** Seals an epoch of new rows of a kilobyte each, and tells whether it is durable. */
+  private boolean grow(int rows) {
+    long epoch = shard().head().epoch();
+    List<String> keys = IntStream.range(0, rows).mapToObj(row -> epoch + " " + row).toList();
+    Rows.putAll(shard(), PRICES, keys, _ -> "x".repeat(1000));
+    seal();
+    return node.sync();
+  }
+}
