@@ -313,6 +313,11 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   }
 
   @Override
+  public boolean areHeldBack() {
+    return placementManager.latecomers().areAwaited();
+  }
+
+  @Override
   public ReplicaIndex replicas() {
     return placementManager.index(state.placement());
   }
@@ -461,9 +466,14 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     if (now - reviewedNanos >= PlacementLimits.REVIEW.toNanos()) {
       reviewedNanos = now;
       placementManager.review(
-          state.placement(), timings().isBehind(state.history().latest().lagMillis()));
+          state.placement(),
+          proposed.epoch(),
+          timings().isBehind(state.history().latest().lagMillis()));
     }
-    boolean grow = mayGrow && now - grownNanos > PlacementLimits.CHECKS_PER_STEP * checkNanos();
+    boolean waited =
+        placementManager.latecomers().endWaitIfOver(state.placement(), proposed.epoch());
+    boolean grow =
+        mayGrow && (waited || now - grownNanos > PlacementLimits.CHECKS_PER_STEP * checkNanos());
     grownNanos = grow ? now : grownNanos;
     Placement next = placementManager.adjust(state.placement(), proposed.epoch(), grow);
     if (next != null) {

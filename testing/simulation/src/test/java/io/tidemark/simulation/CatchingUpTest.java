@@ -8,12 +8,38 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.simulation.SimulatedCluster.Shape;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas get in sync although they are slow or far, or else they move to a worker that can. */
 class CatchingUpTest {
+  private static final long START_MILLIS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
   private static final int SHARDS = 6;
+
+  @ParameterizedTest
+  @ValueSource(ints = {60, 200})
+  void aFarNodeGetsBackInSyncWhileEventsFlow(int millisEachWay) {
+    Bank bank = new Bank();
+    Payments payments = new Payments(Shape.small(3), bank.logs);
+    Bank.SCHEMA.subList(0, 3).forEach(sql -> payments.outcome(payments.session(0).define(sql)));
+    int far = payments.nodesWhere("NOT is_leader AND name <> 'n0'")[0];
+    payments.kill(far);
+    delay(payments, involves(payments.node(far).id()), Duration.ofMillis(millisEachWay));
+    for (int tick = 0; tick < 1500; tick++) {
+      if (tick == 100) {
+        payments.start(far);
+      }
+      bank.logs
+          .get("wires")
+          .append(
+              payments.simulation.random(), START_MILLIS + payments.simulation.now().toMillis());
+      payments.simulation.runFor(Duration.ofMillis(20));
+    }
+    assertThat(payments.nodesWhere("copies_in_sync = " + SHARDS)).hasSize(3);
+  }
 
   @Test
   void aReceiverWhoseStepsTakeSecondsGetsInSync() {
@@ -69,6 +95,10 @@ class CatchingUpTest {
       assertThat(payments.simulation.now()).isLessThan(end);
       payments.simulation.runFor(Duration.ofSeconds(5));
     } while (payments.nodesWhere("copies_in_sync = 1").length < 3);
+  }
+
+  private static Predicate<Envelope> involves(NodeId node) {
+    return envelope -> envelope.from().equals(node) != envelope.to().equals(node);
   }
 
   private static void delay(Payments payments, Predicate<Envelope> which, Duration delay) {

@@ -84,6 +84,9 @@ public final class EpochDriver {
   public interface Commits {
     ReplicaIndex replicas();
 
+    /** Returns whether they wait for a moment, so that further replicas can get in sync. */
+    boolean areHeldBack();
+
     void commit(Stamp predecessor, CommittedEpoch epoch, List<RelationId> written);
 
     void append(CommitLogRecord record);
@@ -448,7 +451,7 @@ public final class EpochDriver {
           epoch.planned.plan(),
           timings().overhead());
     }
-    if (!allHaveStored()) {
+    if (!allHaveStored() || commits.areHeldBack()) {
       return false;
     }
     EpochSummary summary =

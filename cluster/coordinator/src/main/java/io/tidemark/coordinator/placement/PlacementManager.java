@@ -43,6 +43,7 @@ public final class PlacementManager {
   private final Weights weights;
   private final LeadMoves leads;
   private final Reassignment rehoming;
+  private final Latecomers latecomers;
 
   /** The life of each node in sync that this generation's deltas have gone to. */
   private final Map<NodeId, Long> relied = new HashMap<>();
@@ -79,6 +80,11 @@ public final class PlacementManager {
     weights = new Weights(placement.members());
     leads = new LeadMoves(workers, leavers, trust, weights);
     rehoming = new Reassignment(clock, workers, leavers, trust);
+    latecomers = new Latecomers(clock, workers, trust);
+  }
+
+  public Latecomers latecomers() {
+    return latecomers;
   }
 
   public ReliableWorkers trust() {
@@ -157,8 +163,12 @@ public final class PlacementManager {
     return nextGeneration(old, base, leads.replaceUnfit(shards, ready, _ -> true));
   }
 
-  /** Applies the rule that moves work, and leaves out a disk that cannot keep up. */
-  public void review(Placement placement, boolean behind) {
+  /**
+   * Applies the rule that moves work, leaves out a disk that cannot keep up, and waits for replicas
+   * that trail.
+   */
+  public void review(Placement placement, long committedEpoch, boolean behind) {
+    latecomers.review(placement, index(placement), committedEpoch);
     weights.review(
         leads.ready(placement, placement.shards()).stream()
             .collect(Collectors.toMap(node -> node, node -> workers.status(node).strain().busy())),

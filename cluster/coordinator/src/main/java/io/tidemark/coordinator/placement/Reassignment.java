@@ -99,7 +99,8 @@ final class Reassignment {
   }
 
   private void noteOutdated(Placement placement) {
-    outdated.keySet().removeIf(node -> !workers.isUp(node));
+    // A worker that takes no connections seems down between two heartbeats, which changes nothing.
+    outdated.keySet().retainAll(workers.known());
     for (NodeId node : workers.up()) {
       WorkerStatus status = workers.status(node);
       Outdated last = outdated.get(node);
