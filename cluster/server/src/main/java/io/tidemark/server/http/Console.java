@@ -1,5 +1,8 @@
 package io.tidemark.server.http;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.postgresql.core.BaseConnection;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -29,7 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
  * the console has no rights and checks no password of its own.
  */
 final class Console {
-  private static final int MAX_ROWS = 1000;
+  
   private static final int MAX_RESULT_BYTES = 4 << 20;
   private static final int MAX_CALLS = 8;
   private static final Pattern BASIC = Pattern.compile("Basic ([A-Za-z0-9+/]{2,2000}={0,2})");
@@ -79,26 +82,24 @@ final class Console {
     }
     ObjectNode answer =
         JsonMapper.shared().createObjectNode().put("node", gateway.node().toString());
-    try (Connection connection = connect(login.get()[0], login.get()[1]);
-        Statement statement = connection.createStatement()) {
-      WholeScript.check(request.body());
-      statement.setQueryTimeout(call.timeoutSeconds);
-      var _ = request.abandoned().thenRunAsync(() -> cancel(statement), Thread::startVirtualThread);
-      if (!request.abandoned().isDone()) {
-        execute(statement, request.body(), answer.putArray("results"));
-      }
+    CompletableFuture<?> givenUp = request.abandoned().copy().completeOnTimeout(null, call.timeoutSeconds, TimeUnit.SECONDS);
+try (BaseConnection connection = connect(login.get()[0], login.get()[1])) {
+WholeScript.check(request.body());
+var _ = givenUp.thenRunAsync(() -> cancel(connection), Thread::startVirtualThread);
+if (!request.abandoned().isDone()) {
+ Results.run(connection, request.body(), answer.putArray("results"));
+}
     } catch (SQLException e) {
       answer.put("sqlstate", e.getSQLState()).put("error", e.getMessage());
     } finally {
-      free.release();
+      givenUp.cancel(false);
+free.release();
     }
     return new HttpReply(
         HTTP_OK, "application/json", JsonMapper.shared().writeValueAsBytes(answer));
   }
 
-  private static void cancel(Statement statement) {
-    try {
-      statement.cancel();
+  private static void cancel(BaseConnection connection) { try { connection.cancelQuery();
     } catch (SQLException _) {
       // The statement has ended by itself.
     }
@@ -112,7 +113,7 @@ final class Console {
         : Optional.empty();
   }
 
-  private Connection connect(String user, String password) throws SQLException {
+  private BaseConnection connect(String user, String password) throws SQLException {
     InetAddress host =
         gateway.address().getAddress().isAnyLocalAddress()
             ? InetAddress.getLoopbackAddress()
@@ -123,36 +124,7 @@ final class Console {
     source.setDatabaseName("tidemark");
     source.setSslMode(secure ? "require" : "disable");
     source.setMaxResultBuffer(Integer.toString(MAX_RESULT_BYTES));
-    return source.getConnection(user, password);
+    return source.getConnection(user, password).unwrap(BaseConnection.class);
   }
 
-  private static void execute(Statement statement, String sql, ArrayNode results)
-      throws SQLException {
-    statement.setEscapeProcessing(false);
-    statement.setMaxRows(MAX_ROWS + 1);
-    for (boolean hasRows = statement.execute(sql);
-        hasRows || statement.getLargeUpdateCount() >= 0;
-        hasRows = statement.getMoreResults()) {
-      if (hasRows) {
-        describe(statement.getResultSet(), results.addObject());
-      } else {
-        results.addObject().put("changed", statement.getLargeUpdateCount());
-      }
-    }
-  }
-
-  private static void describe(ResultSet rows, ObjectNode result) throws SQLException {
-    ArrayNode columns = result.putArray("columns");
-    for (int i = 1; i <= rows.getMetaData().getColumnCount(); i++) {
-      columns.add(rows.getMetaData().getColumnLabel(i));
-    }
-    ArrayNode values = result.putArray("rows");
-    while (values.size() < MAX_ROWS && rows.next()) {
-      ArrayNode row = values.addArray();
-      for (int i = 1; i <= columns.size(); i++) {
-        row.add(rows.getString(i));
-      }
-    }
-    result.put("more", rows.next());
-  }
 }

@@ -12,7 +12,7 @@ const OVERVIEW = `
   BEGIN READ ONLY;
   SELECT current_epoch() AS epoch, extract(epoch FROM now()) AS time, sum(next_offset) AS events
     FROM tidemark.source_offsets;
-  SELECT name, kind, extract(epoch FROM staleness) AS staleness FROM tidemark.relations;
+  SELECT name, kind, extract(epoch FROM staleness) AS staleness, suspended FROM tidemark.relations;
   SELECT relation, input FROM tidemark.dependencies;
   SELECT node, shard, operator FROM tidemark.progress WHERE holds_epoch_back;
   SELECT name, roles, state, CASE WHEN is_leader THEN 'yes' END AS leader, shards_led, copies_in_sync,
@@ -21,6 +21,7 @@ const OVERVIEW = `
   SELECT name, state, lag_events, error FROM tidemark.sources;
   SELECT name, round(100 * progress) AS percent, events_left, time_left FROM tidemark.builds;
   SELECT epoch, holder FROM tidemark.pins;
+  SELECT name, failing_rows FROM tidemark.failures WHERE failing_rows > 0;
   COMMIT`;
 
 const byId = id => document.getElementById(id);
@@ -74,16 +75,19 @@ function eventsWaiting(sources) {
     : sources.reduce((sum, source) => sum + Number(source.lag_events), 0).toLocaleString();
 }
 
-function troublesOf(nodes, sources, views) {
-  const stale = views.filter(view => view.staleness > STALE_SECONDS).map(view => view.name);
+function troublesOf(nodes, sources, relations, failures) {
+  const stale = relations.filter(({kind, staleness}) => kind === 'materialized view' && staleness > STALE_SECONDS)
+    .map(view => view.name);
   return [
     ...nodes.filter(({state}) => state !== 'up').map(({name, state, detail}) => `Node ${name} is ${state}. ${detail ?? ''}`),
     ...sources.filter(({error}) => error !== null).map(({name, state, error}) => `Source ${name} is ${state}: ${error}`),
+    ...relations.filter(({suspended}) => suspended !== null).map(({name, suspended}) => `${name} is suspended: ${suspended}`),
+    ...failures.map(({name, failing_rows}) => `${name} fails for ${failing_rows} of its rows`),
     ...stale.length ? [`These views trail by more than ${STALE_SECONDS} s: ${stale.join(', ')}`] : [],
   ];
 }
 
-function showOverview([now, relations, dependencies, holders, nodes, sources, builds, pins]) {
+function showOverview([now, relations, dependencies, holders, nodes, sources, builds, pins, failures]) {
   const views = objects(relations).filter(({kind}) => kind === 'materialized view');
   const ages = views.map(view => view.staleness);
   const figures = {
@@ -98,7 +102,7 @@ function showOverview([now, relations, dependencies, holders, nodes, sources, bu
   for (const [id, result] of Object.entries({nodes, sources, builds, pins})) {
     byId(id).replaceChildren(result.rows.length ? table(result, '') : element('p', 'None', 'note'));
   }
-  session.troubles = troublesOf(objects(nodes), objects(sources), views);
+  session.troubles = troublesOf(objects(nodes), objects(sources), objects(relations), objects(failures));
   session.shownAt = Date.now();
 }
 

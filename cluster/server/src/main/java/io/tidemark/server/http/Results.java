@@ -1,0 +1,87 @@
+package io.tidemark.server.http;
+
+import java.sql.SQLWarning;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.Field;
+import org.postgresql.core.Query;
+import org.postgresql.core.QueryExecutor;
+import org.postgresql.core.ResultCursor;
+import org.postgresql.core.ResultHandlerBase;
+import org.postgresql.core.Tuple;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Takes a script's results one by one. JDBC would first keep them all, however many NULLs they have,
+ * and would drop them at an error.
+ */
+final class Results extends ResultHandlerBase {
+  private static final int MAX_ROWS = 1000;
+  private static final int MAX_VALUES = 250_000;
+
+  private final ArrayNode results;
+  private int values;
+  private boolean hasCommitted;
+
+  private Results(ArrayNode results) {
+    this.results = results;
+  }
+
+  /** Runs a script, and adds its results. An error says so if part of the script has committed. */
+  static void run(BaseConnection connection, String script, ArrayNode results) throws SQLException {
+    Results handler = new Results(results);
+    QueryExecutor driver = connection.getQueryExecutor();
+    try {
+      driver.execute(
+          driver.createQuery(script, false, false).query,
+          null,
+          handler,
+          MAX_ROWS + 1,
+          0,
+          QueryExecutor.QUERY_ONESHOT | QueryExecutor.QUERY_SUPPRESS_BEGIN | QueryExecutor.QUERY_NO_BINARY_TRANSFER);
+    } catch (SQLException e) {
+      throw handler.hasCommitted
+          ? new SQLException(
+              e.getMessage() + " The run had passed a COMMIT, and what came before that has taken effect.",
+              e.getSQLState(),
+              e)
+          : e;
+    }
+  }
+
+  @Override
+public void handleWarning(SQLWarning warning) {}
+
+@Override public void handleCommandStatus(String status, long changed, long oid) {
+    hasCommitted |= status.equals("COMMIT");
+    results.addObject().put("changed", changed);
+  }
+
+  @Override
+  public void handleResultRows(Query query, Field[] fields, List<Tuple> tuples, @Nullable ResultCursor cursor) {
+    ObjectNode result = results.addObject();
+    ArrayNode columns = result.putArray("columns");
+    for (Field field : fields) {
+      columns.add(field.getColumnLabel());
+    }
+    values += fields.length;
+    ArrayNode rows = result.putArray("rows");
+    for (Tuple tuple : tuples) {
+      if (rows.size() == MAX_ROWS || values > MAX_VALUES) {
+        break;
+      }
+      values += 1 + fields.length;
+      ArrayNode row = rows.addArray();
+      for (int i = 0; i < fields.length; i++) {
+        byte[] value = tuple.get(i);
+        row.add(value == null ? null : new String(value, UTF_8));
+      }
+    }
+    result.put("more", rows.size() < tuples.size());
+  }
+}
