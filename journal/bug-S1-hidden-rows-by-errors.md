@@ -15,5 +15,5 @@ that tell of the session or the cluster.
 
 **Cost.** A granted view whose own filter or join can fail is read whole, without the keys of the query, by every user.
 
-**Still open.** By reading only: a join on the key of such a view may still look up single rows, and so choose those on which the filter of the view
-fails.
+**Joins.** A tester of these fixes then showed that a join on a key of such a view looked up single rows, and so chose those on which it fails.
+`SealedViews` keeps joins and limits from reading it by key. The same test has that case.

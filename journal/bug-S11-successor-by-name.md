@@ -12,3 +12,7 @@
 
 **Cost.** `Catalog` has a new stored field, with up to 1,000 ids for each relation. A replacement that is in a snapshot of an earlier release is not
 listed, so a pin from before it needs `pg_read_all_data` to read that view.
+
+**A regression.** A tester of this fix found that a subscriber got `42501` when two views had swapped names and the old one was dropped. The
+running check still asked for the first plan's relations. It now goes by what the names stand for, as the stream does
+(`GrantsTest.aSubscriptionOutlivesTheViewThatItsNameFirstStoodFor`).

@@ -19,7 +19,14 @@ final class Privileges {
 
   /** Throws unless the user may run the plan. Returns null if the user reads everything. */
   static @Nullable Restriction check(Cluster cluster, Principal principal, Plan plan) {
-    if (principal.isBuiltIn()) {
+Restriction restriction = checkRole(cluster, principal, plan);
+if (restriction != null) {
+ restriction.requireGrants();
+}
+return restriction;
+}
+
+private static @Nullable Restriction checkRole(Cluster cluster, Principal principal, Plan plan) { if (principal.isBuiltIn()) {
       return null;
     }
     // The newest catalog and not the statement's, or a pin would bring a dropped user back.
@@ -35,20 +42,15 @@ final class Privileges {
     if (!user.administrator() && !isForEverybody(plan, principal)) {
       throw principal.mayOnlyRead();
     }
-    if (!user.restricted()) {
-      return null;
-    }
-    Restriction restriction = new Restriction(user.name(), newest, plan);
-    restriction.requireGrants();
-    return restriction;
+    return user.restricted() ? new Restriction(user.name(), newest, plan) : null;
   }
 
   /** Checks a subscription, which follows its names from epoch to epoch. */
   static void checkRunning(Cluster cluster, Principal principal, Plan plan) {
-    Restriction restriction = check(cluster, principal, plan);
+    Restriction restriction = checkRole(cluster, principal, plan);
     if (restriction != null) {
       restriction.requireNoCatalogTables();
-      restriction.requireGrantsIn(restriction.newest());
+      restriction.requireGrantsByName();
     }
   }
 
