@@ -27,6 +27,10 @@ public record Principal(String name, long id) {
                 "role \"%s\" was dropped".formatted(name)));
   }
 
+  public boolean isAdministratorIn(Catalog catalog) {
+    return catalog.user(name).filter(user -> user.id() == id && user.administrator()).isPresent();
+  }
+
   /** Fails unless a catalog lets the user commit some DDL, and perhaps writes. */
   public void requireMayCommit(Catalog catalog, List<Statement.Ddl> statements, boolean writes) {
     if (!isBuiltIn()

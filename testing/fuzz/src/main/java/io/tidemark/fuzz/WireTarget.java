@@ -11,6 +11,7 @@ import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.admission.LongStatementQueue;
 import io.tidemark.gateway.auth.Security;
+import io.tidemark.gateway.auth.WrongPasswords;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.session.QueryBatcher;
 import io.tidemark.gateway.session.Services;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -176,10 +178,13 @@ final class WireTarget {
       KeyManagerFactory keys =
           KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       keys.init(null, null);
+      // Its clock leaps, so that no input waits for the wrong passwords of those before it.
+      AtomicLong nanos = new AtomicLong();
       return new Security(
           SslContextBuilder.forServer(keys).build(),
           new byte[32],
-          Password.hash(UUID.randomUUID().toString()));
+          Password.hash(UUID.randomUUID().toString()),
+          new WrongPasswords(() -> nanos.addAndGet(1_000_000_000)));
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }

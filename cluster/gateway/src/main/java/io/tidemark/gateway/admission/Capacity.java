@@ -4,23 +4,69 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
-/** The memory and the places for scans that all of a gateway's sessions share. Thread-safe. */
+/**
+ * The memory, the places for scans and the held epochs that all of a gateway's sessions share, as
+ * one user may take them. The last eighth of each is kept for administrators. Thread-safe.
+ */
 public final class Capacity {
-  private final long memoryBytes;
-  private final int scans;
-  private final AtomicLong usedBytes = new AtomicLong();
-  private final AtomicInteger runningScans = new AtomicInteger();
+  private static final int RESERVED_PART = 8;
+  private static final int MAX_HELD_EPOCHS = 256;
 
-  private final HeldEpochs heldEpochs = new HeldEpochs();
+  private final Shared shared;
+  private final BooleanSupplier isAdministrator;
 
+  private record Shared(
+      long memoryBytes,
+      int scans,
+      AtomicLong usedBytes,
+      AtomicInteger runningScans,
+      HeldEpochs heldEpochs,
+      Lobby lobby) {}
+
+  /** Makes the capacity as those have it who are not administrators. */
   public Capacity(long memoryBytes, int scans) {
-    this.memoryBytes = memoryBytes;
-    this.scans = scans;
+    AtomicLong usedBytes = new AtomicLong();
+    // The lobby never shrinks to nothing, so that an administrator can always log in.
+    Lobby lobby =
+        new Lobby(() -> Math.max(memoryBytes - usedBytes.get(), memoryBytes / RESERVED_PART / 2));
+    shared =
+        new Shared(memoryBytes, scans, usedBytes, new AtomicInteger(), new HeldEpochs(), lobby);
+    isAdministrator = () -> false;
   }
 
-  public HeldEpochs heldEpochs() {
-    return heldEpochs;
+  private Capacity(Shared shared, BooleanSupplier isAdministrator) {
+    this.shared = shared;
+    this.isAdministrator = isAdministrator;
+  }
+
+  /** Returns the same capacity as a user has it, who may be demoted at any time. */
+  public Capacity forUser(BooleanSupplier administrator) {
+    return new Capacity(shared, administrator);
+  }
+
+  public Lobby lobby() {
+    return shared.lobby;
+  }
+
+  /** Returns how much of a whole this user may fill. */
+  public int shareOf(int whole) {
+    return isAdministrator.getAsBoolean() ? whole : whole - whole / RESERVED_PART;
+  }
+
+  private boolean exceeds(long amount, long whole) {
+    return amount > whole
+        || (amount > whole - whole / RESERVED_PART && !isAdministrator.getAsBoolean());
+  }
+
+  /** Counts a transaction at an epoch, or refuses it. Call {@link #leaveEpoch} afterwards. */
+  public void enterEpoch(long epoch) {
+    shared.heldEpochs.enter(epoch, count -> exceeds(count, MAX_HELD_EPOCHS));
+  }
+
+  public void leaveEpoch(long epoch) {
+    shared.heldEpochs.leave(epoch);
   }
 
   public Account newAccount() {
@@ -29,7 +75,7 @@ public final class Capacity {
 
   /** Takes a place for a scan, or refuses it. Call {@link #endScan} afterwards. */
   public void startScan() {
-    if (runningScans.incrementAndGet() > scans) {
+    if (exceeds(shared.runningScans.incrementAndGet(), shared.scans)) {
       endScan();
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES, "too many scans are running; try again later");
@@ -37,7 +83,7 @@ public final class Capacity {
   }
 
   public void endScan() {
-    runningScans.decrementAndGet();
+    shared.runningScans.decrementAndGet();
   }
 
   /** The memory that one session holds for one purpose. */
@@ -62,20 +108,22 @@ public final class Capacity {
     }
 
     private synchronized void change(long newBytes) {
-      if (newBytes > memoryBytes) {
+      long growth = newBytes - bytes;
+      if (growth > 0 && exceeds(newBytes, shared.memoryBytes)) {
         throw new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "this needs more than the %d MB that the gateway has for all sessions; send less at once"
-                .formatted(memoryBytes >> 20));
+            "this needs more than its user may take of the %d MB that the gateway has for all sessions; send less at once"
+                .formatted(shared.memoryBytes >> 20));
       }
-      long growth = newBytes - bytes;
-      if (usedBytes.addAndGet(growth) > memoryBytes && growth > 0) {
-        usedBytes.addAndGet(-growth);
+      long used = shared.usedBytes.addAndGet(growth);
+      if (growth > 0 && exceeds(used, shared.memoryBytes)) {
+        shared.usedBytes.addAndGet(-growth);
         throw new SqlException(
             SqlState.INSUFFICIENT_RESOURCES,
             "sessions are using all of this gateway's memory; try again later");
       }
       bytes = newBytes;
+      shared.lobby.makeRoom();
     }
   }
 }

@@ -15,12 +15,17 @@ import javax.net.ssl.SSLException;
  * @param channelBinding the hash of its certificate, by which a client rules out a man in the
  *     middle
  */
-public record Security(SslContext tls, byte[] channelBinding, Password builtInPassword) {
+public record Security(
+    SslContext tls,
+    byte[] channelBinding,
+    Password builtInPassword,
+    WrongPasswords wrongPasswords) {
   public static Security of(PrivateKey key, X509Certificate[] chain, Password builtInPassword)
       throws SSLException, GeneralSecurityException {
     return new Security(
         SslContextBuilder.forServer(key, chain).protocols("TLSv1.3", "TLSv1.2").build(),
         TlsServerEndpoint.getChannelBindingHash(chain[0]),
-        builtInPassword);
+        builtInPassword,
+        new WrongPasswords(System::nanoTime));
   }
 }

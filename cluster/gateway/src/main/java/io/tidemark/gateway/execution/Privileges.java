@@ -19,14 +19,15 @@ final class Privileges {
 
   /** Throws unless the user may run the plan. Returns null if the user reads everything. */
   static @Nullable Restriction check(Cluster cluster, Principal principal, Plan plan) {
-Restriction restriction = checkRole(cluster, principal, plan);
-if (restriction != null) {
- restriction.requireGrants();
-}
-return restriction;
-}
+    Restriction restriction = checkRole(cluster, principal, plan);
+    if (restriction != null) {
+      restriction.requireGrants();
+    }
+    return restriction;
+  }
 
-private static @Nullable Restriction checkRole(Cluster cluster, Principal principal, Plan plan) { if (principal.isBuiltIn()) {
+  private static @Nullable Restriction checkRole(Cluster cluster, Principal principal, Plan plan) {
+    if (principal.isBuiltIn()) {
       return null;
     }
     // The newest catalog and not the statement's, or a pin would bring a dropped user back.

@@ -53,13 +53,16 @@ public record Restriction(String user, Catalog newest, Plan plan) {
   }
 
   /** Checks what the names stand for now. For one that is gone, that is what it first stood for. */
-void requireGrantsByName() {
-  for (Relation relation : plan.named()) {
-    newest.find(relation.name()).ifPresentOrElse(found -> require(found, newest.grants()), () -> require(relation, plan.grants()));
+  void requireGrantsByName() {
+    for (Relation relation : plan.named()) {
+      newest
+          .find(relation.name())
+          .ifPresentOrElse(
+              found -> require(found, newest.grants()), () -> require(relation, plan.grants()));
+    }
   }
-}
 
-/** Subscribers share their feeds, so these cannot leave out what one user may not see. */
+  /** Subscribers share their feeds, so these cannot leave out what one user may not see. */
   void requireNoCatalogTables() {
     PreparedQuery query = plan.query();
     if (query != null

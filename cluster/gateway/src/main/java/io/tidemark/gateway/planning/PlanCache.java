@@ -67,7 +67,8 @@ public final class PlanCache {
 
   private CompletableFuture<List<Template>> lookUp(String sql, List<SqlType> declaredTypes) {
     Key key = new Key(sql, declaredTypes);
-    if (!keeps(sql)) {
+    // A client may declare thousands of parameters that its text does not have.
+    if (!keeps(sql) || declaredTypes.size() > sql.length()) {
       return startParsing(key);
     }
     CompletableFuture<List<Template>> statements = byRecency.get(key);

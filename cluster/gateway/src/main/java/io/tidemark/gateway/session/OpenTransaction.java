@@ -53,7 +53,7 @@ public final class OpenTransaction implements AutoCloseable {
   /** Makes this the epoch of all further statements, unless there is one already. */
   public void keep(Snapshot epoch) {
     if (snapshot == null) {
-      capacity.heldEpochs().enter(epoch.epoch());
+      capacity.enterEpoch(epoch.epoch());
       heldEpoch = epoch.epoch();
       hold = epoch.hold();
       snapshot = CompletableFuture.completedFuture(epoch);
@@ -64,7 +64,7 @@ public final class OpenTransaction implements AutoCloseable {
   public void giveUpEpoch() {
     if (hold != null) {
       hold.close();
-      capacity.heldEpochs().leave(heldEpoch);
+      capacity.leaveEpoch(heldEpoch);
       hold = null;
       snapshot =
           CompletableFuture.failedFuture(
@@ -172,7 +172,7 @@ public final class OpenTransaction implements AutoCloseable {
   public void close() {
     if (hold != null) {
       hold.close();
-      capacity.heldEpochs().leave(heldEpoch);
+      capacity.leaveEpoch(heldEpoch);
     }
     if (memory != null) {
       memory.close();

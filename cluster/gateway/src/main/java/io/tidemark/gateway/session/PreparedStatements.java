@@ -14,6 +14,8 @@ public final class PreparedStatements implements AutoCloseable {
   /** An application's connections prepare the same statements, and share what is made of them. */
   private static final int SHARED_STATEMENTS = 32;
 
+  private static final int BYTES_PER_PARAMETER = 16;
+
   private record Entry(Prepared statement, long bytes) {}
 
   private final Map<String, Entry> byName = new HashMap<>();
@@ -51,7 +53,10 @@ public final class PreparedStatements implements AutoCloseable {
   public void put(String name, Prepared statement) {
     String sql = statement.text().sql();
     boolean shared = PlanCache.keeps(sql) && byName.size() < SHARED_STATEMENTS;
-    long bytes = shared ? 0 : TextMemory.of(sql);
+    long bytes =
+        (shared ? 0 : TextMemory.of(sql))
+            + (long) Character.BYTES * name.length()
+            + (long) BYTES_PER_PARAMETER * statement.parameterTypes().size();
     memory.add(bytes);
     byName.put(name, new Entry(statement, bytes));
   }

@@ -4,6 +4,7 @@ import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.admission.LongStatementQueue;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.subscribe.Subscriptions;
+import io.tidemark.plan.Principal;
 import io.tidemark.plan.Relation;
 import io.tidemark.router.Cluster;
 import java.util.concurrent.CompletableFuture;
@@ -24,4 +25,18 @@ public record Services(
     Capacity capacity,
     Subscriptions subscriptions,
     Executor background,
-    Function<Relation.Source, CompletableFuture<?>> validateSource) {}
+    Function<Relation.Source, CompletableFuture<?>> validateSource) {
+  /** Returns these as one user's session has them. */
+  public Services forUser(Principal user) {
+    return new Services(
+        cluster,
+        rounds,
+        plans,
+        turns,
+        capacity.forUser(
+            () -> user.isBuiltIn() || user.isAdministratorIn(cluster.newest().catalog())),
+        subscriptions,
+        background,
+        validateSource);
+  }
+}

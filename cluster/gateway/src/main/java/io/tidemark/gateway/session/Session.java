@@ -6,7 +6,6 @@ import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.plan.Principal;
-import io.tidemark.plan.User;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
@@ -153,13 +152,11 @@ public final class Session implements AutoCloseable {
   }
 
   /**
-   * An old epoch needs no confirmation, but a REVOKE through another gateway must count at once.
+   * An old epoch needs no confirmation, but a REVOKE or a demotion through another gateway must
+   * count at once.
    */
   private CompletableFuture<Snapshot> withPresentRights(CompletableFuture<Snapshot> old) {
-    return principal.isBuiltIn()
-            || services.cluster().newest().catalog().user(user()).filter(User::restricted).isEmpty()
-        ? old
-        : confirmations.next(false).thenCompose(_ -> old);
+    return principal.isBuiltIn() ? old : confirmations.next(false).thenCompose(_ -> old);
   }
 
   /** Returns a number that changes whenever a block ends. */

@@ -3,6 +3,7 @@ package io.tidemark.gateway.subscribe;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.plan.Catalog;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
@@ -23,6 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,12 +107,18 @@ public final class Subscriptions implements AutoCloseable {
   }
 
   Followed.Planned plan(SubscriptionRequest request, Catalog catalog) {
+    Supplier<Followed.Planned> planning =
+        () -> Followed.Planned.of(request.sql(), request.parameterTypes(), request.zone(), catalog);
+    // A long text is charged to its session, and so must not outlive that.
+    if (!PlanCache.keeps(request.sql())) {
+      return planning.get();
+    }
     if (plans.size() > MAX_PLANS) {
       plans.pollFirstEntry();
     }
     return plans.computeIfAbsent(
         new PlanKey(request.sql(), request.parameterTypes(), request.zone(), catalog.version()),
-        key -> Followed.Planned.of(key.sql(), key.parameterTypes(), key.zone(), catalog));
+        _ -> planning.get());
   }
 
   boolean hasRoomToKeep(long moreBytes) {

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.gateway.admission.Lobby;
 import io.tidemark.gateway.auth.Security;
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.session.Services;
@@ -34,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * all lead to {@link #drive}, which does whatever can be done.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if closing fails.
-public final class Connection extends ChannelInboundHandlerAdapter {
+public final class Connection extends ChannelInboundHandlerAdapter implements Lobby.Guest {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration LINGER = Duration.ofMillis(250);
@@ -48,7 +49,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private static final int BACKED_UP_BYTES = 160 << 10;
 
   private final Channel channel;
-  private final Capacity.Account memory;
+
   private final LoopState shared;
   private final Services services;
   private final OpenSessions sessions;
@@ -56,6 +57,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final ClientOutput out;
   private final Waiter waiter;
   private @Nullable Login login;
+  private Capacity.@Nullable Account memory;
   private int fixedBytes = CONNECTION_BYTES;
   private @Nullable Future<?> startupTimeout;
   private @Nullable MessageHandler conversation;
@@ -76,7 +78,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     services = shared.services;
     this.sessions = sessions;
     out = new ClientOutput(channel, services.rounds());
-    memory = services.capacity().newAccount();
+
     waiter = new Waiter(channel.eventLoop(), services.rounds(), this::drive);
     login = new Login(channel, in, out, services.cluster(), waiter, security);
   }
@@ -86,7 +88,22 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     startupTimeout =
         channel.eventLoop().schedule(this::close, STARTUP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     // Even a connection that says nothing counts against the limits.
+    services.capacity().lobby().enter(this);
     drive();
+  }
+
+  @Override
+  public void giveWay() {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          if (login != null && !closing) {
+            refuse(
+                new SqlException(
+                    SqlState.INSUFFICIENT_RESOURCES,
+                    "too many connections are logging in to this gateway; try again later"));
+          }
+        });
   }
 
   @Override
@@ -134,7 +151,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
     in.release();
     out.release();
-    memory.clear();
+    services.capacity().lobby().leave(this);
+    if (memory != null) {
+      memory.clear();
+    }
   }
 
   @Override
@@ -285,7 +305,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       // Not before, so that a slow stream that has got its room is never cut off for lack of it.
       outputBytes = 0;
     }
-    memory.set(fixedBytes + in.extraBytes() + outputBytes);
+    long bytes = fixedBytes + in.extraBytes() + outputBytes;
+    if (memory == null) {
+      services.capacity().lobby().charge(this, bytes);
+    } else {
+      memory.set(bytes);
+    }
   }
 
   private void start(@Nullable Startup request) {
@@ -304,9 +329,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     cancelStartupTimeout();
     Principal principal = requireNonNull(login).principal();
     login = null;
+    Services own = services.forUser(principal);
+    own.capacity().lobby().leave(this);
+    memory = own.capacity().newAccount();
     chargeMemory();
     cancelKey = sessions.add(this);
-    session = new Session(services, waiter, principal, request.settings());
+    session = new Session(own, waiter, principal, request.settings());
     session.activity().setPid(OpenSessions.pidOf(cancelKey));
     idleWatch = new IdleWatch(session, channel.eventLoop(), this::refuse);
     conversation = new MessageHandler(new Client(session, in, out), channel.eventLoop());

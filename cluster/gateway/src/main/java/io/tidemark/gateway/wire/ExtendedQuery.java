@@ -24,6 +24,7 @@ import java.util.Map;
 final class ExtendedQuery {
   private static final int MAX_PORTALS = 1000;
   private static final int PORTAL_BYTES = 1024;
+  private static final int VECTOR_BYTES = 200;
   private static final int NULL_LENGTH = -1;
 
   private final Client client;
@@ -48,7 +49,7 @@ final class ExtendedQuery {
   }
 
   void bind(Message message) {
-    int bytes = message.body().readableBytes();
+
     String name = message.string();
     Prepared statement = session.statements().get(message.string());
     Vector[] parameters =
@@ -59,8 +60,11 @@ final class ExtendedQuery {
       results.checkCovers(statement.columns().size(), "columns");
     }
     makeRoomForPortal(name);
+    long bytes =
+        (long) Character.BYTES * name.length()
+            + Arrays.stream(parameters).mapToLong(ExtendedQuery::bytesOf).sum();
     // The usual portal is part of what every connection is charged.
-    long charge = name.isEmpty() && bytes < PORTAL_BYTES ? 0 : PORTAL_BYTES + (long) bytes;
+    long charge = name.isEmpty() && bytes < PORTAL_BYTES ? 0 : PORTAL_BYTES + bytes;
     memory.add(charge);
     portals.put(name, new Portal(client, statement, parameters, results, charge));
     client.out().signal(MessageWriter.Signal.BIND_COMPLETE);
@@ -129,6 +133,10 @@ final class ExtendedQuery {
       limit.countLast(parameters[i]);
     }
     return parameters;
+  }
+
+  private static long bytesOf(Vector parameter) {
+    return VECTOR_BYTES + parameter.variableBytes(0) + InputLimit.wideBytes(parameter, 0);
   }
 
   private Portal portal(String name) {

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.tidemark.gateway.auth.Scram;
 import io.tidemark.gateway.auth.Security;
+import io.tidemark.gateway.auth.WrongPasswords;
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Waiter;
@@ -16,7 +17,9 @@ import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,9 @@ final class Login {
   private Startup.@Nullable Connect request;
   private @Nullable CompletableFuture<Optional<User>> user;
   private @Nullable Scram scram;
+
+  /** What the client is to hear of its password, once its wait is over. */
+  private @Nullable CompletableFuture<String> verdict;
 
   /** Without {@code security}, a client is who it says it is. */
   Login(
@@ -88,7 +94,7 @@ final class Login {
                 known.map(User::password).orElse(null));
         out.askForPassword(scram.mechanisms());
       }
-      if (!hasProvedItself(scram)) {
+      if (!hasProvedItself(scram, security.wrongPasswords(), request.user())) {
         return null;
       }
     }
@@ -154,26 +160,46 @@ final class Login {
         .thenApply(catalog -> catalog.user(name));
   }
 
-  private boolean hasProvedItself(Scram exchange) {
-    for (Message message = in.takePassword(); message != null; message = in.takePassword()) {
-      if (exchange.hasChallenged()) {
-        out.acceptPassword(verify(exchange, new String(message.rest(), UTF_8)));
-        return true;
+  private boolean hasProvedItself(Scram exchange, WrongPasswords wrong, String name) {
+    while (verdict == null) {
+      Message message = in.takePassword();
+      if (message == null) {
+        return false;
       }
-      String mechanism = message.string();
-      out.challenge(
-          exchange.challenge(mechanism, new String(message.bytes(message.int32()), UTF_8)));
+      if (exchange.hasChallenged()) {
+        verdict = judge(exchange, new String(message.rest(), UTF_8), wrong, name);
+      } else {
+        String mechanism = message.string();
+        out.challenge(
+            exchange.challenge(mechanism, new String(message.bytes(message.int32()), UTF_8)));
+      }
     }
-    return false;
+    if (waiter.isWaiting()) {
+      return false;
+    }
+    out.acceptPassword(ClientFutures.result(verdict));
+    return true;
   }
 
-  private String verify(Scram exchange, String proof) {
+  private CompletableFuture<String> judge(
+      Scram exchange, String proof, WrongPasswords wrong, String name) {
+    InetAddress client = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+    Duration wait = wrong.waitOf(client, name);
+    if (wait.compareTo(WrongPasswords.LONGEST_WAIT) > 0) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "too many wrong passwords for this user from this address; try again later");
+    }
+    if (wait.isPositive()) {
+      waiter.pause(wait);
+    }
     try {
-      return exchange.verify(proof);
+      return CompletableFuture.completedFuture(exchange.verify(proof));
     } catch (SqlException refusal) {
+      wrong.count(client, name);
       // Not the user's name: people type passwords there too.
       LOG.warn("Refusing a wrong user or password from {}", channel.remoteAddress());
-      throw refusal;
+      return CompletableFuture.failedFuture(refusal);
     }
   }
 }

@@ -1,8 +1,5 @@
 package io.tidemark.server.http;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import org.postgresql.core.BaseConnection;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -12,19 +9,18 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
-import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.postgresql.core.BaseConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -32,7 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
  * the console has no rights and checks no password of its own.
  */
 final class Console {
-  
+
   private static final int MAX_RESULT_BYTES = 4 << 20;
   private static final int MAX_CALLS = 8;
   private static final Pattern BASIC = Pattern.compile("Basic ([A-Za-z0-9+/]{2,2000}={0,2})");
@@ -82,24 +78,27 @@ final class Console {
     }
     ObjectNode answer =
         JsonMapper.shared().createObjectNode().put("node", gateway.node().toString());
-    CompletableFuture<?> givenUp = request.abandoned().copy().completeOnTimeout(null, call.timeoutSeconds, TimeUnit.SECONDS);
-try (BaseConnection connection = connect(login.get()[0], login.get()[1])) {
-WholeScript.check(request.body());
-var _ = givenUp.thenRunAsync(() -> cancel(connection), Thread::startVirtualThread);
-if (!request.abandoned().isDone()) {
- Results.run(connection, request.body(), answer.putArray("results"));
-}
+    CompletableFuture<?> givenUp =
+        request.abandoned().copy().completeOnTimeout(null, call.timeoutSeconds, TimeUnit.SECONDS);
+    try (BaseConnection connection = connect(login.get()[0], login.get()[1])) {
+      WholeScript.check(request.body());
+      var _ = givenUp.thenRunAsync(() -> cancel(connection), Thread::startVirtualThread);
+      if (!request.abandoned().isDone()) {
+        Results.run(connection, request.body(), answer.putArray("results"));
+      }
     } catch (SQLException e) {
       answer.put("sqlstate", e.getSQLState()).put("error", e.getMessage());
     } finally {
       givenUp.cancel(false);
-free.release();
+      free.release();
     }
     return new HttpReply(
         HTTP_OK, "application/json", JsonMapper.shared().writeValueAsBytes(answer));
   }
 
-  private static void cancel(BaseConnection connection) { try { connection.cancelQuery();
+  private static void cancel(BaseConnection connection) {
+    try {
+      connection.cancelQuery();
     } catch (SQLException _) {
       // The statement has ended by itself.
     }
@@ -126,5 +125,4 @@ free.release();
     source.setMaxResultBuffer(Integer.toString(MAX_RESULT_BYTES));
     return source.getConnection(user, password).unwrap(BaseConnection.class);
   }
-
 }

@@ -1,9 +1,9 @@
 package io.tidemark.server.http;
 
-import java.sql.SQLWarning;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
@@ -17,8 +17,8 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Takes a script's results one by one. JDBC would first keep them all, however many NULLs they have,
- * and would drop them at an error.
+ * Takes a script's results one by one. JDBC would first keep them all, however many NULLs they
+ * have, and would drop them at an error.
  */
 final class Results extends ResultHandlerBase {
   private static final int MAX_ROWS = 1000;
@@ -43,11 +43,14 @@ final class Results extends ResultHandlerBase {
           handler,
           MAX_ROWS + 1,
           0,
-          QueryExecutor.QUERY_ONESHOT | QueryExecutor.QUERY_SUPPRESS_BEGIN | QueryExecutor.QUERY_NO_BINARY_TRANSFER);
+          QueryExecutor.QUERY_ONESHOT
+              | QueryExecutor.QUERY_SUPPRESS_BEGIN
+              | QueryExecutor.QUERY_NO_BINARY_TRANSFER);
     } catch (SQLException e) {
       throw handler.hasCommitted
           ? new SQLException(
-              e.getMessage() + " The run had passed a COMMIT, and what came before that has taken effect.",
+              e.getMessage()
+                  + " The run had passed a COMMIT, and what came before that has taken effect.",
               e.getSQLState(),
               e)
           : e;
@@ -55,15 +58,17 @@ final class Results extends ResultHandlerBase {
   }
 
   @Override
-public void handleWarning(SQLWarning warning) {}
+  public void handleWarning(SQLWarning warning) {}
 
-@Override public void handleCommandStatus(String status, long changed, long oid) {
+  @Override
+  public void handleCommandStatus(String status, long changed, long oid) {
     hasCommitted |= status.equals("COMMIT");
     results.addObject().put("changed", changed);
   }
 
   @Override
-  public void handleResultRows(Query query, Field[] fields, List<Tuple> tuples, @Nullable ResultCursor cursor) {
+  public void handleResultRows(
+      Query query, Field[] fields, List<Tuple> tuples, @Nullable ResultCursor cursor) {
     ObjectNode result = results.addObject();
     ArrayNode columns = result.putArray("columns");
     for (Field field : fields) {

@@ -1,11 +1,9 @@
 package io.tidemark.server.http;
 
-import io.tidemark.types.SqlException;
 import io.tidemark.sql.syntax.Lexer;
+import io.tidemark.types.SqlException;
 import java.sql.SQLException;
 import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.postgresql.core.NativeQuery;
 import org.postgresql.core.Parser;
 
@@ -14,28 +12,30 @@ import org.postgresql.core.Parser;
  * so a transaction or a setting that is meant for the next run would be dropped in silence.
  */
 final class WholeScript {
-  
+
   private static final String WHY = " Each run is a session of its own, so nothing was run.";
 
   private WholeScript() {}
 
   private static String firstWord(String statement) {
-  Lexer lexer = new Lexer(statement);
-  try {
-    return lexer.next() == Lexer.Kind.END ? "" : statement.substring(lexer.start(), lexer.end()).toUpperCase(Locale.ROOT);
-  } catch (SqlException _) {
-    // The gateway stops at the same place, and reports it.
-    return "";
+    Lexer lexer = new Lexer(statement);
+    try {
+      return lexer.next() == Lexer.Kind.END
+          ? ""
+          : statement.substring(lexer.start(), lexer.end()).toUpperCase(Locale.ROOT);
+    } catch (SqlException _) {
+      // The gateway stops at the same place, and reports it.
+      return "";
+    }
   }
-}
 
-/** Throws if the script depends on an earlier run, or leaves something for a later one. */
+  /** Throws if the script depends on an earlier run, or leaves something for a later one. */
   static void check(String script) throws SQLException {
     boolean inBlock = false;
     String last = "";
     for (NativeQuery statement : Parser.parseJdbcSql(script, true, false, true, false, false)) {
       String word = firstWord(statement.nativeSql);
-last = word.isEmpty() ? last : word;
+      last = word.isEmpty() ? last : word;
       switch (word) {
         case "BEGIN", "START" -> inBlock = true;
         case "COMMIT", "END", "ROLLBACK", "ABORT" -> {

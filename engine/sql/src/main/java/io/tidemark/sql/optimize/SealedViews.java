@@ -24,7 +24,8 @@ final class SealedViews {
       return new LogicalNode.Sort(node, List.of(), null, null);
     }
     boolean choosesKeys =
-        node instanceof LogicalNode.Join || (node instanceof LogicalNode.Sort sort && sort.dropsRows());
+        node instanceof LogicalNode.Join
+            || (node instanceof LogicalNode.Sort sort && sort.dropsRows());
     return LogicalNodes.mapInputs(node, input -> seal(input, keysAreChosen || choosesKeys));
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.systemtests.clients;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -222,12 +221,17 @@ class GrantsTest {
     assertThat(run(seller, "SELECT id FROM rates WHERE rate > 0")).containsExactly("1");
     assertThat(stateOf(() -> run(seller, "SELECT id FROM parsed WHERE id = 2 AND amount > 998")))
         .isEqualTo(stateOf(() -> run(seller, "SELECT id FROM parsed WHERE id = 3")));
-administer("CREATE VIEW guessed AS SELECT id FROM sales WHERE 1 / (999 - amount) >= 0 AND shop = 1", "GRANT SELECT ON guessed TO seller");
-String guess = "SELECT id FROM (VALUES (%d)) AS g (n) LEFT JOIN guessed ON id = n";
-assertThat(catchThrowable(() -> run(seller, guess.formatted(2))) == null).isEqualTo(catchThrowable(() -> run(seller, guess.formatted(3))) == null);
+    administer(
+        "CREATE VIEW guessed AS SELECT id FROM sales WHERE 1 / (999 - amount) >= 0 AND shop = 1",
+        "GRANT SELECT ON guessed TO seller");
+    String guess = "SELECT id FROM (VALUES (%d)) AS g (n) LEFT JOIN guessed ON id = n";
+    assertThat(stateOf(() -> run(seller, guess.formatted(2))))
+        .isEqualTo(stateOf(() -> run(seller, guess.formatted(3))));
     administer("UPDATE sales SET note = 'SECRET' WHERE id = 2");
     String message = failureOf(() -> run(seller, "TABLE labels")).getMessage();
-    administer("UPDATE sales SET note = 'secret' WHERE id = 2", "DROP VIEW rates, parsed, labels, guessed");
+    administer(
+        "UPDATE sales SET note = 'secret' WHERE id = 2",
+        "DROP VIEW rates, parsed, labels, guessed");
     assertThat(message).doesNotContain("CRET");
   }
 
@@ -285,22 +289,28 @@ assertThat(catchThrowable(() -> run(seller, guess.formatted(2))) == null).isEqua
   }
 
   @Test
-void aSubscriptionOutlivesTheViewThatItsNameFirstStoodFor() throws SQLException {
-  administer("CREATE MATERIALIZED VIEW live AS SELECT amount FROM mine", "CREATE MATERIALIZED VIEW fresh AS SELECT amount + 1 AS amount FROM mine", "GRANT SELECT ON live, fresh TO seller");
-  try (Subscriber subscriber = new Subscriber(connectSeller(), "SUBSCRIBE live")) {
-    subscriber.until("commit", 0);
-    administer("BEGIN; ALTER MATERIALIZED VIEW live RENAME TO former; ALTER MATERIALIZED VIEW fresh RENAME TO live; COMMIT", "DROP MATERIALIZED VIEW former");
-    long dropped = Long.parseLong(run(administrator, "SELECT current_epoch()").getFirst());
+  void aSubscriptionOutlivesTheViewThatItsNameFirstStoodFor() throws SQLException {
+    administer(
+        "CREATE MATERIALIZED VIEW live AS SELECT amount FROM mine",
+        "CREATE MATERIALIZED VIEW fresh AS SELECT amount + 1 AS amount FROM mine",
+        "GRANT SELECT ON live, fresh TO seller");
+    try (Subscriber subscriber = new Subscriber(connectSeller(), "SUBSCRIBE live")) {
+      subscriber.until("commit", 0);
+      administer(
+          "BEGIN; ALTER MATERIALIZED VIEW live RENAME TO former; ALTER MATERIALIZED VIEW fresh RENAME TO live; COMMIT",
+          "DROP MATERIALIZED VIEW former");
+      long dropped = Long.parseLong(run(administrator, "SELECT current_epoch()").getFirst());
 
-    assertThat(subscriber.until("commit", dropped)).containsExactly("11");
-    administer("REVOKE SELECT ON live FROM seller");
-    assertThat(stateOf(() -> subscriber.until("commit", Long.MAX_VALUE))).isEqualTo(DENIED);
-  } finally {
-    administer("DROP MATERIALIZED VIEW live");
+      assertThat(subscriber.until("commit", dropped)).containsExactly("11");
+      administer("REVOKE SELECT ON live FROM seller");
+      assertThat(stateOf(() -> subscriber.until("commit", Long.MAX_VALUE))).isEqualTo(DENIED);
+    } finally {
+      administer("DROP MATERIALIZED VIEW live");
+    }
   }
-}
 
-@Test void aSubscriptionDoesNotListWhatTheCatalogHides() throws SQLException {
+  @Test
+  void aSubscriptionDoesNotListWhatTheCatalogHides() throws SQLException {
     try (Subscriber subscriber =
         new Subscriber(connectSeller(), "SUBSCRIBE (SELECT rolname FROM pg_roles)")) {
       assertThat(stateOf(() -> subscriber.until("commit", 0))).isEqualTo(DENIED);

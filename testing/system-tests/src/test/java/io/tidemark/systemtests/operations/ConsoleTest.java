@@ -172,37 +172,55 @@ class ConsoleTest {
   }
 
   @Test
-void aNestedCommentHidesNoBeginAndAnErrorTellsOfAnEarlierCommit() throws Exception {
-  administer("CREATE TABLE sales (id INTEGER PRIMARY KEY)");
-  open("tidemark", cluster.password());
+  void aNestedCommentHidesNoBeginAndAnErrorTellsOfAnEarlierCommit() throws Exception {
+    administer("CREATE TABLE sales (id INTEGER PRIMARY KEY)");
+    open("tidemark", cluster.password());
 
-  page.query("/* a /* b */ c */ BEGIN; INSERT INTO sales VALUES (1)");
-  page.awaitText("results", "BEGIN needs its COMMIT");
-  page.query("BEGIN; INSERT INTO sales VALUES (1); COMMIT; SELECT 1 / (id - 1) FROM sales");
-  page.awaitText("results", "what came before that has taken effect");
-}
-
-@Test
-void aRunOfManyNullsIsCutShort() {
-  String script = "SELECT %s NULL FROM generate_series(1, 1000);".formatted("NULL,".repeat(199)).repeat(3);
-
-  String answer = Commands.run("curl", "-sS", "--noproxy", "*", "--cacert", cluster.certificate().toString(), "-u", "tidemark:" + cluster.password(), "--data-binary", script, url(0, "/sql")).checkedOutput();
-
-  assertThat(answer).contains("\"more\":false", "\"more\":true").hasSizeLessThan(1_500_000);
-}
-
-@Test
-void aViewWithFailingRowsIsListedAsTrouble() throws Exception {
-  administer("CREATE TABLE lots (units INTEGER)", "CREATE MATERIALIZED VIEW shares AS SELECT 1 / units AS share FROM lots", "INSERT INTO lots VALUES (0)");
-  try {
-    open("reader", "pässword");
-    page.awaitText("trouble", "shares fails for 1 of its rows");
-  } finally {
-    administer("DROP TABLE lots CASCADE");
+    page.query("/* a /* b */ c */ BEGIN; INSERT INTO sales VALUES (1)");
+    page.awaitText("results", "BEGIN needs its COMMIT");
+    page.query("BEGIN; INSERT INTO sales VALUES (1); COMMIT; SELECT 1 / (id - 1) FROM sales");
+    page.awaitText("results", "what came before that has taken effect");
   }
-}
 
-@Test void eventsThatWaitAtAStoppedBrokerAreUnknown() throws Exception {
+  @Test
+  void aRunOfManyNullsIsCutShort() {
+    String script =
+        "SELECT %s NULL FROM generate_series(1, 1000);".formatted("NULL,".repeat(199)).repeat(3);
+
+    String answer =
+        Commands.run(
+                "curl",
+                "-sS",
+                "--noproxy",
+                "*",
+                "--cacert",
+                cluster.certificate().toString(),
+                "-u",
+                "tidemark:" + cluster.password(),
+                "--data-binary",
+                script,
+                url(0, "/sql"))
+            .checkedOutput();
+
+    assertThat(answer).contains("\"more\":false", "\"more\":true").hasSizeLessThan(1_500_000);
+  }
+
+  @Test
+  void aViewWithFailingRowsIsListedAsTrouble() throws Exception {
+    administer(
+        "CREATE TABLE lots (units INTEGER)",
+        "CREATE MATERIALIZED VIEW shares AS SELECT 1 / units AS share FROM lots",
+        "INSERT INTO lots VALUES (0)");
+    try {
+      open("reader", "pässword");
+      page.awaitText("trouble", "shares fails for 1 of its rows");
+    } finally {
+      administer("DROP TABLE lots CASCADE");
+    }
+  }
+
+  @Test
+  void eventsThatWaitAtAStoppedBrokerAreUnknown() throws Exception {
     try (KafkaBroker broker = KafkaBroker.start(dir.resolve("kafka"))) {
       broker.createTopic("clicks", 1);
       administer(

@@ -4,6 +4,7 @@ import static io.tidemark.systemtests.operations.Sql.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.FreePorts;
@@ -17,6 +18,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -133,6 +140,18 @@ class SecurityTest {
       run(administrator, "DROP USER ada");
       assertFails("28000", () -> run(ada, "SELECT * FROM stock"));
     }
+  }
+
+  @Test
+  void guessesAtOnceGetTheirVerdictsTenASecond() throws Exception {
+    Callable<Throwable> guess = () -> catchThrowable(() -> secured.connect(2, "guessed", "guess"));
+    long start = System.nanoTime();
+    try (ExecutorService guessers = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Throwable> refusal : guessers.invokeAll(Collections.nCopies(51, guess))) {
+        assertThat(refusal.get()).hasMessageContaining("password authentication failed");
+      }
+    }
+    assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofSeconds(5));
   }
 
   @Test
