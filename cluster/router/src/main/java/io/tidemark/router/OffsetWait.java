@@ -9,7 +9,6 @@ import io.tidemark.runtime.Loop;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +35,9 @@ final class OffsetWait {
   private final long offset;
   private @Nullable EpochSnapshot first;
   private boolean awaitsSign;
+
+  /** Whether the event was missing at first, so that its arrival is such a sign. */
+  private boolean wasMissing;
 
   OffsetWait(
       Visibility visibility,
@@ -73,6 +75,7 @@ final class OffsetWait {
   private boolean isOver(EpochSnapshot epoch) {
     first = Objects.requireNonNullElse(first, epoch);
     if (!epoch.contains(source, partition, offset)) {
+      wasMissing = true;
       return false;
     }
     Relation.Source read = epoch.source(source);
@@ -83,14 +86,12 @@ final class OffsetWait {
           "source \"%s\" has stopped, and may have read another event at that offset: %s"
               .formatted(source, stopped));
     }
-    SourceProgress before = first.sources().get(read.id());
     SourceProgress now = requireNonNull(epoch.sources().get(read.id()));
     // By the leader's clock alone, since this node's may be wrong.
     long calledMillis =
         first.committed().wallMillis() + Math.max(0, startedNanos - first.heardNanos()) / 1_000_000;
     awaitsSign = true;
-    return before == null
-        || !Arrays.equals(before.offsets(), now.offsets())
+    return wasMissing
         || now.completeMillis() > calledMillis
         || clock.nanos() - startedNanos > TIME_TO_NOTICE.toNanos();
   }

@@ -66,6 +66,17 @@ class OffsetWaitTest {
     assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompletedExceptionally();
   }
 
+  @Test
+  void theOldTopicsLastEventsAreNoSignThatItIsStillThere() {
+    for (int step = 0; step < 100; step++) {
+      log.append(0, 1, 2, 3);
+      simulation.runFor(Duration.ofMillis(10));
+    }
+
+    log.setIdentity("another");
+    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompletedExceptionally();
+  }
+
   private CompletableFuture<Void> settled(CompletableFuture<Void> future) {
     simulation.await("a statement", Duration.ofMinutes(1), future::isDone);
     return future;

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.function.Consumer;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.NeededDeletes;
 import io.tidemark.runtime.Clock;
@@ -104,14 +105,16 @@ final class Tombstones {
 
   /** Asks a broker that is ready. */
   void ask(Node broker) {
+    link.brokers()
+        .send(broker, link.settingQuestion(TopicConfig.DELETE_RETENTION_MS_CONFIG), asked()::accept);
+  }
+
+  /** Notes that the setting is being asked for, and returns what takes the answer. */
+  Consumer<ClientResponse> asked() {
     asking = true;
     boolean forWaitingFetch = awaited;
     long askedNanos = clock.nanos();
-    link.brokers()
-        .send(
-            broker,
-            link.settingQuestion(TopicConfig.DELETE_RETENTION_MS_CONFIG),
-            response -> onAnswer(response, forWaitingFetch, askedNanos));
+    return response -> onAnswer(response, forWaitingFetch, askedNanos);
   }
 
   private void onAnswer(ClientResponse response, boolean forWaitingFetch, long askedNanos) {

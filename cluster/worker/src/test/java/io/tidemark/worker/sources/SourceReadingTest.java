@@ -1,0 +1,49 @@
+package io.tidemark.worker.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.NeededDeletes;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.WantedColumns;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.Column;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlType;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SourceReadingTest implements Clock {
+  @ParameterizedTest
+  @CsvSource({"true, 2", "false, 0"})
+  void onlyASourceThatIsReadReportsItsOffsets(boolean isRead, int reported) {
+    Catalog catalog =
+        Catalog.EMPTY.adding(
+            new Relation.Source(
+                new RelationId(0), "orders", List.of(new Column("n", SqlType.INTEGER)), List.of(), Map.of(), false));
+    Relation.Source source = catalog.sources().getFirst();
+    EpochPlan.Feed feed =
+        new EpochPlan.Feed(
+            source.id(), "log", new int[2], new long[2], new int[2], isRead, 0, NeededDeletes.NONE, null, false, List.of());
+    try (SourceReading reading = new SourceReading(null, this, source, () -> {})) {
+      reading.open(feed, catalog, new WantedColumns(new BitSet()), new int[] {0, 1}, false, 1);
+
+      assertThat(reading.readings().getFirst().offsets()).hasSize(reported);
+      assertThat(reading.readings().getFirst().marks()).hasSize(reported);
+    }
+  }
+
+  @Override
+  public long nanos() {
+    return 0;
+  }
+
+  @Override
+  public long wallMillis() {
+    return 0;
+  }
+}
