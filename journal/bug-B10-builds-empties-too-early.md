@@ -6,7 +6,7 @@
 
 **Cause.** The table followed the newest catalog, which queries get only with the next commit.
 
-**Fix.** A published view stays listed until the served epoch has it. B12 has the part of this row about `release_epoch`. Its
-other two parts, the epoch numbers of a restored cluster and rejected events that evict another source's, were not reached.
+**Fix.** A published view stays listed until the served epoch has it. B12 has the part of this row about `release_epoch`. The
+rejected events that evicted another source's have [their own page](bug-B10-rejections-evict-anothers.md). The epoch numbers of a restored cluster were not reached.
 
 **Test.** `BuildsTableTest`.

@@ -8,4 +8,4 @@
 
 **Fix.** An outdated setting may pass a fetch, but is asked for again before it stops one.
 
-**Test.** The reproduction only, since the setting lasts 5 s of real time.
+**Test.** `TombstonesTest`, which came with [K27](bug-K27-old-answer-stopped-a-source.md).

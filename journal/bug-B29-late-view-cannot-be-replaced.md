@@ -15,4 +15,5 @@ Joining spans changes neither.
 **Test.** `ReplayAuditTest`.
 
 **Cost.** None in formats. In a partition where a replay starts beyond what its source has read, the tally still goes by the newer
-list's spans.
+list's spans. By reading, that can refuse a move to a trailing source once, if the source passes the start in the very epochs that are
+in flight when the replay is planned. It was not reproduced.

@@ -16,6 +16,7 @@ still refused, since to let them pass could count a corrected event twice. The e
 `history = 'available'` for a new view and `'discard'` for a replacement get past it.
 
 **Test.** `StoredRejectionsTest`. The error's new words were checked only by hand, in an upgrade from 0.1.0.
+`testing/known-bugs/upgrade/recreated-source-refuses-backfills.py` shows what is left.
 
 **Tried in vain.** Nothing else tells the two apart. A row of 0.1.0 has no source id, epoch or time, that release counted no
 rejections, and both sources have read the same offsets.

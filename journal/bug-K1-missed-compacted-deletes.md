@@ -17,5 +17,7 @@ reproductions only.
 
 **What is left.** Kafka keeps no trace of a removed delete or of earlier settings. So a retention that is lowered and raised again while the
 whole cluster is down cannot be noticed, short of stopping at every gap. The guard also still compares wall clocks.
+`testing/known-bugs/sources/retention-changed-during-outage-hides-delete.py` shows it: the log and the settings that the source finds
+are the same as if only updates had been compacted.
 
 **Cost.** Without `DESCRIBE_CONFIGS`, an upsert source cannot read a compacted topic past its first fetch.

@@ -6,13 +6,15 @@
 the decimal `"1200"`.
 
 **Cause.** The delete's value was never read for its key. A schema could be evicted between the wait for it and its use. Avro's
-parser no longer takes that form. Four digits are base64 too.
+parser no longer takes that form. Four digits are base64 too, of -26590.20 in this case, and a source could not be told which is meant.
 
 **Fix.** The key is taken from the value. A decoder keeps what was settled until it has decoded the slice. `NamedTypes` rewrites
-the references. Digits alone are a number.
+the references. With `decimal_handling_mode = 'string'` digits are a number, and without it the rejection names that option.
 
-**Test.** The cases `flattened-delete-without-key`, `avro-named-type-as-object` and `debezium-string-decimal-of-four-digits`. The
-many schemas have only their reproduction.
+**Test.** The cases `flattened-delete-without-key`, `avro-named-type-as-object`, `debezium-declared-string-decimals` and
+`debezium-json-without-schema`. The many schemas have only their reproduction.
 
-**Cost.** Without schemas, a negative decimal whose base64 is all digits is now misread. Nearly all others of such a topic are
-rejected, with advice.
+**Tried in vain.** Always reading digits as a number misread some negative decimals in silence. Going by the column's last
+unambiguous string made the verdict depend on the order in which lanes decode, and a case failed now and then.
+
+**Cost.** A source of such decimals needs the option.

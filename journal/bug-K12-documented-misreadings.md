@@ -1,16 +1,22 @@
-# K12: limits of sources that the manual describes (not fixed)
+# K12: three misreadings that the manual described
 
 **Found by** the review of 14958fd2.
 
-**How it showed.** An unknown envelope that shares one column's name gives a row of NULLs. A rejected upsert leaves its key's old
-row. A record time far ahead owns a key across partitions.
+**How it showed.** An unknown envelope that shared one column's name gave a row of NULLs. A rejected upsert left its key's old
+row. A record time far ahead owned a key across partitions for good.
 
-**Cause.** Each is a guess that the event alone cannot settle.
+**Cause.** Envelopes were known only by their fields' names. A row could not be unknown. Any time was believed.
 
-**Fix.** None. A rejected upsert at least [marks its key](bug-K13-outdated-large-value.md) now.
+**Fix.** An event with at most half of the columns is rejected if an object in an unknown field has more of them, and at least two.
+A rejected upsert [fails its key's row](bug-K24-unknown-values-left-rows-stale.md). A stored time that is over an hour ahead is
+forgotten when a record of the present comes, since that was certainly written after the other was read.
 
-**Test.** None.
+**Test.** `EnvelopeTest`, `wrapper-unknown-sharing-a-name.case`, `UnknownValuesTest` and
+`UpsertSourceTest.aTimeFarAheadDoesNotKeepAKeyFromTheRecordsOfToday`.
 
-**Tried in vain.** These were weighed, and not built. Searching every event that lacks a column would reject sound ones with a
-nested field of that name. Deleting the row of a rejected upsert would lose data. Capping times by a clock would make the result
-depend on when it is read.
+**Tried in vain.** Searching every event that lacks a column would reject sound ones with a nested field of that name. Sending every
+sparse event to the slow reader took the fast one from sources that read paths, which `PathsTest` noticed. Capping times by a clock
+would order two false times by when they are read.
+
+**Cost.** A sound event that is sparse and has such an object is rejected until that field is a column. An envelope with only one
+column inside still passes for a row, and between two old records a false time still decides: nothing in the events tells.

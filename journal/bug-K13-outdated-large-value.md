@@ -7,13 +7,16 @@ left the value out, and got the one from before.
 
 **Cause.** The stored row was taken for the key's previous record without proof.
 
-**Fix.** A rejected record now reaches its key, and marks the columns that it may have changed (`Doubts`, kept where a deleted key
-has its tombstone). A reader notes where compaction has left a hole, up to the log's end at that time, and each epoch commits
-these `LogHoles`. Within one, a row from before it gives no values. `PartialUpdates` rejects an update that needs a doubted value,
-and the row stays as it was.
+**Fix.** A rejected record reaches its key, which is taken from its value if need be, and marks the columns that it may have
+changed. A reader notes where compaction has left a hole, up to the log's end at that time, and each epoch commits these
+`LogHoles`. Within one, a row from before it gives no values. Each hole keeps its own time, since the log may have been cleaned
+again. Only a partition's very first fetch is exempt. A gap from retention that a source resumes past is a hole without an end.
+A value that cannot be given is [unknown](bug-K24-unknown-values-left-rows-stale.md).
 
 **Test.** `unchanged-value-after-rejection.case`, `UpsertSourceTest.aValueIsNotTakenFromBeforeAHoleInTheLog` and `HoleFinderTest`.
 
-**Cost.** After a hole, updates are also rejected whose key lost nothing, since Kafka does not say what it removed. Holes are not
-noted during a source's first read, where they are normal, so a cleaning that overtakes that read still goes unnoticed. So does a
-rejected record without a readable key.
+**Tried in vain.** The first fix rejected such updates whole, which left stock stale. It also ignored holes during a source's first
+read, and merged a hole into an earlier one.
+
+**Cost.** After a hole, values are also unknown whose key lost nothing, since Kafka does not say what it removed or when. That
+includes the first read of a compacted topic that takes many fetches. A record whose key is nowhere readable cannot mark any row.

@@ -7,12 +7,12 @@
 **Cause.** A bug in the broker: a follower that appends several transactions at once indexes them wrongly, so a short fetch gets an
 incomplete list of aborted ones. Kafka's own consumer is misled alike.
 
-**Fix.** The marker counts, whatever the list says. Events whose abort is in the same fetch are left out. If it comes in a later one, the
-reader fails, which stops the source or fails the backfill.
+**Fix.** Only a marker proves a commit. A fetch that ends inside a transaction is held, while `TransactionEnds` looks through what
+follows for that marker and keeps nothing else. It reads uncommitted for that, since the marker may lie behind another, open transaction.
 
-**Test.** `PartitionBufferTest`.
+**Test.** `PartitionBufferTest`, and `KafkaRulesTest.aTransactionIsReadAlthoughItsMarkerLiesFarBehindAnOpenOne`.
 
-**Tried in vain.** My first version waited for a later fetch to list the transaction. The reproduction still counted 6,201.
+**Tried in vain.** The first version waited for a later fetch to list the transaction, and still counted 6,201. The second stopped
+the source at a late marker, when the events might have been committed already.
 
-**What is left.** A live source may have committed those events by then, and a reader that is opened between the events and their marker
-notices nothing. Preventing it means holding each transaction until its marker is read, which takes unbounded memory or a second pass.
+**Cost.** A backlog of a transactional topic is fetched about twice. Other topics are not affected.

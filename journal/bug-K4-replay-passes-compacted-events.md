@@ -8,11 +8,12 @@
 
 **Fix.** Each replay is told up to which offsets the log was read before (`EpochPlan.Replay.wholeBefore`), and the reader fails at
 a missing record below those. Markers and aborted records are still in the log, and so are no gaps. The live reader does the same
-while it reads only for a build, and then fails the build without stopping the source. Still open: a replacement through a
-published view that was the first reader of another source, made after a compaction that has since been turned off. Nothing
-records what that view passed over.
+while it reads only for a build, and then fails the build without stopping the source.
+A source also remembers that any of its readers has passed a hole
+(`LogHoles.compacted`). A replacement through a newer view of that source is then refused, as it is while the policy is `compact`.
 
-**Test.** `KafkaRulesTest.gapsInACompactedTopicArePassedUnlessAllEventsAreNeeded`.
+**Test.** `KafkaRulesTest.gapsInACompactedTopicArePassedUnlessAllEventsAreNeeded` and
+`BackfillStartsTest.aNewerViewMayLackWhatCompactionRemovedBeforeItWasTurnedOff`.
 
 **Cost.** A further view over a source that only appends needs `history = 'available'` if its topic has been compacted. A message
-between nodes has a new field.
+between nodes and a commit record have a new field. What earlier releases passed over is not known.

@@ -9,6 +9,7 @@
 **Fix.** The schemas belong to the reader (`SchemaLookups`), and a decoder is dropped after any record that needed a grant. That
 also ends the stall on an Avro record of over 2 MiB (H2), whose schema was dropped each time before it arrived.
 
-**Test.** `RegistryTroubleTest.aLargeRecordIsReadAndItsSchemaKept`. The memory has only its reproduction.
+**Test.** `RegistryTroubleTest.aLargeRecordIsReadAndItsSchemaKept` and
+`FetchingTest.aDecoderThatHasGrownToALargeEventIsNotKept`.
 
 **Cost.** Each poll with a record of over 128 KiB makes a new decoder.

@@ -8,11 +8,11 @@
 **Cause.** Inside a joined span the verdict on an event is not known, so [the column's default](bug-V6-added-column-drops-events.md) was not
 used. A replay that starts inside the span is audited only from its end, so nothing noticed the loss.
 
-**Fix.** If a replay rejects an event before the audit's start, and the reason is a field that does not fit an added column, the
-build fails with `55000`. Other rejections there pass as before.
+**Fix.** If a replay rejects an event before the audit's start for a reason that may be new, the build fails with `55000`.
+`Rejections.mayBeNew` lists these: an added column, a schema that is not in the registry, and the rules that came after 0.2.0. A
+new rule belongs on that list.
 
-**Test.** `RetentionTest.anAddedColumnDropsNoEventOfAViewThatStartedAmongScatteredRejections`.
+**Test.** `RetentionTest.anAddedColumnDropsNoEventOfAViewThatStartedAmongScatteredRejections` and `IngestionTest`.
 
-**Cost.** The replacement is also refused if such an event came after the column and was rightly rejected, since nothing records at
-which offsets a column was added. `history = 'discard'` waives the check. An event in that range that is lost for another reason, such
-as a schema that has left the registry, still goes unnoticed.
+**Cost.** The replacement is also refused if such an event was rightly rejected at the time, since nothing records that.
+`history = 'discard'` waives the check.

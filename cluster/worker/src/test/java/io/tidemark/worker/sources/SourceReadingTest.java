@@ -24,11 +24,26 @@ class SourceReadingTest implements Clock {
     Catalog catalog =
         Catalog.EMPTY.adding(
             new Relation.Source(
-                new RelationId(0), "orders", List.of(new Column("n", SqlType.INTEGER)), List.of(), Map.of(), false));
+                new RelationId(0),
+                "orders",
+                List.of(new Column("n", SqlType.INTEGER)),
+                List.of(),
+                Map.of(),
+                false));
     Relation.Source source = catalog.sources().getFirst();
     EpochPlan.Feed feed =
         new EpochPlan.Feed(
-            source.id(), "log", new int[2], new long[2], new int[2], isRead, 0, NeededDeletes.NONE, null, false, List.of());
+            source.id(),
+            "log",
+            new int[2],
+            new long[2],
+            new int[2],
+            isRead,
+            0,
+            NeededDeletes.NONE,
+            null,
+            false,
+            List.of());
     try (SourceReading reading = new SourceReading(null, this, source, () -> {})) {
       reading.open(feed, catalog, new WantedColumns(new BitSet()), new int[] {0, 1}, false, 1);
 

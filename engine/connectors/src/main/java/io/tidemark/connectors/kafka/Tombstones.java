@@ -1,10 +1,10 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.function.Consumer;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.NeededDeletes;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.TopicConfig;
@@ -106,7 +106,8 @@ final class Tombstones {
   /** Asks a broker that is ready. */
   void ask(Node broker) {
     link.brokers()
-        .send(broker, link.settingQuestion(TopicConfig.DELETE_RETENTION_MS_CONFIG), asked()::accept);
+        .send(
+            broker, link.settingQuestion(TopicConfig.DELETE_RETENTION_MS_CONFIG), asked()::accept);
   }
 
   /** Notes that the setting is being asked for, and returns what takes the answer. */

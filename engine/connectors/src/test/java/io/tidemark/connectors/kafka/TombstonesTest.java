@@ -42,7 +42,8 @@ class TombstonesTest implements Clock {
     tombstones.needs(new NeededDeletes(millis, 0, new long[0], List.of()));
     millis += pauseMillis;
     PartitionBuffer partition = new PartitionBuffer(this, new FetchBudget(1 << 20), "log", 0, 0);
-    MemoryRecords later = MemoryRecords.withRecords(5, Compression.NONE, new SimpleRecord(new byte[1]));
+    MemoryRecords later =
+        MemoryRecords.withRecords(5, Compression.NONE, new SimpleRecord(new byte[1]));
     return tombstones.allow(
         new FetchAnswers.Asked(partition, 0, 0, 0, false, -1),
         FetchedBatches.of(new PartitionData().setRecords(later), 0));
@@ -51,7 +52,8 @@ class TombstonesTest implements Clock {
   private void answer(long retentionMillis) {
     DescribeConfigsResult result =
         new DescribeConfigsResult()
-            .setConfigs(List.of(new DescribeConfigsResourceResult().setValue("" + retentionMillis)));
+            .setConfigs(
+                List.of(new DescribeConfigsResourceResult().setValue("" + retentionMillis)));
     DescribeConfigsResponse body =
         new DescribeConfigsResponse(new DescribeConfigsResponseData().setResults(List.of(result)));
     tombstones.asked().accept(new ClientResponse(null, null, "1", 0, 0, false, null, null, body));
