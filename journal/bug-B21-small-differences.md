@@ -11,4 +11,6 @@ its number as an argument, which grouping replaced. A key's name is not stored.
 **Fix.** `ObjectNames` parses the names. The bounds follow the subscripts, the two JSON functions [have new
 forms](bug-Q10-three-functions.md), and the number is part of the placeholder's name. The key's name is not fixed.
 
-**Test.** `sql-names-as-written.case`, `sql-names-of-objects.case`, `agreeing.sql`.
+`ObjectNames` at first kept any number of parts, so that a long name ran a node out of memory. It now stops after three.
+
+**Test.** `sql-forms-beside-the-catalog.case`, `sql-names-as-written.case`, `sql-names-of-objects.case`, `agreeing.sql`.

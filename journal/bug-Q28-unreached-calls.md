@@ -2,14 +2,22 @@
 
 **Found by** a tester of plain SQL.
 
-**How it showed.** `release_epoch` and `set_config` ran behind an `AND` that was false. A `LATERAL` subquery fails on rows that
-`WHERE` excludes, and `CASE` does not guard a subquery with a join.
+**How it showed.** `release_epoch` and `set_config` ran behind an `AND` that was false. A `LATERAL` subquery failed on rows that
+`WHERE` excludes, and `CASE` did not guard a subquery with a join.
 
-**Cause.** The session made all calls before the query ran. `LateralJoins` does not defer errors, and `Deferral` leaves out a join's
-right side.
+**Cause.** The session made all calls before the query ran. A subquery was computed for a copy of all outer rows, and `Deferral` covers
+neither `LATERAL` nor a join's right side.
 
-**Fix.** Each call comes with the condition under which `AND`, `OR` and `coalesce` reach it, and is made only if that holds. The two
-kinds of subquery are not fixed. Deferring their errors would change the plans of stored views, which must keep their state through
-a replacement.
+**Fix.** Each call comes with the condition under which `AND`, `OR` and `coalesce` reach it, and is made only if that holds. A call
+behind a constant that decides was refused at first, and is now just not made.
 
-**Test.** `sql-unreached-session-calls.case`.
+If a subquery can fail, `Domains` filters its copy of the outer rows by the conditions above it and by those that reach it. These filters are marked as
+dispensable, so a replacement keeps state that lacks them. Such a view can still fail for those rows until it is created again.
+
+**Test.** `sql-unreached-session-calls.case`, `sql-subqueries-fail-only-where-needed.case`, `KeptStateTest`.
+
+**Tried in vain.** Deferring these errors too would have changed the state of stored views. With the filters alone, a further `WHERE` needed history
+whenever it read a column that the stored copy lacks.
+
+**Cost.** The conditions are computed twice. One is not used if it reads the time, another subquery, or a column of rows that a `LIMIT` or a ranking
+has chosen among ties. To change a `CASE` that guards such a subquery needs history.

@@ -10,4 +10,7 @@ the two best sellers. `unnest(...) LIMIT 1` gave the smallest element.
 **Fix.** A `LIMIT` and a window break ties first by the order that sorts, windows and arrays below have given their rows. A bare
 `LIMIT` over rows that are written in the query is left alone. That also holds for a `WITH` query that is used twice.
 
-**Test.** `copies-keep-their-order.case`.
+A tester of these fixes found two more changes. `a UNION ALL b LIMIT 1` gave the smaller row, so the branches are now numbered. And a limit failed on
+a computed column of rows beyond it, so it now sorts by that column's arguments and computes it afterwards.
+
+**Test.** `copies-keep-their-order.case`, `sql-copies-change-no-limit.case`.

@@ -11,6 +11,9 @@ the argument through projections, filters and unions. No column moves, so a repl
 view gets the guards when it is compiled, if this release made its version. A stored version keeps failing until it is replaced, and
 so does one that keeps state in the layout of 0.1.0.
 
-**Test.** `sql-filter-guards.case`, `KeptStateTest`. The model of `RandomViewsTest` had the same mistake, and now filters first.
+A tester found that the same text did not replace a view of 0.2.0, since guards are not part of the stored plan. It now does if there are any. And
+`corr` with `FILTER` keeps its state again.
+
+**Test.** `RepeatedDefinitionsTest`, `sql-filter-guards.case`, `KeptStateTest`. The model of `RandomViewsTest` had the same mistake, and now filters first.
 
 **Cost.** One more test for each such row and argument.

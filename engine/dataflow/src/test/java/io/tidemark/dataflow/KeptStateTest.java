@@ -292,6 +292,32 @@ class KeptStateTest {
     assertThat(replayed("v")).containsExactly("e");
   }
 
+  @Test
+  void aConditionThatSparesASubquerySomeRowsKeepsItsState() {
+    String query =
+        """
+        v AS SELECT g.k, g.c, l.n FROM (SELECT k, count(*) AS c FROM e GROUP BY k) g,
+        LATERAL (SELECT sum(10 / (f.k - g.k)) AS n FROM f WHERE f.k > g.k) l\
+        """;
+    create(query);
+    engine.insert("e", "1,1", "2,1", "2,1").insert("f", "3,0,0").commit();
+
+    replace(query + " WHERE g.c > 1");
+
+    assertThat(replayed("v")).isEmpty();
+    assertThat(engine.read("v")).containsExactly("2,2,10");
+  }
+
+  @Test
+  void aFilterThatOnlyGainsIsTrueKeepsItsState() {
+    create("v AS SELECT k, sum(q) FILTER (WHERE q > 0 AND k > 0) FROM e GROUP BY k");
+    engine.insert("e", "1,5").commit();
+
+    replace("v AS SELECT k, sum(q) FILTER (WHERE (q > 0) IS TRUE AND k > 0) FROM e GROUP BY k");
+
+    assertThat(replayed("v")).isEmpty();
+  }
+
   private void create(String definition) {
     engine.create("CREATE MATERIALIZED VIEW " + definition);
   }

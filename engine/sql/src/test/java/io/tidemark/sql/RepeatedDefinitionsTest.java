@@ -90,6 +90,17 @@ class RepeatedDefinitionsTest {
     assertThat(replacement("ALTER MATERIALIZED VIEW v RESUME", Zone.UTC).repeats()).isTrue();
   }
 
+  @Test
+  void theSameTextReplacesAViewWhoseFilterAnEarlierReleaseLeftUnguarded() {
+    String sql = DISCARDING + "SELECT sum(10 / x) FILTER (WHERE x <> 0) FROM a";
+    run(sql);
+    assertThat(replacement(sql, Zone.UTC).repeats()).isTrue();
+    Relation.View view = (Relation.View) catalog.find("v").orElseThrow();
+    catalog = catalog.updating(view.inheriting(view.plan(), 1, null));
+
+    assertThat(replacement(sql, Zone.UTC).repeats()).isFalse();
+  }
+
   private boolean discards(String sql, Zone zone) {
     // A repetition is carried out too if the view is suspended.
     return replacement(sql, zone).discards();

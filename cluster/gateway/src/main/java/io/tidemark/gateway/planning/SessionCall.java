@@ -13,7 +13,6 @@ import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -55,11 +54,6 @@ public record SessionCall(
    * prepared.
    */
   static final class Extractor {
-
-    /** What an operand must be for those after it to be computed. */
-    private static final Map<String, String> GOES_ON_IF =
-        Map.of("and", "is not false", "or", "is not true", "coalesce", "is null");
-
     private final Catalog catalog;
     private final int firstParameter;
     private final List<SessionCall> found = new ArrayList<>();
@@ -153,7 +147,7 @@ public record SessionCall(
     }
 
     private List<Expr> replaceOperands(Expr.Call call, Expr reached) {
-      String test = GOES_ON_IF.get(call.function());
+      String test = Exprs.GOES_ON_IF.get(call.function());
       List<Expr> operands = new ArrayList<>();
       List<Expr> conditions = new ArrayList<>(List.of(reached));
       for (Expr operand : call.arguments()) {

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
+import io.tidemark.types.SqlType;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,12 +33,29 @@ import org.jspecify.annotations.Nullable;
  * the other plan's columns.
  */
 record Derivation(List<Expr> conditions, List<Expr> outputs) {
+  private static final String MISSING = "(missing)";
   private static final Set<String> COMPARISONS =
       Set.of("=", "<>", "<", "<=", ">", ">=", "in", "is null", "is not null");
 
   /** Returns how to get the wanted rows from those of a known plan, if that is plain to see. */
   static Optional<Derivation> of(Rel wanted, Rel known) {
+    return partial(wanted, known)
+        .filter(found ->
+            joined(found.conditions, found.outputs).stream().noneMatch(Derivation::isMissing));
+  }
+
+  /** Some columns may be missing, which is harmless if only a dispensable condition reads them. */
+  private static Optional<Derivation> partial(Rel wanted, Rel known) {
     return Match.of(wanted, known).flatMap(Match::derivation);
+  }
+
+  private static Expr missing(SqlType type) {
+    return new Expr.Call(MISSING, List.of(), type);
+  }
+
+  private static boolean isMissing(Expr expr) {
+    return expr.equals(missing(expr.type()))
+        || expr.children().stream().anyMatch(Derivation::isMissing);
   }
 
   BitSet columnsRead() {
@@ -100,6 +119,8 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
         return Optional.empty();
       }
       conditions.removeAll(applied);
+      conditions.removeIf(
+          each -> each instanceof Expr.Call call && call.function().equals(Functions.IS_NEEDED));
       return Optional.of(
           new Match(
               conditions,
@@ -124,10 +145,14 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
 
     Optional<Derivation> derivation() {
       List<Expr> conditions = inTermsOf(further, known);
-      List<Expr> outputs = inTermsOf(wanted, known);
-      return conditions == null || outputs == null
+      return conditions == null
           ? Optional.empty()
-          : Optional.of(new Derivation(conditions, outputs));
+          : Optional.of(new Derivation(conditions, outputs()));
+    }
+
+    List<Expr> outputs() {
+      return Expr.map(
+          wanted, expr -> follows(expr, known) ? rewritten(expr, known) : missing(expr.type()));
     }
   }
 
@@ -166,12 +191,12 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
     have.calls().forEach(call -> known.add(meaning(call, rows.known)));
     want.calls().forEach(call -> wanted.add(meaning(call, rows.wanted)));
     List<Expr> conditions = onKeys(rows, have.keys(), UnaryOperator.identity());
-    return conditions == null || !known.containsAll(wanted)
-        ? null
-        : new Derivation(
-            conditions,
-            picked(
-                ExprTrees.columnsOf(have.types()), wanted.stream().map(known::indexOf).toList()));
+    List<Expr> outputs = new ArrayList<>();
+    for (SqlType type : want.types()) {
+      int column = known.indexOf(wanted.get(outputs.size()));
+      outputs.add(column < 0 ? missing(type) : ExprTrees.columnsOf(have.types()).get(column));
+    }
+    return conditions == null ? null : new Derivation(conditions, List.copyOf(outputs));
   }
 
   private static List<Object> meaning(AggregateCall call, List<Expr> columns) {
@@ -179,7 +204,18 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
         call.function(),
         call.distinct(),
         call.argument() == AggregateCall.NONE ? "" : columns.get(call.argument()),
-        call.filter() == AggregateCall.NONE ? "" : columns.get(call.filter()));
+        call.filter() == AggregateCall.NONE ? "" : passing(columns.get(call.filter())));
+  }
+
+  /** Returns the terms that a filter's rows meet. IS TRUE only keeps later ones from failing. */
+  private static List<Expr> passing(Expr filter) {
+    return filter
+        .operands("and")
+        .flatMap(term ->
+            term instanceof Expr.Call call && call.function().equals("is true")
+                ? passing(call.arguments().getFirst()).stream()
+                : Stream.of(term))
+        .toList();
   }
 
   /** Returns the further conditions in terms of some keys, if they leave out whole groups only. */
@@ -211,9 +247,8 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
             rows,
             have.partition(),
             all -> ExprTrees.substitute(all, picked(columns, have.partition())));
-    List<Expr> outputs = inTermsOf(rows.wanted, rows.known);
+    List<Expr> outputs = rows.outputs();
     if (conditions == null
-        || outputs == null
         || (want.emitsPlace() && !have.emitsPlace())
         || !ranks(want, rows.wanted).equals(ranks(have, rows.known))
         || !sortsAsWanted(want, have, rows)) {
@@ -292,8 +327,8 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
   }
 
   private static @Nullable Derivation ofJoins(Rel.Join want, Rel.Join have) {
-    Derivation left = of(want.left(), have.left()).orElse(null);
-    Derivation right = of(want.right(), have.right()).orElse(null);
+    Derivation left = partial(want.left(), have.left()).orElse(null);
+    Derivation right = partial(want.right(), have.right()).orElse(null);
     boolean inner = want.kind() == Rel.JoinKind.INNER;
     boolean narrows =
         inner

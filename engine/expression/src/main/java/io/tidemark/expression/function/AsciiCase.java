@@ -12,6 +12,8 @@ import java.util.regex.Matcher;
 final class AsciiCase {
   private static final java.util.regex.Pattern FLAG =
       java.util.regex.Pattern.compile("\\(\\?[msU]*i");
+  private static final java.util.regex.Pattern FOLDS_FURTHER =
+      java.util.regex.Pattern.compile("[kKsS\\[\\P{ASCII}]|\\\\[a-ce-zA-Z]");
   private static final String LETTERS = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
 
   /** The parts of a valid pattern. Those in no group stay as they are. */
@@ -36,6 +38,11 @@ final class AsciiCase {
   /** Returns whether a pattern itself may say to ignore case, anywhere in it. */
   static boolean isAskedFor(String source) {
     return FLAG.matcher(source).find();
+  }
+
+  /** Returns whether RE2's flag may match other characters. Unicode has a third K and a third S. */
+  static boolean mayFoldFurther(String source) {
+    return FOLDS_FURTHER.matcher(source).find();
   }
 
   /**

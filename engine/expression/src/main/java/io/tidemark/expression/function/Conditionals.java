@@ -38,6 +38,7 @@ final class Conditionals {
     addTest(registry, "unknown", a -> a.isNull(0));
     addTest(registry, "true", a -> !a.isNull(0) && a.integer(0) == 1);
     addTest(registry, "false", a -> !a.isNull(0) && a.integer(0) == 0);
+    addTest(registry, "needed", a -> a.isNull(0) || a.integer(0) == 1);
     registry.addGeneric("in", Conditionals::in);
     registry.add(
         "at most one row",

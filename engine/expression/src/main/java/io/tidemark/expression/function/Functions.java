@@ -24,6 +24,12 @@ public final class Functions {
   /** Yields its argument, or NULL where that fails. */
   public static final String VALUE_OR_NULL = "value or null";
 
+  /**
+   * True unless its argument is false. As a condition it leaves out only rows that the query drops
+   * further up, so a plan without it gives the same result.
+   */
+  public static final String IS_NEEDED = "is needed";
+
   /** Yields as text the error with which its argument fails, or NULL. */
   public static final String ERROR_OF = "error of";
 

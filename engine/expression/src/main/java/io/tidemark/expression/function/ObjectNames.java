@@ -20,6 +20,9 @@ final class ObjectNames {
 
   private static final Pattern CAPITAL = Pattern.compile("[A-Z]");
 
+  /** A database, a schema and the object. */
+  private static final int MAX_PARTS = 3;
+
   private ObjectNames() {}
 
   static void register(FunctionRegistry registry) {
@@ -31,11 +34,14 @@ final class ObjectNames {
     List<String> parts = new ArrayList<>();
     int end = 0;
     for (Matcher part = PART.matcher(written); part.find(); end = part.end()) {
+      if (parts.size() == MAX_PARTS) {
+        return null;
+      }
       parts.add(
           Quoting.name(
               part.group(1) == null ? lower(part.group(2)) : part.group(1).replace("\"\"", "\"")));
     }
-    if (parts.size() == 3 && parts.getFirst().equals("tidemark")) {
+    if (parts.size() == MAX_PARTS && parts.getFirst().equals("tidemark")) {
       parts.removeFirst();
     }
     return end == written.length() ? String.join(".", parts) : null;

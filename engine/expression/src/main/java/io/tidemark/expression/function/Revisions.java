@@ -35,14 +35,15 @@ public final class Revisions {
 
   private static boolean mayDiffer(String function, List<Expr> arguments) {
     return switch (function) {
-      case "~*", "!~*", "#-" -> true;
-      case "~", "!~" -> mayBe(arguments.get(1), AsciiCase::isAskedFor);
+      case "#-" -> true;
+      case "~*", "!~*" -> mayBe(arguments.get(1), AsciiCase::mayFoldFurther);
+      case "~", "!~" -> asksToFoldFurther(arguments.get(1));
       case "substring" ->
           arguments.size() == 2
               && arguments.get(1).type().equals(SqlType.TEXT)
-              && mayBe(arguments.get(1), AsciiCase::isAskedFor);
+              && asksToFoldFurther(arguments.get(1));
       case "regexp_replace" ->
-          mayBe(arguments.get(1), AsciiCase::isAskedFor)
+          asksToFoldFurther(arguments.get(1))
               || (arguments.size() > 3 && mayReplaceOtherwise(arguments.get(1), arguments.get(3)));
       case "jsonb_set" -> arguments.size() > 3 && mayBe(arguments.get(3), "f"::equals);
       case "to_date", "to_timestamp", "to_timestamp" + Zoning.IN_ZONE ->
@@ -51,8 +52,12 @@ public final class Revisions {
     };
   }
 
+  private static boolean asksToFoldFurther(Expr pattern) {
+    return mayBe(pattern, AsciiCase::isAskedFor) && mayBe(pattern, AsciiCase::mayFoldFurther);
+  }
+
   private static boolean mayReplaceOtherwise(Expr pattern, Expr flags) {
-    return mayBe(flags, text -> text.contains("i"))
+    return (mayBe(flags, text -> text.contains("i")) && mayBe(pattern, AsciiCase::mayFoldFurther))
         || (mayBe(flags, text -> text.contains("g"))
             && mayBe(pattern, RegularExpressions::mayMatchNothing));
   }

@@ -14,6 +14,8 @@ class RevisionsTest {
   @Test
   void onlyNewPlansGetAFunctionsNewMeaning() {
     assertMeanings(call("~*", "É", "é"), "t", "f");
+    assertMeanings(call("~*", "\u212a", "k"), "t", "f");
+    assertMeanings(call("~*", "\u212a", "[a-z]"), "t", "f");
     assertMeanings(call("regexp_replace", "a😀", "\\s*", "-", "g"), "-a-?-?-", "-a-😀-");
     assertMeanings(call("substring", "ÉaéA", "(?i)éa"), "Éa", "éA");
     assertMeanings(call("substring", "xÉay xéAY xéAy", "x(?i:éa)y"), "xÉay", "xéAy");
@@ -29,6 +31,8 @@ class RevisionsTest {
     assertThat(
             Stream.of(
                 call("~", "a", "b*"),
+                call("!~*", "a", "bot|crawler\\d"),
+                call("regexp_replace", "a", "^www\\.", "", "i"),
                 call("substring", "a", "(?:b)*"),
                 call("regexp_replace", "a", "\\s+", "-", "g"),
                 call("to_date", "0044 BC", "YYYY BC")))

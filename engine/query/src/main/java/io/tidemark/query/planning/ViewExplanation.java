@@ -19,8 +19,10 @@ public final class ViewExplanation {
 
   /** Returns the lines for a view, which need not be in the catalog. */
   public static List<String> of(Relation.View view, Catalog catalog) {
-    Catalog with = catalog.adding(view);
-    RelationId id = with.userRelations().getLast().id();
+    // State that a view has kept cannot be given to a copy of it.
+    boolean keptState = view.inheritance() != null;
+    Catalog with = keptState ? catalog : catalog.adding(view);
+    RelationId id = keptState ? view.id() : with.userRelations().getLast().id();
     StageSchedule schedule = new StageSchedule(with, 1);
     List<String> lines = new ArrayList<>();
     for (StageSchedule.Task task : schedule.tasks()) {

@@ -292,7 +292,7 @@ modifier: '-'? NUMBER;
 qualifiedName: name ('.' label)*;
 nameList: '(' name (',' name)* ')';
 functionName: qualifiedName | 'left' | 'right' | 'current_schema';
-name: bareLabel | intervalUnit | 'char' | 'character' | 'filter' | 'over' | 'precision' | 'varying' | 'within' | 'without';
+name: bareLabel | intervalUnit | 'char' | 'character' | 'filter' | 'over' | 'precision' | 'varying' | 'without';
 label: name | reserved;
 
 bareLabel
@@ -306,7 +306,7 @@ bareLabel
   | 'pg_catalog' | 'position' | 'prepare' | 'program' | 'quote' | 'read' | 'repeatable' | 'replace'
   | 'reset' | 'restrict' | 'resume' | 'role' | 'rollback' | 'row' | 'rows' | 'serializable' | 'session'
   | 'after' | 'every' | 'pin' | 'subscribe' | 'close' | 'recursive' | 'release' | 'savepoint' | 'unlisten'
-  | 'ordinality'
+  | 'ordinality' | 'within'
   | 'set' | 'show' | 'source' | 'start' | 'stdin' | 'stdout' | 'substring' | 'time' | 'timestamp'
   | 'transaction' | 'trim' | 'uncommitted' | 'unknown' | 'update' | 'values' | 'varchar' | 'view'
   | 'work' | 'write' | 'zone' | 'add' | 'rename'

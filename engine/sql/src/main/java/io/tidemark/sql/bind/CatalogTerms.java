@@ -151,7 +151,10 @@ public final class CatalogTerms {
     return switch (operator) {
       case "~~" -> typing.call("like", left, right);
       case "!~~" -> Exprs.not(typing.call("like", left, right));
-      case "||" -> typing.call(operator, shown(left), shown(right));
+      case "||" ->
+          isArrayOfIds(left) || isArrayOfIds(right)
+              ? typing.call(operator, left, right)
+              : typing.call(operator, shown(left), shown(right));
       default -> typing.call(operator, left, right);
     };
   }
@@ -264,6 +267,11 @@ public final class CatalogTerms {
 
   private static Optional<CatalogType> withNames(SqlType type) {
     return CatalogType.of(type).filter(found -> found.sqlName().startsWith("reg"));
+  }
+
+  private static boolean isArrayOfIds(Expr value) {
+    SqlType element = value.type().element();
+    return element != null && withNames(element).isPresent();
   }
 
   private static boolean isText(SqlType type) {

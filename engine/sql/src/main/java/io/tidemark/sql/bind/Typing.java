@@ -74,6 +74,11 @@ public final class Typing {
     return Revisions.latest(Zoning.call(call, inputs.zone()));
   }
 
+  /** Takes a call out of the {@link #effects}. */
+  public void dropEffect(Expr.Call call) {
+    effects.remove(call);
+  }
+
   /** Returns the function of each call so far that {@linkplain SessionFunctions#hasEffect acts}. */
   public List<String> effects() {
     return effects.stream().map(Expr.Call::function).toList();

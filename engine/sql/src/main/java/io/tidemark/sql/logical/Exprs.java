@@ -31,6 +31,10 @@ public final class Exprs {
   public static final Expr TRUE = new Expr.Literal("t", SqlType.BOOLEAN);
   public static final Expr FALSE = new Expr.Literal("f", SqlType.BOOLEAN);
 
+  /** What an operand must be for those after it to be computed. */
+  public static final Map<String, String> GOES_ON_IF =
+      Map.of(AND, "is not false", OR, "is not true", "coalesce", "is null");
+
   /** Each comparison, and the one that means the same with its operands swapped. */
   private static final Map<String, String> MIRRORED =
       Map.of("=", "=", "<>", "<>", "<", ">", "<=", ">=", ">", "<", ">=", "<=");

@@ -65,6 +65,32 @@ public final class InputOrder {
     return KNOWN.given(node, Reach.ALL).order();
   }
 
+  /**
+   * Gives columns to the order of UNION ALL and VALUES, below all that goes by it as rows arrive.
+   */
+  public static LogicalNode numbered(LogicalNode plan, ColumnIds ids) {
+    LogicalNode node = LogicalNodes.mapInputs(plan, input -> numbered(input, ids));
+    boolean goesByArrival =
+        switch (node) {
+          case LogicalNode.Sort sort -> sort.dropsRows() && sort.order().isEmpty();
+          case LogicalNode.Aggregate group ->
+              group.calls().values().stream().anyMatch(Sorts::collects);
+          default -> node instanceof LogicalNode.Window;
+        };
+    if (!goesByArrival || !Sorts.readsTable(node)) {
+      return node;
+    }
+    InputOrder order = new InputOrder(Catalog.EMPTY, ids, false, Set.of());
+    return LogicalNodes.mapInputs(
+        node,
+        input -> {
+          Rows rows = order.given(input, Reach.ALL);
+          return rows.node().equals(input)
+              ? input
+              : new LogicalNode.Ordered(rows.node(), rows.order(), false);
+        });
+  }
+
   /** Returns a plan without its notes of order, once no further operator needs them. */
   public static LogicalNode withoutNotes(LogicalNode node) {
     return node instanceof LogicalNode.Ordered note

@@ -53,7 +53,8 @@ public final class Sorts {
    * rows that tie, their other columns decide.
    */
   public static LogicalNode withoutTies(LogicalNode plan) {
-    return settle(LogicalNodes.mapInputs(plan, Sorts::withoutTies), LogicalNodes::columns);
+    return computingLast(
+        settle(LogicalNodes.mapInputs(plan, Sorts::withoutTies), LogicalNodes::columns));
   }
 
   /**
@@ -76,12 +77,39 @@ public final class Sorts {
   private static LogicalNode settled(
       LogicalNode plan, Set<Expr.ColumnRef> wanted, Predicate<LogicalNode> chooses) {
     Set<Expr.ColumnRef> read = inputColumns(plan, wanted);
-    LogicalNode top =
-        chooses.test(plan)
-            ? settle(plan, input -> Sets.intersection(LogicalNodes.columns(input), read))
-            : plan;
+    if (!chooses.test(plan)) {
+      return LogicalNodes.mapInputs(plan, input -> settled(input, read, chooses));
+    }
+    LogicalNode top = settle(plan, input -> Sets.intersection(LogicalNodes.columns(input), read));
     Set<Expr.ColumnRef> below = inputColumns(top, wanted);
-    return LogicalNodes.mapInputs(top, input -> settled(input, below, chooses));
+    return computingLast(LogicalNodes.mapInputs(top, input -> settled(input, below, chooses)));
+  }
+
+  /**
+   * With further keys a limit reads all rows, where an index gave it only the leading ones. So the
+   * columns that can fail are defined again above it, and computed only there.
+   */
+  private static LogicalNode computingLast(LogicalNode node) {
+    if (!(node instanceof LogicalNode.Sort sort && sort.dropsRows())) {
+      return node;
+    }
+    List<Map<Expr.ColumnRef, Expr>> steps = new ArrayList<>();
+    for (LogicalNode below = sort.input();
+        below instanceof LogicalNode.Extend
+            || below instanceof LogicalNode.Filter
+            || below instanceof LogicalNode.Barrier;
+        below = LogicalNodes.inputs(below).getFirst()) {
+      if (below instanceof LogicalNode.Extend extend) {
+        steps.addFirst(extend.definitions());
+      }
+    }
+    LogicalNode rows = node;
+    if (steps.stream().flatMap(step -> step.values().stream()).anyMatch(Failures::arePossible)) {
+      for (Map<Expr.ColumnRef, Expr> step : steps) {
+        rows = new LogicalNode.Extend(rows, step);
+      }
+    }
+    return rows;
   }
 
   /** Returns some columns of an operator together with those of its inputs that decide them. */
@@ -117,7 +145,10 @@ public final class Sorts {
       case LogicalNode.Sort(var input, var order, var offset, var limit)
           when (offset != null || limit != null) && !(order.isEmpty() && isConstant(input)) ->
           new LogicalNode.Sort(
-              input, complete(order, InputOrder.of(input), deciding.apply(input)), offset, limit);
+              input,
+              complete(order, InputOrder.of(input), infallible(input, deciding.apply(input))),
+              offset,
+              limit);
       case LogicalNode.Rank rank when rank.ranking() == Rel.Ranking.ROW_NUMBER ->
           new LogicalNode.Rank(
               rank.input(),
@@ -152,13 +183,8 @@ public final class Sorts {
                 .filter(Sorts::collects)
                 .flatMap(LogicalNode.Aggregation::expressions)
                 .toList());
-    replaceFallible(input, collected);
     List<Expr> keys =
-        complete(
-                List.of(),
-                InputOrder.of(input),
-                Sets.intersection(LogicalNodes.columns(input), collected))
-            .stream()
+        complete(List.of(), InputOrder.of(input), infallible(input, collected)).stream()
             .map(Sorts::sortKey)
             .toList();
     Map<Expr.ColumnRef, LogicalNode.Aggregation> calls = new LinkedHashMap<>(aggregate.calls());
@@ -231,6 +257,12 @@ public final class Sorts {
   }
 
   /** A computed column settles no tie that its arguments leave, and must not fail for trying. */
+  private static Set<Expr.ColumnRef> infallible(LogicalNode rows, Set<Expr.ColumnRef> columns) {
+    Set<Expr.ColumnRef> safe = new HashSet<>(columns);
+    replaceFallible(rows, safe);
+    return Sets.intersection(LogicalNodes.columns(rows), safe);
+  }
+
   private static void replaceFallible(LogicalNode node, Set<Expr.ColumnRef> columns) {
     if (node instanceof LogicalNode.Extend extend) {
       extend

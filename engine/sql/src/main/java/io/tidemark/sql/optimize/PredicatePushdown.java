@@ -3,6 +3,7 @@ package io.tidemark.sql.optimize;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel.JoinKind;
+import io.tidemark.sql.logical.Domains;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Failures;
 import io.tidemark.sql.logical.LogicalNode;
@@ -27,7 +28,8 @@ final class PredicatePushdown {
       case LogicalNode.Barrier barrier -> throughBarrier(barrier, conditions);
       case LogicalNode.Extend extend -> throughExtend(extend, conditions);
       case LogicalNode.Union union -> throughUnion(union, conditions);
-      case LogicalNode.Join join -> throughJoin(join, conditions);
+      case LogicalNode.Join join ->
+          throughJoin((LogicalNode.Join) withNarrowDomains(join, conditions), conditions);
       case LogicalNode.Aggregate aggregate ->
           through(
               node,
@@ -112,6 +114,20 @@ final class PredicatePushdown {
     return definitions.stream()
         .map(d -> Expr.map(passing, c -> ConstantFolding.inline(c, d)))
         .toList();
+  }
+
+  /** Covers a whole tree of inner joins, since {@link JoinOrder} takes that apart. */
+  private static LogicalNode withNarrowDomains(LogicalNode node, List<Expr> above) {
+    if (!(node instanceof LogicalNode.Join || node instanceof LogicalNode.Filter)) {
+      return node;
+    }
+    List<Expr> conditions =
+        Exprs.conjuncts(Exprs.concat(above, LogicalNodes.expressions(node).toList()));
+    LogicalNode narrowed =
+        node instanceof LogicalNode.Join join ? Domains.narrowed(join, conditions) : node;
+    return node instanceof LogicalNode.Join join && join.kind() != JoinKind.INNER
+        ? narrowed
+        : LogicalNodes.mapInputs(narrowed, input -> withNarrowDomains(input, conditions));
   }
 
   private static LogicalNode throughJoin(LogicalNode.Join join, List<Expr> conditions) {

@@ -8,6 +8,7 @@ import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Failures;
+import io.tidemark.sql.logical.InputOrder;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.sql.logical.Sorts;
@@ -95,11 +96,15 @@ final class Decorrelator {
 
   private LogicalNode withoutTies(LogicalNode node, LogicalNode copied) {
     if (node.equals(copied)) {
-      return Sorts.withoutTies(node, Set.copyOf(correlated));
+      return withoutTies(node);
     }
     LogicalNode first = LogicalNodes.inputs(node).getFirst();
     return LogicalNodes.mapInputs(
         node, input -> input.equals(first) ? withoutTies(input, copied) : input);
+  }
+
+  private LogicalNode withoutTies(LogicalNode rows) {
+    return Sorts.withoutTies(InputOrder.numbered(rows, ids), Set.copyOf(correlated));
   }
 
   private LogicalNode attach(Keyed rows, LogicalNode subquery) {
@@ -255,9 +260,7 @@ final class Decorrelator {
     List<ColumnRef> keys = ids.next(Exprs.types(correlated));
     copiesOuter = true;
     LogicalNode renamed =
-        LogicalNodes.extend(
-            Sorts.withoutTies(withoutAttachments(outer), Set.copyOf(correlated)),
-            Exprs.zip(keys, correlated));
+        LogicalNodes.extend(withoutTies(withoutAttachments(outer)), Exprs.zip(keys, correlated));
     return new Keyed(LogicalNodes.distinct(renamed, keys), keys);
   }
 

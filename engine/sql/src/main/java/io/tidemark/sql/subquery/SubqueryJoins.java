@@ -1,11 +1,14 @@
 package io.tidemark.sql.subquery;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.sql.logical.ColumnIds;
+import io.tidemark.sql.logical.Domains;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Extension;
 import io.tidemark.sql.logical.Failures;
@@ -15,7 +18,6 @@ import io.tidemark.sql.logical.Sorts;
 import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -23,8 +25,17 @@ import java.util.Map;
 public final class SubqueryJoins {
   private final Subqueries subqueries;
   private final ColumnIds ids;
-  private final Map<Expr, Expr> joined = new HashMap<>();
+  private final ListMultimap<Expr, Joined> joined = ArrayListMultimap.create();
   private LogicalNode node;
+
+  /** The conditions under which the subquery that is being joined is reached. */
+  private List<Expr> reached = List.of();
+
+  /** Whether that subquery has been left out for the other rows. */
+  private boolean narrowed;
+
+  /** What stands for a subquery in the rows that meet some conditions. */
+  private record Joined(Expr value, List<Expr> conditions) {}
 
   SubqueryJoins(LogicalNode rows, Subqueries subqueries, ColumnIds ids) {
     this.node = rows;
@@ -54,18 +65,29 @@ public final class SubqueryJoins {
 
   /** Returns an equal expression without subqueries. */
   public Expr resolve(Expr expr) {
-    Expr resolved = expr.mapChildren(this::resolve);
+    return Subqueries.occurIn(expr) ? resolve(expr, List.of()) : expr;
+  }
+
+  private Expr resolve(Expr expr, List<Expr> conditions) {
+    Expr resolved = Reached.mapChildren(expr, conditions, this::resolve);
     if (!Subqueries.isPlaceholder(resolved)) {
       return resolved;
     }
-    return joined.computeIfAbsent(
-        resolved,
-        placeholder ->
-            switch (subqueries.get(placeholder)) {
-              case Subqueries.Scalar scalar -> scalar(scalar.rows(), scalar.value());
-              case Subqueries.Exists exists -> exists(exists.rows());
-              case Subqueries.Any any -> any(any, Subqueries.operandOf(placeholder));
-            });
+    for (Joined earlier : joined.get(resolved)) {
+      if (conditions.containsAll(earlier.conditions())) {
+        return earlier.value();
+      }
+    }
+    reached = conditions;
+    narrowed = false;
+    Expr value =
+        switch (subqueries.get(resolved)) {
+          case Subqueries.Scalar scalar -> scalar(scalar.rows(), scalar.value());
+          case Subqueries.Exists exists -> exists(exists.rows());
+          case Subqueries.Any any -> any(any, Subqueries.operandOf(resolved));
+        };
+    joined.put(resolved, new Joined(value, narrowed ? conditions : List.of()));
+    return value;
   }
 
   /** Applies a condition as a semi or anti join, if it has one of their forms. */
@@ -172,8 +194,18 @@ public final class SubqueryJoins {
 
   private Deferral attach(LogicalNode oneRow) {
     Deferral deferral = new Deferral(oneRow, ids);
-    node = new Decorrelator(Correlation.of(node, deferral.rows(), ids), ids).attach();
+    node = whereReached(new Decorrelator(Correlation.of(node, deferral.rows(), ids), ids).attach());
     LogicalNodes.checkSize(node);
     return deferral;
+  }
+
+  /** What could not be deferred must not be computed for rows that never reach the subquery. */
+  private LogicalNode whereReached(LogicalNode attached) {
+    if (!(attached instanceof LogicalNode.Join join)) {
+      return LogicalNodes.mapInputs(attached, this::whereReached);
+    }
+    LogicalNode guarded = Domains.narrowed(join, reached);
+    narrowed |= !guarded.equals(join);
+    return guarded;
   }
 }

@@ -25,6 +25,7 @@ import io.tidemark.sql.grammar.SqlParser.SetOperationContext;
 import io.tidemark.sql.grammar.SqlParser.TableTermContext;
 import io.tidemark.sql.grammar.SqlParser.ValuesTermContext;
 import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.InputOrder;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.sql.logical.Sorts;
@@ -101,7 +102,9 @@ public final class QueryBinder {
     // Each use computes the query again, and all uses must see the same rows.
     boolean isShared = shared.computeIfAbsent(table, _ -> countUses(table.getParent(), name) > 1);
     return new BoundQuery(
-        isShared ? Sorts.withoutTies(query.node()) : query.node(),
+        isShared
+            ? Sorts.withoutTies(InputOrder.numbered(query.node(), binding.ids()))
+            : query.node(),
         OutputColumn.renamed(query.outputs(), Names.of(table.nameList()), name));
   }
 

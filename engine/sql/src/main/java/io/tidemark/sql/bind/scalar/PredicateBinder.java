@@ -23,12 +23,16 @@ import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
 /** Binds comparisons and tests. */
 final class PredicateBinder {
+  private static final Set<SqlType.Kind> ROUNDED_BY_REAL =
+      Set.of(SqlType.Kind.INTEGER, SqlType.Kind.BIGINT, SqlType.Kind.NUMERIC);
+
   private static final Map<String, String> NEGATIONS =
       Map.of("=", "<>", "<>", "=", "<", ">=", "<=", ">", ">", "<=", ">=", "<");
 
@@ -133,7 +137,13 @@ final class PredicateBinder {
             .map(value -> value.type().kind())
             .distinct()
             .toList();
+    boolean fitsDouble =
+        kinds.contains(SqlType.Kind.DOUBLE)
+            && !kinds.contains(SqlType.Kind.BIGINT)
+            && !kinds.contains(SqlType.Kind.NUMERIC)
+            && !(kinds.getFirst() == SqlType.Kind.REAL && kinds.contains(SqlType.Kind.UNKNOWN));
     return kinds.size() > 1
+        && !fitsDouble
         && kinds.getFirst() != SqlType.Kind.DOUBLE
         && (kinds.contains(SqlType.Kind.REAL) || kinds.contains(SqlType.Kind.DOUBLE));
   }
@@ -145,6 +155,12 @@ final class PredicateBinder {
     Expr.Call membership = typing.call("in", Exprs.concat(List.of(operand), items));
     Expr value = membership.arguments().getFirst();
     List<Expr> list = membership.arguments().subList(1, items.size() + 1);
+    if (value.type().equals(SqlType.REAL) && ROUNDED_BY_REAL.contains(operand.type().kind())) {
+      // Only the items become reals. They are compared with the operand as = would do it.
+      return among(
+          typing.cast(operand, SqlType.DOUBLE),
+          Expr.map(list, item -> typing.cast(item, SqlType.DOUBLE)));
+    }
     if (value.type().element() == null && list.stream().allMatch(Exprs::isConstant)) {
       // In this form the list can drive a look-up by key.
       return typing.call(Exprs.EQUALS_ANY, value, typing.call("array", list));

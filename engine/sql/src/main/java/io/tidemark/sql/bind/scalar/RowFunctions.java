@@ -193,6 +193,20 @@ public final class RowFunctions {
       String name, List<Expr> arguments, Clause clause, Binding binding) {
     Typing typing = binding.typing();
     boolean expands = name.equals("_pg_expandarray");
+    if (!expands && arguments.size() == 3 && arguments.getFirst().type().element() != null) {
+      List<Expr> dimension = arguments.subList(0, 2);
+      Expr lower = Subscripts.bound("array_lower", dimension, typing);
+      Expr upper = Subscripts.bound("array_upper", dimension, typing);
+      Expr reverse = typing.condition(arguments.getLast(), name);
+      return inSelectList(
+          "generate_series",
+          List.of(
+              Terms.choose(reverse, upper, lower),
+              Terms.choose(reverse, lower, upper),
+              Terms.choose(reverse, Terms.integer(-1), Terms.integer(1))),
+          clause,
+          binding);
+    }
     if (arguments.size() != (expands ? 1 : 2) || arguments.getFirst().type().element() == null) {
       throw undefined(name, arguments);
     }

@@ -3,9 +3,13 @@ package io.tidemark.sql.bind.statement;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.types.SqlException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Guards the calls that are made for what they do. The optimiser drops whatever is not selected, so
@@ -21,7 +25,8 @@ final class Effects {
     }
     List<String> lost = new ArrayList<>(written);
     if (bound instanceof Statement.Query query) {
-      Rels.expressions(query.plan()).forEach(value -> remove(value, lost));
+      Rels.expressions(query.plan())
+          .forEach(value -> findCalls(value, call -> lost.remove(call.function())));
     }
     if (!lost.isEmpty()) {
       throw SqlException.unsupported(
@@ -29,10 +34,27 @@ final class Effects {
     }
   }
 
-  private static void remove(Expr value, List<String> functions) {
-    if (value instanceof Expr.Call call) {
-      functions.remove(call.function());
+  /** Reports each call behind a constant that decides its AND or OR. */
+  static void findUnreached(Expr value, Consumer<Expr.Call> found) {
+    Expr deciding =
+        value instanceof Expr.Call call && Set.of(Exprs.AND, Exprs.OR).contains(call.function())
+            ? Exprs.bool(call.function().equals(Exprs.OR))
+            : null;
+    boolean reached = true;
+    for (Expr operand : value.children()) {
+      if (reached) {
+        findUnreached(operand, found);
+        reached = deciding == null || !ConstantFolding.fold(operand).equals(deciding);
+      } else {
+        findCalls(operand, found);
+      }
     }
-    value.children().forEach(child -> remove(child, functions));
+  }
+
+  private static void findCalls(Expr value, Consumer<Expr.Call> found) {
+    if (value instanceof Expr.Call call) {
+      found.accept(call);
+    }
+    value.children().forEach(child -> findCalls(child, found));
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.expression.function.FilterGuards;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Definition;
 import io.tidemark.plan.Rel;
@@ -101,7 +102,12 @@ final class Replacements {
     return old instanceof Relation.View stored
         && stored.isOfEarlierRelease()
         && (stored.inheritance() != null
-            || !stored.plan().equals(((Relation.View) version).plan()));
+            || !stored.plan().equals(guarded(((Relation.View) version).plan())));
+  }
+
+  /** Returns a plan as it runs today. An earlier release's runs as it is stored. */
+  private static Rel guarded(Rel plan) {
+    return FilterGuards.apply(plan, value -> !value.children().isEmpty());
   }
 
   private static boolean hasDiscarded(Relation.Derived old, Relation.Derived version) {

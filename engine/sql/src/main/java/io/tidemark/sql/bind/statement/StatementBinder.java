@@ -59,6 +59,9 @@ public final class StatementBinder {
 
   static Statement.Query query(QueryContext query, Binding binding) {
     BoundQuery bound = new QueryBinder(binding).bind(query, Scope.ROOT).settled(binding.typing());
+    if (!binding.typing().effects().isEmpty()) {
+      bound.values().forEach(value -> Effects.findUnreached(value, binding.typing()::dropEffect));
+    }
     List<Expr> shown = Expr.map(bound.values(), binding.catalogTerms()::shown);
     return planned(new BoundQuery(bound.node(), OutputColumn.withValues(bound.outputs(), shown)));
   }
