@@ -14,5 +14,10 @@ clusters apart.
 
 **Tried in vain.** At first only the worker was refused. Its gateway still got a lease and announcements, so `tidemark.nodes` showed the node as up.
 
+**A sibling.** Another tester of the operator's tools showed that a stray which had already run under this release was taken for proof of an old
+log, and stopped the healthy cluster. In a cluster that 0.1.0 created, a worker with no place and another history now counts as a stranger
+(`OldDisksTest.aWorkerWithAnotherHistoryAndNoPlaceStopsNoClusterThatCannotTellItsOwn`). Such a cluster's old disks are therefore noticed only
+through workers that its log knows.
+
 **What is left.** A folder of 0.1.0 whose node has a namesake in the other cluster is noticed only if it knows of a commit that this one
 lacks. Nothing else in it differs.

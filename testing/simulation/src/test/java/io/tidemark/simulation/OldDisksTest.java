@@ -120,6 +120,30 @@ class OldDisksTest {
   }
 
   @Test
+  void aWorkerWithAnotherHistoryAndNoPlaceStopsNoClusterThatCannotTellItsOwn() {
+    Payments other = new Payments(Shape.small(4));
+    other.kill(0, 1, 2, 3);
+    other.start(0, 1, 2, 3);
+    assertThat(other.count(0)).contains(0);
+    assertThat(other.pay(0, 5)).isTrue();
+    Payments four = new Payments(Shape.small(4));
+    assertThat(four.administer(NodeVerb.REMOVE_NODES, 3)).isCompleted();
+    four.simulation.runFor(Duration.ofSeconds(5));
+    four.node(3).kill();
+    IntStream.range(0, 4).forEach(n -> four.node(n).forgetCluster());
+    assertThat(four.administer(NodeVerb.ADD_NODES, 3)).isCompleted();
+    four.node(3).kill();
+    four.disk(3).restore(other.disk(3).copy());
+
+    four.start(3);
+    four.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(four.pay(0, 1)).isTrue();
+    assertThat(four.nodesWhere("state = 'up'")).containsExactly(0, 1, 2);
+    assertThat(four.count(3)).isEmpty();
+  }
+
+  @Test
   void aRemovedWorkerWhoseFolderNamesItsClusterButNoGenerationJoinsAgain() {
     Payments four = new Payments(Shape.small(4));
     assertThat(four.administer(NodeVerb.REMOVE_NODES, 3)).isCompleted();
