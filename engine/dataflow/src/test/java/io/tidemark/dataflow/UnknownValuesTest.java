@@ -83,6 +83,16 @@ class UnknownValuesTest {
   }
 
   @Test
+  void neitherARejectedRecordNorAFastClockCarriesAValueOverAHole() {
+    send("1,5,old,0,10,0,f", "2,3,old,0,9000,1,f");
+    send("1,NULL,NULL,0,30,7,f,\\x04,t,20", "2,2,NULL,0,30,8,f,\\x04,f,20");
+    send("1,4,NULL,0,40,9,f,\\x04,f,0");
+    for (String key : List.of("1", "2")) {
+      assertThatThrownBy(() -> engine.lookUp("items", key)).hasMessageContaining("\"body\"");
+    }
+  }
+
+  @Test
   void anOlderRecordOfAnotherPartitionDoesNotMendARejectedOne() {
     send("1,5,old,0,10,0,f");
     send("1,NULL,NULL,1,30,0,f,NULL,t,0");

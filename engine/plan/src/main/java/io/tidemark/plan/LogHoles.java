@@ -13,13 +13,14 @@ import java.util.stream.Stream;
  * than the hole.
  *
  * @param compacted whether any reader of the source, of upserts or not, has ever met compaction
+ * @param latestMillis the greatest time of a record that an upsert source has fetched, or 0
  */
-public record LogHoles(List<Hole> holes, boolean compacted) {
+public record LogHoles(List<Hole> holes, boolean compacted, long latestMillis) {
   public static final LogHoles NONE = new LogHoles(List.of());
-  public static final LogHoles COMPACTED = new LogHoles(List.of(), true);
+  public static final LogHoles COMPACTED = new LogHoles(List.of(), true, 0);
 
   public LogHoles(List<Hole> holes) {
-    this(holes, false);
+    this(holes, false, 0);
   }
 
   /**
@@ -58,12 +59,13 @@ public record LogHoles(List<Hole> holes, boolean compacted) {
         more.holes.isEmpty()
             ? holes
             : needed(Stream.concat(holes.stream(), more.holes.stream()), new long[0]),
-        compacted || more.compacted);
+        compacted || more.compacted,
+        Math.max(latestMillis, more.latestMillis));
   }
 
   /** Returns those that still matter to a source at these offsets. */
   public LogHoles after(long[] offsets) {
-    return new LogHoles(needed(holes.stream(), offsets), compacted);
+    return new LogHoles(needed(holes.stream(), offsets), compacted, latestMillis);
   }
 
   /** Returns those of one partition. */

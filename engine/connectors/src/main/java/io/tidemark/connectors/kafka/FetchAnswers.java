@@ -181,10 +181,8 @@ final class FetchAnswers {
       if (!tombstones.allow(asked, fetched)) {
         return Next.GO_ON;
       }
-      // What was removed before the first fetch has taken its keys' earlier records with it.
-      if (!first) {
-        holes.search(partition.index, asked.offset(), fetched, data.highWatermark());
-      }
+      holes.search(
+          partition.index, asked.offset(), fetched, data.highWatermark(), askedMillis, first);
       synchronized (partitions) {
         if (isCurrent(asked)) {
           partition.append(fetched, data.lastStableOffset(), askedMillis, first);

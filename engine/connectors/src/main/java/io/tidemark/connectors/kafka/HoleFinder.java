@@ -1,7 +1,9 @@
 package io.tidemark.connectors.kafka;
 
 import io.tidemark.plan.LogHoles;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /**
@@ -9,11 +11,17 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
  * that there are some. Safe from any thread.
  */
 final class HoleFinder {
+  /** How far a partition has been fetched, and the greatest time before that. */
+  private record Reached(long offset, long greatestMillis) {}
+
+  private final Map<Integer, Reached> reached = new HashMap<>();
+  private long knownMillis;
   private volatile boolean watching;
   private volatile LogHoles all = LogHoles.NONE;
 
   synchronized void watch(LogHoles known, long[] committed) {
     watching = true;
+    knownMillis = Math.max(knownMillis, known.latestMillis());
     all = all.after(committed).plus(known);
   }
 
@@ -21,33 +29,57 @@ final class HoleFinder {
     return all;
   }
 
-  /** Looks through the batches that a fetch from an offset has brought. */
-  synchronized void search(int partition, long offset, FetchedBatches fetched, long logEnd) {
+  /**
+   * Looks through the batches that a fetch from an offset has brought.
+   *
+   * @param first whether nothing was read from the partition before. What is gone by then has taken
+   *     its key's earlier records with it.
+   */
+  synchronized void search(
+      int partition,
+      long offset,
+      FetchedBatches fetched,
+      long logEnd,
+      long nowMillis,
+      boolean first) {
     if (fetched.all().isEmpty()) {
       return;
     }
-    for (LogHoles.Hole hole : all.holes()) {
-      if (hole.isUndated() && hole.partition() == partition && hole.from() <= offset) {
-        add(partition, hole.from(), hole.to(), fetched.all().getFirst().maxTimestamp());
-      }
-    }
-    if (!fetched.hasGapFrom(offset)) {
-      return;
-    }
-    all = all.plus(LogHoles.COMPACTED);
+    boolean hasGap = !first && fetched.hasGapFrom(offset);
+    all = hasGap ? all.plus(LogHoles.COMPACTED) : all;
     if (!watching) {
       return;
     }
+    long earlierMillis = first ? 0 : greatestMillisBefore(partition, offset);
+    // Producers' clocks may go back. A time that is still ahead must not put all rows in doubt.
+    long millis =
+        Math.max(Math.min(earlierMillis, nowMillis), fetched.all().getFirst().maxTimestamp());
+    for (LogHoles.Hole hole : all.holes()) {
+      if (hole.isUndated() && hole.partition() == partition && hole.from() <= offset) {
+        add(partition, hole.from(), hole.to(), millis);
+      }
+    }
     long from = offset;
-    long millis = Long.MIN_VALUE;
-    for (DefaultRecordBatch batch : fetched.all()) {
+    for (DefaultRecordBatch batch : hasGap ? fetched.all() : List.<DefaultRecordBatch>of()) {
       millis = Math.max(millis, batch.maxTimestamp());
       if (FetchedBatches.hasGap(batch, from)) {
+        add(partition, from, logEnd, millis);
         break;
       }
       from = Math.max(from, batch.nextOffset());
     }
-    add(partition, from, logEnd, millis);
+    long greatestMillis =
+        fetched.all().stream()
+            .mapToLong(DefaultRecordBatch::maxTimestamp)
+            .reduce(earlierMillis, Math::max);
+    reached.put(partition, new Reached(fetched.all().getLast().nextOffset(), greatestMillis));
+    all = all.plus(new LogHoles(List.of(), false, greatestMillis));
+  }
+
+  /** Of what other readers have fetched, only the whole source's greatest time is known. */
+  private long greatestMillisBefore(int partition, long offset) {
+    Reached own = reached.get(partition);
+    return own != null && offset <= own.offset ? own.greatestMillis : knownMillis;
   }
 
   private void add(int partition, long from, long to, long nextMillis) {

@@ -14,8 +14,12 @@ import org.junit.jupiter.api.Test;
 class HoleFinderTest {
   private final HoleFinder finder = new HoleFinder();
 
-  /** Fetches one record at each offset, whose time is ten times that. */
   private void fetch(long from, long logEnd, long... offsets) {
+    finder.search(0, from, fetched(offsets), logEnd, 5000, false);
+  }
+
+  /** Has one record at each offset, whose time is ten times that. */
+  private static FetchedBatches fetched(long... offsets) {
     List<DefaultRecordBatch> batches =
         LongStream.of(offsets)
             .mapToObj(offset ->
@@ -26,7 +30,7 @@ class HoleFinderTest {
                         .iterator()
                         .next())
             .toList();
-    finder.search(0, from, new FetchedBatches(batches, batches, 0), logEnd);
+    return new FetchedBatches(batches, batches, 0);
   }
 
   @Test
@@ -39,11 +43,24 @@ class HoleFinderTest {
   }
 
   @Test
+  void aHoleIsLaterThanAllThatWasReadBeforeIt() {
+    HoleFinder earlier = new HoleFinder();
+    earlier.watch(LogHoles.NONE, new long[1]);
+    earlier.search(0, 400, fetched(400), 401, 5000, true);
+    finder.watch(earlier.all(), new long[1]);
+
+    // The times have since gone back.
+    fetch(5, 20, 7);
+    assertThat(finder.all().wholeSinceMillis(0, 7)).isEqualTo(4001);
+  }
+
+  @Test
   void aHoleLastsToWhereTheLogEndedWhenItWasFound() {
     fetch(0, 3, 2);
     finder.watch(LogHoles.NONE, new long[] {3});
     fetch(3, 5, 3, 4);
-    assertThat(finder.all()).isEqualTo(LogHoles.COMPACTED);
+    assertThat(finder.all().holes()).isEmpty();
+    assertThat(finder.all().compacted()).isTrue();
     fetch(5, 20, 5, 7, 8);
     assertThat(finder.all().holes()).containsExactly(new LogHoles.Hole(0, 6, 20, 71));
     // What was read since then may have lost its successor to a further cleaning.
@@ -53,6 +70,6 @@ class HoleFinderTest {
     finder.watch(LogHoles.NONE, new long[] {9});
     assertThat(finder.all().holes()).containsExactly(new LogHoles.Hole(0, 9, 22, 121));
     finder.watch(LogHoles.NONE, new long[] {22});
-    assertThat(finder.all()).isEqualTo(LogHoles.COMPACTED);
+    assertThat(finder.all().holes()).isEmpty();
   }
 }

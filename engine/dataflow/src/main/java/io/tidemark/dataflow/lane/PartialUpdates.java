@@ -190,9 +190,7 @@ final class PartialUpdates {
       BitSet given = new BitSet();
       BitSet lost = new BitSet();
       doubts.borrowed.replaceAll((column, lender) -> {
-        boolean keeps =
-            leftOut.get(column)
-                && lender.millis() >= field(columns, Upserts.WHOLE_SINCE_MILLIS, step.row);
+        boolean keeps = leftOut.get(column) && !mayPrecedeHole(lender.millis(), step.row);
         if (keeps || !step.supersedes(lender.partition(), lender.millis())) {
           return lender;
         }
@@ -223,9 +221,15 @@ final class PartialUpdates {
 
     /** Returns whether the row has the value that a record leaves out. */
     private boolean isKnown(int column, int row) {
-      return hasRow
-          && millis >= field(columns, Upserts.WHOLE_SINCE_MILLIS, row)
-          && !mayBeFilledIn(column);
+      return hasRow && !mayPrecedeHole(millis, row) && !mayBeFilledIn(column);
+    }
+
+    /** A time that lies after the record's own says nothing about which side of a hole it is on. */
+    private boolean mayPrecedeHole(long earlierMillis, int row) {
+      long wholeSince = field(columns, Upserts.WHOLE_SINCE_MILLIS, row);
+      return earlierMillis < wholeSince
+          || (wholeSince != Long.MIN_VALUE
+              && earlierMillis > field(columns, Upserts.TIME_MILLIS, row));
     }
 
     private void reportIncomplete(int row) {
