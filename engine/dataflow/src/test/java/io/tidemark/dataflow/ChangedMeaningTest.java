@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,6 +50,32 @@ class ChangedMeaningTest {
   void aRowThatAConditionKeptFromSuchAFunctionIsInNoDoubt() {
     createInFirstLayout("SELECT sum(x::numeric) FROM t WHERE x <> 'NaN'");
     assertThat(engine.delete("t", "2,NaN,infinity,100000").commit().read("v")).containsExactly("2");
+  }
+
+  /** That release planned each use as the subquery that it stands for. */
+  private void createWithTwoUses(String query, String order) {
+    String best = "(SELECT * FROM t ORDER BY %s LIMIT 1)".formatted(order);
+    createInFirstLayout(query.replace("best", best + " b"));
+    Relation.View old = (Relation.View) engine.relation("v");
+    Relation.View today =
+        (Relation.View)
+            Sql.create(engine.catalog(), "CREATE MATERIALIZED VIEW w AS WITH best AS %s %s".formatted(best, query)).find("w").orElseThrow();
+    Relation.View stored = (Relation.View) today.renumbered(id -> id.equals(today.id()) ? old.id() : id).renamed("v");
+    engine.adopt(engine.catalog().updating(stored.inheriting(old.plan(), 0, null))).restart();
+  }
+
+  @Test
+  void theUsesOfAWithQueryInTheFirstReleaseSettleTiesByDifferentColumns() {
+    String query = "SELECT n FROM best UNION ALL SELECT length(s) FROM best";
+    createWithTwoUses(query, "x");
+    assertNeedsReplacing("WITH best AS (SELECT * FROM t ORDER BY x LIMIT 1) " + query, "1", "10");
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = ';', value = {"x, id; length(s); 10", "x; n + 9; 10", "x; x::int + 9; 10"})
+  void usesThatCannotDifferGoOn(String order, String second, String value) {
+    createWithTwoUses("SELECT n FROM best UNION ALL SELECT %s FROM best".formatted(second), order);
+    assertThat(engine.commit().read("v")).containsExactly("1", value);
   }
 
   @Test

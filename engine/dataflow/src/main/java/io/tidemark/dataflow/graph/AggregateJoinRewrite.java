@@ -111,6 +111,12 @@ final class AggregateJoinRewrite {
     return Optional.of(new AggregateJoinRewrite(join, left.keyTypes()).merge(left, right, skips));
   }
 
+  /** Returns a join with the same merged aggregate, whose left side has no formulas. */
+  static Rel.Join withBareLeft(Rel.Join join) {
+    Side left = Side.of(join.left(), join.leftKeys()).orElseThrow();
+    return new Rel.Join(join.kind(), left.aggregate(), join.right(), left.keyOrder(), join.rightKeys(), join.nullsMatch(), null);
+  }
+
   private Rel merge(Side leftSide, Side rightSide, boolean skips) {
     Merged left = add(leftSide);
     Merged right = add(rightSide);

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.graph;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
@@ -13,7 +15,9 @@ import java.util.List;
  * so even a new select list would otherwise make other operators of them.
  */
 final class PlanFitter {
-  private final Disarming disarming;
+  private static final int MAX_COMBINED_JOINS = 4;
+
+private final Disarming disarming;
   private final boolean guards;
   private boolean hidesRows;
 
@@ -68,15 +72,24 @@ final class PlanFitter {
     List<Rel> known = new ArrayList<>();
     collect(Leniency.withoutGuards(oldPlan), known);
     List<Fit> fits = new ArrayList<>();
-    for (Rel merged : known) {
-      if (merged instanceof Rel.Join join && join.kind() != Rel.JoinKind.FULL) {
-        List<Rel> usable = new ArrayList<>(List.of(disarming.withoutRightRows(join)));
-        known.stream().filter(other -> !contains(other, join)).forEach(usable::add);
-        PlanFitter fitter = new PlanFitter(disarming, true);
-        fits.add(new Fit(fitter.fit(plan, usable, false), fitter.hidesRows));
-      }
+    for (List<Rel.Join> severed : choicesOf(known.stream().filter(Rel.Join.class::isInstance).map(Rel.Join.class::cast).toList())) {
+      List<Rel> usable = new ArrayList<>();
+      severed.forEach(join -> usable.add(disarming.withoutRightRows(AggregateJoinRewrite.withBareLeft(join))));
+      known.stream().filter(other -> severed.stream().noneMatch(join -> contains(other, join))).forEach(usable::add);
+      PlanFitter fitter = new PlanFitter(disarming, true);
+      fits.add(new Fit(fitter.fit(plan, usable, false), fitter.hidesRows));
     }
     return readingOnlyNamed(fits, disarming);
+  }
+
+  /** Returns each choice of some joins or, if they are many, each one alone and all together. */
+  private static List<List<Rel.Join>> choicesOf(List<Rel.Join> joins) {
+    if (joins.size() > MAX_COMBINED_JOINS) {
+      return Stream.concat(joins.stream().map(List::of), Stream.of(joins)).toList();
+    }
+    return IntStream.range(1, 1 << joins.size())
+        .mapToObj(bits -> BitSet.valueOf(new long[] {bits}).stream().mapToObj(joins::get).toList())
+        .toList();
   }
 
   private static boolean contains(Rel rel, Rel part) {
