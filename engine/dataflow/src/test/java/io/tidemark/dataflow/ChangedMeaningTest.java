@@ -1,6 +1,5 @@
 package io.tidemark.dataflow;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.text.Zone;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A view that may no longer take a row back as it got it says so, until it is replaced. */
@@ -37,7 +37,8 @@ class ChangedMeaningTest {
       strings = {
         "SELECT sum(x::numeric) FROM t",
         "SELECT count(*) FROM t WHERE s::date > '2020-01-01'",
-        "SELECT length(repeat('*', n)) FROM t"
+        "SELECT length(repeat('*', n)) FROM t",
+        "SELECT count(*) FROM t a JOIN t b ON a.id = b.id AND (a.x * b.x)::numeric > 0"
       })
   void aViewOfTheFirstReleaseLosesARowThatItMayHaveComputedOtherwise(String query) {
     createInFirstLayout(query);
@@ -59,8 +60,13 @@ class ChangedMeaningTest {
     Relation.View old = (Relation.View) engine.relation("v");
     Relation.View today =
         (Relation.View)
-            Sql.create(engine.catalog(), "CREATE MATERIALIZED VIEW w AS WITH best AS %s %s".formatted(best, query)).find("w").orElseThrow();
-    Relation.View stored = (Relation.View) today.renumbered(id -> id.equals(today.id()) ? old.id() : id).renamed("v");
+            Sql.create(
+                    engine.catalog(),
+                    "CREATE MATERIALIZED VIEW w AS WITH best AS %s %s".formatted(best, query))
+                .find("w")
+                .orElseThrow();
+    Relation.View stored =
+        (Relation.View) today.renumbered(id -> id.equals(today.id()) ? old.id() : id).renamed("v");
     engine.adopt(engine.catalog().updating(stored.inheriting(old.plan(), 0, null))).restart();
   }
 
@@ -72,10 +78,25 @@ class ChangedMeaningTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', value = {"x, id; length(s); 10", "x; n + 9; 10", "x; x::int + 9; 10"})
+  @CsvSource(
+      delimiter = ';',
+      value = {"x, id; length(s); 10", "x; n + 9; 10", "x; x::int + 9; 10"})
   void usesThatCannotDifferGoOn(String order, String second, String value) {
     createWithTwoUses("SELECT n FROM best UNION ALL SELECT %s FROM best".formatted(second), order);
     assertThat(engine.commit().read("v")).containsExactly("1", value);
+  }
+
+  @Test
+  void theFirstReleaseReadAColumnThatTurnsOutToHaveDurations() {
+    engine.create(Sql.source("calls", "id int, took interval"));
+    createInFirstLayout("SELECT sum(took) FROM calls");
+    engine.create("CREATE MATERIALIZED VIEW newer AS SELECT sum(took) FROM calls");
+    engine.insert("calls", "1,00:00:05").readDuration("calls", "other").commit();
+    assertThat(engine.read("v")).containsExactly("00:00:05");
+    engine.readDuration("calls", "Took");
+    assertNeedsReplacing("SELECT sum(took) FROM calls", "00:00:05");
+    assertThat(engine.readDuration("calls", "took").commit().read("v"))
+        .isEqualTo(engine.read("newer"));
   }
 
   @Test

@@ -241,6 +241,11 @@ final class Engine {
     return this;
   }
 
+  Engine readDuration(String source, String field) {
+    writes.add(() -> anyLane().readDuration(relation(source).id(), field));
+    return this;
+  }
+
   /** Sets the time of the next epochs. */
   Engine at(Instant time) {
     timeMicros = time.getEpochSecond() * 1_000_000 + time.getNano() / 1000;

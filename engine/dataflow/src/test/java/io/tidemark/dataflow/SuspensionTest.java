@@ -223,12 +223,21 @@ class SuspensionTest {
   @ParameterizedTest
   @ValueSource(strings = {"avg(n)", "sum(n) / 2", "max(n) - 400"})
   void aReplacementKeepsTheAggregatesThatAreJoinedWithStoppedOnes(String formula) {
-    String joined = "SELECT x::bigint, c FROM (SELECT k, %s x FROM orders GROUP BY k) r LEFT JOIN PATHS USING (k)";
-    String view = "MATERIALIZED VIEW v AS " + joined.formatted(formula) + " UNION ALL " + joined.formatted("min(n)");
+    String joined =
+        "SELECT x::bigint, c FROM (SELECT k, %s x FROM orders GROUP BY k) r LEFT JOIN PATHS USING (k)";
+    String view =
+        "MATERIALIZED VIEW v AS "
+            + joined.formatted(formula)
+            + " UNION ALL "
+            + joined.formatted("min(n)");
     Engine shop = overflowing("CREATE " + view, false);
     for (String rows : List.of("f.k <> 0", "f.k > 0")) {
-      shop.replace("CREATE OR REPLACE " + view.replace("PATHS", PATHS.replace("GROUP", "WHERE " + rows + " GROUP"))).publish();
-      assertThat(((Relation.View) shop.relation("v")).backfills()).doesNotContain(shop.relation("orders").id());
+      shop.replace(
+              "CREATE OR REPLACE "
+                  + view.replace("PATHS", PATHS.replace("GROUP", "WHERE " + rows + " GROUP")))
+          .publish();
+      assertThat(((Relation.View) shop.relation("v")).backfills())
+          .doesNotContain(shop.relation("orders").id());
       assertThat(shop.commit().read("v")).containsExactly("200,1", "600,1");
     }
   }

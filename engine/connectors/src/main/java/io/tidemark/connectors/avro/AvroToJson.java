@@ -17,6 +17,7 @@ import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.WeakHashMap;
+import java.util.function.Consumer;
 import org.apache.avro.Schema;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +63,8 @@ public final class AvroToJson {
   private static final Set<String> ROW_FIELDS = Set.of("before", "after");
 
   /** A record's field, and the kind of column that it feeds if the record is a row. */
-  private record Field(SerializedString name, Schema schema, Kind column, boolean holdsRow) {}
+  private record Field(
+      SerializedString name, Schema schema, Kind column, boolean holdsRow, boolean isDuration) {}
 
   private final Map<String, Kind> columns = new HashMap<>();
   private final Map<String, Kind> columnsIgnoringCase =
@@ -69,6 +72,7 @@ public final class AvroToJson {
   private final Map<Schema, Field[]> fields = new WeakHashMap<>();
   private final Map<Schema, LogicalType> logicalTypes = new WeakHashMap<>();
   private final Map<Schema, Integer> namesBytes = new WeakHashMap<>();
+  private final Set<String> durations = new HashSet<>();
   private Text text = new Text();
 
   /** The size that the texts must not reach while the current value is added. */
@@ -103,6 +107,15 @@ public final class AvroToJson {
       json = JSON.createGenerator(ObjectWriteContext.empty(), text);
     }
     text.reset();
+  }
+
+  /**
+   * Hands over, and forgets, the fields that have fed an interval in a unit that only Connect
+   * names.
+   */
+  public void takeDurations(Consumer<String> fields) {
+    durations.forEach(fields);
+    durations.clear();
   }
 
   public void addAsItIs(byte[] bytes, int start, int length) {
@@ -259,6 +272,9 @@ public final class AvroToJson {
     }
     json.writeStartObject();
     for (Field field : fields.computeIfAbsent(schema, this::fieldsOf)) {
+      if (isRow && field.isDuration) {
+        durations.add(field.name.getValue());
+      }
       json.writeName(field.name);
       write(
           field.schema,
@@ -277,9 +293,20 @@ public final class AvroToJson {
           Kind column =
               columns.getOrDefault(name, columnsIgnoringCase.getOrDefault(name, Kind.UNKNOWN));
           return new Field(
-              new SerializedString(name), field.schema(), column, ROW_FIELDS.contains(name));
+              new SerializedString(name),
+              field.schema(),
+              column,
+              ROW_FIELDS.contains(name),
+              column == Kind.INTERVAL && isConnectDuration(field.schema()));
         })
         .toArray(Field[]::new);
+  }
+
+  private static boolean isConnectDuration(Schema schema) {
+    return schema.isUnion()
+        ? schema.getTypes().stream().anyMatch(AvroToJson::isConnectDuration)
+        : schema.getProp("logicalType") == null
+            && LogicalType.of(schema) instanceof LogicalType.Elapsed;
   }
 
   private LogicalType logicalType(Schema schema) {

@@ -114,7 +114,14 @@ final class AggregateJoinRewrite {
   /** Returns a join with the same merged aggregate, whose left side has no formulas. */
   static Rel.Join withBareLeft(Rel.Join join) {
     Side left = Side.of(join.left(), join.leftKeys()).orElseThrow();
-    return new Rel.Join(join.kind(), left.aggregate(), join.right(), left.keyOrder(), join.rightKeys(), join.nullsMatch(), null);
+    return new Rel.Join(
+        join.kind(),
+        left.aggregate(),
+        join.right(),
+        left.keyOrder(),
+        join.rightKeys(),
+        join.nullsMatch(),
+        null);
   }
 
   private Rel merge(Side leftSide, Side rightSide, boolean skips) {

@@ -1,13 +1,13 @@
 package io.tidemark.dataflow.graph;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Rewrites a view's new plan so that it has the old one's aggregates and rankings word for word.
@@ -17,7 +17,7 @@ import java.util.List;
 final class PlanFitter {
   private static final int MAX_COMBINED_JOINS = 4;
 
-private final Disarming disarming;
+  private final Disarming disarming;
   private final boolean guards;
   private boolean hidesRows;
 
@@ -72,10 +72,15 @@ private final Disarming disarming;
     List<Rel> known = new ArrayList<>();
     collect(Leniency.withoutGuards(oldPlan), known);
     List<Fit> fits = new ArrayList<>();
-    for (List<Rel.Join> severed : choicesOf(known.stream().filter(Rel.Join.class::isInstance).map(Rel.Join.class::cast).toList())) {
+    for (List<Rel.Join> severed :
+        choicesOf(
+            known.stream().filter(Rel.Join.class::isInstance).map(Rel.Join.class::cast).toList())) {
       List<Rel> usable = new ArrayList<>();
-      severed.forEach(join -> usable.add(disarming.withoutRightRows(AggregateJoinRewrite.withBareLeft(join))));
-      known.stream().filter(other -> severed.stream().noneMatch(join -> contains(other, join))).forEach(usable::add);
+      severed.forEach(
+          join -> usable.add(disarming.withoutRightRows(AggregateJoinRewrite.withBareLeft(join))));
+      known.stream()
+          .filter(other -> severed.stream().noneMatch(join -> contains(other, join)))
+          .forEach(usable::add);
       PlanFitter fitter = new PlanFitter(disarming, true);
       fits.add(new Fit(fitter.fit(plan, usable, false), fitter.hidesRows));
     }

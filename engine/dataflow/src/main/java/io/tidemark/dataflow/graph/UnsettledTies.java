@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.graph;
 
 import static java.util.stream.Collectors.toSet;
+
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Catalog;
@@ -33,7 +34,10 @@ public final class UnsettledTies {
       others.removeAll(partition);
       others.removeAll(top.order().stream().map(key -> columns.get(key.column())).toList());
       List<Object> order =
-          top.order().stream().<Object>map(key -> List.of(columns.get(key.column()), key.descending(), key.nullsFirst())).toList();
+          top.order().stream()
+              .<Object>map(
+                  key -> List.of(columns.get(key.column()), key.descending(), key.nullsFirst()))
+              .toList();
       return new Use(partition, order, others);
     }
 
@@ -61,7 +65,9 @@ public final class UnsettledTies {
         task.graph().nodes().stream()
             .filter(OperatorNode.Top.class::isInstance)
             .map(OperatorNode.Top.class::cast)
-            .filter(other -> other.topN().ranking() == Rel.Ranking.ROW_NUMBER && own.canDifferFrom(Use.of(other.topN())))
+            .filter(other ->
+                other.topN().ranking() == Rel.Ranking.ROW_NUMBER
+                    && own.canDifferFrom(Use.of(other.topN())))
             .toList();
     return !rivals.isEmpty() && canTie(node) && rivals.stream().anyMatch(UnsettledTies::canTie);
   }
@@ -71,13 +77,15 @@ public final class UnsettledTies {
         && (WITH_QUERY.matcher(view.definition().sql()).find()
             || view.dependencies().stream()
                 .flatMap(id -> catalog.find(id).stream())
-                .anyMatch(input -> input instanceof Relation.PlainView && hasWithQuery(input, catalog)));
+                .anyMatch(
+                    input -> input instanceof Relation.PlainView && hasWithQuery(input, catalog)));
   }
 
   private static boolean canTie(OperatorNode.Top node) {
     List<Integer> key = node.input().traits().uniqueKey();
     return key == null
-        || !Stream.concat(node.topN().partition().stream(), node.topN().order().stream().map(SortKey::column))
+        || !Stream.concat(
+                node.topN().partition().stream(), node.topN().order().stream().map(SortKey::column))
             .toList()
             .containsAll(key);
   }
@@ -87,17 +95,30 @@ public final class UnsettledTies {
     List<Object> columns = inputs.stream().flatMap(List::stream).toList();
     IntStream own = IntStream.range(0, rel.types().size());
     return switch (rel) {
-      case Rel.Scan scan -> own.<Object>mapToObj(column -> List.of(scan.relation(), column)).toList();
-      case Rel.Project project -> project.expressions().stream().map(expr -> originOf(expr, columns)).toList();
+      case Rel.Scan scan ->
+          own.<Object>mapToObj(column -> List.of(scan.relation(), column)).toList();
+      case Rel.Project project ->
+          project.expressions().stream().map(expr -> originOf(expr, columns)).toList();
       case Rel.Union _ ->
-          own.<Object>mapToObj(column -> inputs.stream().map(input -> input.get(column)).toList()).toList();
+          own.<Object>mapToObj(column -> inputs.stream().map(input -> input.get(column)).toList())
+              .toList();
       case Rel.Aggregate aggregate ->
           Stream.concat(
                   aggregate.keys().stream().map(columns::get),
-                  aggregate.calls().stream().map(call -> IntStream.of(call.argument(), call.filter()).mapToObj(column -> column == AggregateCall.NONE ? "" : List.of(call.function(), columns.get(column))).toList()))
+                  aggregate.calls().stream()
+                      .map(call ->
+                          IntStream.of(call.argument(), call.filter())
+                              .mapToObj(column ->
+                                  column == AggregateCall.NONE
+                                      ? ""
+                                      : List.of(call.function(), columns.get(column)))
+                              .toList()))
               .toList();
       // The others pass their inputs' columns on, and may add some.
-      default -> own.mapToObj(column -> column < columns.size() ? columns.get(column) : column - columns.size()).toList();
+      default ->
+          own.mapToObj(
+                  column -> column < columns.size() ? columns.get(column) : column - columns.size())
+              .toList();
     };
   }
 

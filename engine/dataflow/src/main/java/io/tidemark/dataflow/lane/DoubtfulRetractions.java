@@ -12,6 +12,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -32,17 +33,20 @@ final class DoubtfulRetractions {
   private static final Set<Kind> NEVER_FINITE =
       Set.of(Kind.TEXT, Kind.VARCHAR, Kind.REAL, Kind.DOUBLE);
 
-  private final Route route;
+  private final RelationId view;
   private final ErrorLog errors;
   private final RowPicker picker;
 
-  /** The route's own, except that it fails as for a limit wherever the releases differ. */
+  /** The given one, except that it fails as for a limit wherever the releases differ. */
   private final PipelineRunner probe;
 
   DoubtfulRetractions(Route route, ErrorLog errors) {
-    this.route = route;
-    this.errors = errors.at(route.task());
-    Pipeline pipeline = route.edge().pipeline();
+    this(route.view(), route.edge().pipeline(), errors.at(route.task()));
+  }
+
+  DoubtfulRetractions(RelationId view, Pipeline pipeline, ErrorLog errors) {
+    this.view = view;
+    this.errors = errors;
     picker = new RowPicker(pipeline.inputTypes(), pipeline.columnsRead());
     probe =
         new PipelineRunner(
@@ -57,33 +61,46 @@ final class DoubtfulRetractions {
   }
 
   static boolean occurOn(Route route) {
-    return route.task().graph().relation() instanceof Relation.View view
-        && view.layoutVersion() == 0
-        && view.id().value() >= Catalog.FIRST_USER_ID
+    return occurIn(route.task().graph().relation())
         && route.edge().atOrigin().retractable()
         && !route.edge().pipeline().onlyCopies();
   }
 
+  static boolean occurIn(Relation relation) {
+    return relation instanceof Relation.View own
+        && own.layoutVersion() == 0
+        && own.id().value() >= Catalog.FIRST_USER_ID;
+  }
+
   /** Returns the other changes, valid until the next call. */
   Batch without(Batch changes) {
-    if (IntStream.range(0, changes.size()).noneMatch(row -> changes.weight(row) < 0)) {
+    BitSet doubtful = among(changes);
+    if (doubtful.isEmpty()) {
       return changes;
     }
+    int[] sure = IntStream.range(0, changes.size()).filter(row -> !doubtful.get(row)).toArray();
+    return picker.pick(changes, sure, sure.length);
+  }
+
+  /** Returns the changes that are in doubt, and fails the view if there are any. */
+  BitSet among(Batch changes) {
+    BitSet doubtful = new BitSet(0);
+    if (IntStream.range(0, changes.size()).noneMatch(row -> changes.weight(row) < 0)) {
+      return doubtful;
+    }
     var _ = probe.run(changes);
-    BitSet sure = ExprTrees.allColumns(changes.size());
     for (RowFailure failure : probe.failures()) {
       if (changes.weight(failure.row()) < 0
           && failure.error().state() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
-        sure.clear(failure.row());
+        doubtful.set(failure.row());
       }
     }
-    if (sure.cardinality() == changes.size()) {
-      return changes;
+    if (!doubtful.isEmpty()) {
+      errors.addCondition(
+          ViewError.changedMeaning(
+              view, "a row has gone that release 0.1.0 computed in another way"));
     }
-    errors.addCondition(
-        ViewError.changedMeaning(
-            route.view(), "a row has gone that release 0.1.0 computed in another way"));
-    return picker.pick(changes, sure.stream().toArray(), sure.cardinality());
+    return doubtful;
   }
 
   private static Expr finite(Expr expr) {

@@ -24,9 +24,11 @@ import io.tidemark.types.Vector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ public final class LocalDataflow implements Dataflow {
   private final Catalog catalog;
   private final StageSchedule schedule;
   private final TaskIndex index;
+  private final Set<List<Object>> durationsChecked = new HashSet<>();
   private final BitSet due = new BitSet();
   private final BitSet zonesChecked = new BitSet();
   private final Wiring wiring;
@@ -94,6 +97,13 @@ public final class LocalDataflow implements Dataflow {
       ingest(source, events, views);
     } finally {
       wiring.errors.nameEventsBy(null);
+    }
+  }
+
+  @Override
+  public void readDuration(RelationId source, String field) {
+    if (durationsChecked.add(List.of(source, field))) {
+      OldDefects.checkDuration(catalog.get(source), field, schedule, wiring.errors);
     }
   }
 
@@ -185,7 +195,7 @@ public final class LocalDataflow implements Dataflow {
     if (shard == SINGLETON_SHARD && !zonesChecked.get(task.number())) {
       zonesChecked.set(task.number());
       ZoneRuleNotes.check(task, schedule, state, wiring.errors.at(task));
-OldDefects.check(task, catalog, state, wiring.errors.at(task));
+      OldDefects.check(task, catalog, state, wiring.errors.at(task));
     }
     wiring.drainDirectCombiner(task);
     boolean sweeping =

@@ -279,8 +279,7 @@ record NodeRunners(
 
   private NodeRunner join(
       RelationId view, OperatorNode.Joining node, Map<Integer, JoinOperator.Lookup> shared) {
-    List<SqlType> pairTypes =
-        node.inputs().stream().flatMap(side -> side.types().stream()).toList();
+
     JoinOperator join =
         new JoinOperator(
             node.join(),
@@ -288,12 +287,7 @@ record NodeRunners(
             node.tables().getLast(),
             node.retracts(),
             shared,
-            (pairs, row, error) ->
-                errors.add(
-                    view,
-                    error,
-                    () -> ErrorLog.describe(pairTypes, pairs, row),
-                    pairs.weight(row)));
+            new PairErrors(schedule.relationOf(view), node, errors));
     PacedJoin paced =
         new PacedJoin(
             join,
