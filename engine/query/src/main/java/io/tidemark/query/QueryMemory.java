@@ -30,14 +30,19 @@ public final class QueryMemory {
    * @throws SqlException if it may not grow, and then the share stays as it was
    */
   public void resize(long fromBytes, long toBytes) {
-    if (toBytes > queryLimitBytes) {
+    checkFits(toBytes);
+    resizeBuffers(fromBytes, toBytes);
+  }
+
+  /** Throws {@link SqlException} if one query may not have so much. */
+  public void checkFits(long bytes) {
+    if (bytes > queryLimitBytes) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           ("the statement needs more than %d MB to hold the rows that it sorts, joins, groups or"
                   + " changes, and the values that it computes; narrow it, add a LIMIT, or use a materialized view")
               .formatted(queryLimitBytes >> 20));
     }
-    resizeBuffers(fromBytes, toBytes);
   }
 
   /** Works as {@link #resize} does, for memory that does not grow with the size of a query. */

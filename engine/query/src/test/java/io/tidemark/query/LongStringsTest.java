@@ -2,6 +2,16 @@ package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.types.SqlType;
+import io.tidemark.plan.ColumnDefault;
+import io.tidemark.types.Column;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Relation;
+import java.util.List;
+import io.tidemark.sql.ParsedStatement;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.Catalog;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlState;
 import java.util.stream.Collectors;
@@ -37,6 +47,55 @@ class LongStringsTest {
             .collect(Collectors.joining(",", "INSERT INTO many VALUES ", "")));
 
     assertThat(Client.failureOf(() -> client.query("SELECT repeat('x', 16000000 + a) FROM many")))
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void aLongDefaultOfAnAddedColumnComesInSmallBatches() {
+    client.database.create("CREATE TABLE keyed (a int PRIMARY KEY)");
+    client.write("INSERT INTO keyed SELECT generate_series(1, 100)");
+    Relation.Table table = (Relation.Table) client.database.relation("keyed");
+    Expr.Literal value = new Expr.Literal("x".repeat(MEGABYTE), SqlType.TEXT);
+    Relation.Table widened =
+        new Relation.Table(
+            table.id(),
+            table.name(),
+            List.of(table.columns().getFirst(), new Column("s", SqlType.TEXT)),
+            table.primaryKey(),
+            table.notNull(),
+            false,
+            List.of(new ColumnDefault(1, value, value)));
+    client.database.define(
+        CatalogChanges.apply(client.database.catalog(), new Statement.AddColumns(widened, 1), List.of()));
+
+    assertSmallBatches("SELECT s FROM keyed", 100);
+    assertSmallBatches("SELECT s FROM keyed WHERE a BETWEEN 1 AND 50", 50);
+    assertSmallBatches("SELECT s FROM keyed ORDER BY a DESC LIMIT 60", 60);
+    assertThat(client.query("SELECT min(length(s)), count(s) FROM keyed"))
+        .containsExactly(MEGABYTE + "|100");
+  }
+
+  @Test
+  void aRowThatRepeatsALongValueCountsEachCopy() {
+    client.memory = new QueryMemory(32 * MEGABYTE, 64 * MEGABYTE);
+    client.write("INSERT INTO t VALUES (1, repeat('x', %d))".formatted(MEGABYTE / 4));
+
+    assertThat(client.query("SELECT a" + ", s".repeat(80) + " FROM t")).hasSize(1);
+    assertThat(Client.failureOf(() -> client.query("SELECT a" + ", s".repeat(160) + " FROM t")))
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void aCollectionIsChargedOnlyForTheRowsThatItsFilterKeeps() {
+    client.memory = new QueryMemory(2 * MEGABYTE, 64 * MEGABYTE);
+    String rows = " FROM generate_series(1, 400) a, generate_series(1, 400) b";
+
+    assertThat(client.query("SELECT array_agg(b ORDER BY b) FILTER (WHERE a + b < 4)" + rows))
+        .containsExactly("{1,1,2}");
+    assertThat(client.query("SELECT string_agg(CASE WHEN a + b < 4 THEN 'x' END, ',')" + rows))
+        .containsExactly("x,x,x");
+    assertThat(Client.failureOf(
+            () -> client.query("SELECT array_agg(b) FILTER (WHERE a + b > 4)" + rows)))
         .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.bytes;
 
+import io.tidemark.types.codec.RowOrder;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
@@ -28,9 +29,13 @@ final class AddedColumns {
   private final Vector[] columns;
   private final int[] cursor = new int[1];
 
+  /** For each column, a decoded row that has the value of older rows, or -1. */
+  private final int[] rowOfEarlier;
+
   /** Takes the columns from {@code first} on, given what older rows hold in each. */
   AddedColumns(int first, List<Expr.Literal> values) {
     this.first = first;
+    rowOfEarlier = new int[values.size()];
     columns = Batch.vectorsOf(values.stream().map(Expr::type).toList());
     for (Expr.Literal value : values) {
       codecs.add(RowCodec.of(List.of(value.type())));
@@ -51,30 +56,32 @@ final class AddedColumns {
 
   /** Returns some rows' encodings with these columns after them. */
   BytesVector extend(BytesVector starts, Vector[] from, int @Nullable [] rows, int count) {
-    for (int column = 0; column < columns.length; column++) {
-      encoded.get(column).clear();
-      codecs
-          .get(column)
-          .encode(new Vector[] {from[first + column]}, rows, count, encoded.get(column));
-    }
     extended.clear();
+    Vector[] one = new Vector[1];
+    int[] at = new int[1];
     for (int row = 0; row < count; row++) {
-      int stored = columns.length;
-      while (stored > 0
-          && Arrays.equals(encoded.get(stored - 1).bytes(row), earlierBytes.bytes(stored - 1))) {
-        stored--;
+      // Row by row, since all of them may share one long value that none has to store.
+      at[0] = rows == null ? row : rows[row];
+      int stored = 0;
+      for (int column = 0; column < columns.length; column++) {
+        one[0] = from[first + column];
+        encoded.get(column).clear();
+        codecs.get(column).encode(one, at, 1, encoded.get(column));
+        if (RowOrder.compareBytes(encoded.get(column), 0, earlierBytes, column) != 0) {
+          stored = column + 1;
+        }
       }
       int length = starts.lengths[row] + Varints.MAX_BYTES;
       for (int column = 0; column < stored; column++) {
-        length += encoded.get(column).lengths[row];
+        length += encoded.get(column).lengths[0];
       }
       extended.reserveBytes(length);
-      int at = copy(starts, row, extended.used);
-      at = stored == 0 ? at : Varints.write(extended.data, at, stored);
+      int end = copy(starts, row, extended.used);
+      end = stored == 0 ? end : Varints.write(extended.data, end, stored);
       for (int column = 0; column < stored; column++) {
-        at = copy(encoded.get(column), row, at);
+        end = copy(encoded.get(column), 0, end);
       }
-      extended.addWritten(at - extended.used);
+      extended.addWritten(end - extended.used);
     }
     return extended;
   }
@@ -89,6 +96,7 @@ final class AddedColumns {
     for (Vector column : columns) {
       column.clear();
     }
+    Arrays.fill(rowOfEarlier, -1);
     for (int i = 0; i < count; i++) {
       int row = rows == null ? i : rows[i];
       long stored = 0;
@@ -104,10 +112,23 @@ final class AddedColumns {
         if (column < stored) {
           codecs.get(column).decodeAt(from.data, cursor, 1, new Vector[] {columns[column]});
         } else {
-          columns[column].addFrom(earlier.get(column), 0);
+          addEarlier(column, i);
         }
       }
       cursors[i] = cursor[0];
+    }
+  }
+
+  /** The rows of a batch share one copy of a string, which may be long. */
+  private void addEarlier(int column, int row) {
+    int shared = rowOfEarlier[column];
+    if (shared >= 0 && columns[column] instanceof BytesVector strings && !strings.isNull(shared)) {
+      strings.addWritten(0);
+      strings.starts[row] = strings.starts[shared];
+      strings.lengths[row] = strings.lengths[shared];
+    } else {
+      columns[column].addFrom(earlier.get(column), 0);
+      rowOfEarlier[column] = row;
     }
   }
 }

@@ -14,7 +14,7 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a table of a shard, for a view that is building or a top-N that has run short. */
-record StoredRows(TableId table, RowReader reader) {
+record StoredRows(TableId table, RowReader reader, long defaultBytes) {
   private static final int MAX_PAGE_ROWS = 1024;
   private static final int FIRST_PAGE_ROWS = 4;
   private static final int PAGE_BYTES = 256 << 10;
@@ -23,12 +23,16 @@ record StoredRows(TableId table, RowReader reader) {
   /** A cost is the worst case, and a page may grow to this multiple of its size. */
   private static final int HARMLESS_GROWTH = 3;
 
+  StoredRows(TableId table, RowReader reader) {
+    this(table, reader, 0);
+  }
+
   static StoredRows of(StoredLayout layout) {
     return of(layout, ExprTrees.allColumns(layout.relation().columns().size()));
   }
 
   static StoredRows of(StoredLayout layout, BitSet columns) {
-    return new StoredRows(layout.table(), layout.newReader(columns));
+    return new StoredRows(layout.table(), layout.newReader(columns), layout.defaultBytes(columns));
   }
 
   /**
@@ -76,7 +80,7 @@ record StoredRows(TableId table, RowReader reader) {
     do {
       boolean more = state.scanPage(table, range, after, pageRows, keys, values);
       int count = keys.size;
-      long storedBytes = reader.bytesOf(keys, values);
+      long storedBytes = reader.bytesOf(keys, values) + count * defaultBytes;
       pages.accept(keys, values);
       // A stored entry may be a chunk of many rows.
       long rows = Math.max(count, storedBytes / TYPICAL_ROW_BYTES);

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.layout;
 
+import io.tidemark.plan.Expr;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
@@ -124,6 +125,26 @@ public sealed interface StoredLayout
   default KeyEncoder newKeyEncoder(int columnCount, int shardCount) {
     return new PrefixEncoder(
         this, SortKey.fields(keyOrder().subList(0, columnCount), relation().types()), shardCount);
+  }
+
+  /**
+   * Returns about how many bytes a row may have in some columns without storing them, since they
+   * were added later with a default.
+   */
+  default long defaultBytes(BitSet wanted) {
+    List<Expr.Literal> added = relation().addedValues();
+    int first = relation().columns().size() - added.size();
+    long bytes = 0;
+    for (int i = 0; i < added.size(); i++) {
+      String text = added.get(i).text();
+      bytes += text != null && wanted.get(first + i) ? text.length() : 0;
+    }
+    return bytes;
+  }
+
+  /** Returns whether a batch may take megabytes more than it does in the store. */
+  default boolean hasLongDefaults(BitSet wanted) {
+    return defaultBytes(wanted) > 1024;
   }
 
   /** Returns a decoder for one thread. Columns that are not wanted may be empty vectors. */

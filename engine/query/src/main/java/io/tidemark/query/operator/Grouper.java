@@ -1,5 +1,6 @@
 package io.tidemark.query.operator;
 
+import io.tidemark.types.LongVector;
 import io.tidemark.dataflow.aggregate.Aggregation;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Rel;
@@ -38,7 +39,7 @@ public final class Grouper implements RowSource {
   private final RowSource input;
   private final Rel.Aggregate plan;
   private final Role role;
-  private final long lists;
+  private final List<AggregateCall> lists;
   private final boolean hasSets;
   private final OperatorContext.Reservation memory;
   private final RowBuffer output;
@@ -58,10 +59,10 @@ public final class Grouper implements RowSource {
     this.lists =
         plan.calls().stream()
             .filter(call -> call.function() == AggregateCall.Function.COLLECT)
-            .count();
+            .toList();
     this.hasSets =
         plan.calls().stream().anyMatch(AggregateCall::distinct)
-            || (lists > 0 && role == Role.FINAL);
+            || (!lists.isEmpty() && role == Role.FINAL);
     this.memory = execution.newReservation();
     this.output = new RowBuffer(Shape.whole(role == Role.PARTIAL ? PARTIAL_TYPES : plan.types()));
     this.groups = new Aggregation(plan);
@@ -125,7 +126,9 @@ public final class Grouper implements RowSource {
    * doubled.
    */
   private void account(Batch rows) {
-    listItems += lists * rows.size();
+    for (AggregateCall list : lists) {
+      listItems += role == Role.FINAL ? rows.size() : keptRows(list, rows);
+    }
     unmeasuredBytes += rows.size();
     for (Vector column : rows.columns()) {
       unmeasuredBytes += column instanceof BytesVector strings ? strings.used : column.size;
@@ -140,6 +143,18 @@ public final class Grouper implements RowSource {
         groups.groupCount() * BYTES_PER_GROUP_COLUMN * (2 + plan.calls().size())
             + listItems * BYTES_PER_LIST_ITEM
             + encodedBytes * (hasSets ? SET_EXPANSION : 2));
+  }
+
+  private static int keptRows(AggregateCall call, Batch rows) {
+    if (call.filter() == AggregateCall.NONE) {
+      return rows.size();
+    }
+    LongVector filter = (LongVector) rows.column(call.filter());
+    int kept = 0;
+    for (int row = 0; row < rows.size(); row++) {
+      kept += filter.isNull(row) ? 0 : (int) filter.values[row];
+    }
+    return kept;
   }
 
   private Batch finish() {

@@ -24,6 +24,7 @@ final class JoinProbe {
   private final BytesVector keys = new BytesVector();
   private final BitSet matchedLeft = new BitSet();
   private final BitSet matchedRight = new BitSet();
+  private final OperatorContext.Reservation hugePairs;
   private int[] leftRows = new int[0];
   private int[] rightRows = new int[0];
   private int row;
@@ -34,6 +35,7 @@ final class JoinProbe {
     Rel.Join join = plan.join();
     this.execution = execution;
     this.table = table;
+    this.hugePairs = execution.newReservation();
     this.kind = join.kind();
     this.emitsPairs = kind != Rel.JoinKind.SEMI && kind != Rel.JoinKind.ANTI;
     List<SqlType> leftTypes = join.left().types();
@@ -133,6 +135,8 @@ final class JoinProbe {
       rightRows[count++] = candidate;
       candidate = emitsPairs || condition != null ? table.after(candidate) : JoinTable.NONE;
     }
+    // Each join of a chain copies the values that those before it have put together.
+    hugePairs.set(Math.max(0, bytes - 2L * RowSource.BATCH_BYTES));
     return count;
   }
 

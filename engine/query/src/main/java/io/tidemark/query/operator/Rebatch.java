@@ -6,16 +6,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts batches whose strings are long. The rows of a batch may share one string, as a constant's
- * do, but whatever copies them pays for each.
+ * do, and so may the columns of a row, but whatever copies or sends them pays for each.
  */
 public final class Rebatch implements RowSource {
+  private final OperatorContext execution;
   private final RowSource input;
 
   private final RowBuffer piece;
   private @Nullable Batch current;
   private int row;
 
-  public Rebatch(RowSource input, Shape shape) {
+  public Rebatch(OperatorContext execution, RowSource input, Shape shape) {
+    this.execution = execution;
     this.input = input;
 
     this.piece = new RowBuffer(shape);
@@ -48,7 +50,11 @@ public final class Rebatch implements RowSource {
   private int endOfPiece(Batch rows, int from) {
     int end = from;
     for (long bytes = 0; end < rows.size() && bytes < BATCH_BYTES; end++) {
-      bytes += piece.stringBytes(rows, end);
+      long rowBytes = piece.stringBytes(rows, end);
+      if (rowBytes > BATCH_BYTES) {
+        execution.memory().checkFits(rowBytes);
+      }
+      bytes += rowBytes;
     }
     return end;
   }

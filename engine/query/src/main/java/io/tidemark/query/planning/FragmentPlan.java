@@ -47,7 +47,7 @@ public final class FragmentPlan {
 
   /** Plans the operators above the one that reads a page's stored rows. */
   public RowSource.Factory over(RowSource page) {
-    Function<Shape, RowSource.Factory> source = _ -> _ -> page;
+    Function<Shape, RowSource.Factory> source = shape -> Steps.stored(layout, shape, _ -> page);
     Function<Rel.Unary, RowSource.Factory> inputOf =
         top -> Steps.chain(top.input(), Steps.inputColumns(top, needed), source);
     return switch (plan) {

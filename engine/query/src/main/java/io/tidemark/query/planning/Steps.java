@@ -1,5 +1,8 @@
 package io.tidemark.query.planning;
 
+import io.tidemark.dataflow.layout.StoredLayout;
+import java.util.Set;
+import io.tidemark.types.ObjectVector;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -104,7 +107,24 @@ final class Steps {
                 !(value instanceof Expr.ColumnRef)
                     && (Vector.of(value.type()) instanceof BytesVector
                         || value.type().equals(SqlType.JSONB)));
-    return makesStrings ? execution -> new Rebatch(projected.create(execution), shape) : projected;
+    List<Expr> sized =
+        shape.needed().stream()
+            .mapToObj(plan.expressions()::get)
+            .filter(value ->
+                Vector.of(value.type()) instanceof BytesVector
+                    || Vector.of(value.type()) instanceof ObjectVector)
+            .toList();
+    boolean repeatsValues = Set.copyOf(sized).size() < sized.size();
+    return makesStrings || repeatsValues ? rebatched(projected, shape) : projected;
+  }
+
+  /** Plans a read of stored rows, which share the default of a column that was added later. */
+  static RowSource.Factory stored(StoredLayout layout, Shape shape, RowSource.Factory read) {
+    return layout.hasLongDefaults(shape.needed()) ? rebatched(read, shape) : read;
+  }
+
+  private static RowSource.Factory rebatched(RowSource.Factory rows, Shape shape) {
+    return execution -> new Rebatch(execution, rows.create(execution), shape);
   }
 
   static RowSource.Factory group(Rel.Aggregate plan, Grouper.Role role, RowSource.Factory input) {

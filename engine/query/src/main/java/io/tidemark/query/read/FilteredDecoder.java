@@ -27,6 +27,7 @@ public final class FilteredDecoder implements RowDecoder {
   private final Relation relation;
   private final RowReader reader;
   private final List<Expr> conditions;
+  private final boolean hasLongDefaults;
   private final Map<Expr, RowTest> tests = new HashMap<>();
 
   public FilteredDecoder(
@@ -35,6 +36,7 @@ public final class FilteredDecoder implements RowDecoder {
     this.relation = layout.relation();
     this.reader = layout.newReader(wanted);
     this.conditions = conditions;
+    this.hasLongDefaults = layout.hasLongDefaults(wanted);
   }
 
   @Override
@@ -49,9 +51,12 @@ public final class FilteredDecoder implements RowDecoder {
     return rows;
   }
 
-  /** Returns whether the last call left out rows that hold an error. */
-  boolean droppedRows() {
-    return !reader.failures().isEmpty();
+  /**
+   * Returns whether other reads can use a copy of the last call's rows. Whether a row with an error
+   * fails a read depends on the read, and a copy would repeat a long default for each row.
+   */
+  boolean mayShareRows() {
+    return reader.failures().isEmpty() && !hasLongDefaults;
   }
 
   private boolean drops(Expr condition, Vector[] row) {

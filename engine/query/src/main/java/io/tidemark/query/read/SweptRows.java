@@ -64,8 +64,7 @@ final class SweptRows {
     Batch rows = chunk.decoded.get(shape.needed());
     if (rows == null) {
       rows = decoder.decode(chunk.keys, chunk.values);
-      // Whether a row with an error fails a read depends on the read.
-      if (chunk.wasRead && !decoder.droppedRows() && chunk.decoded.size() < MAX_SHAPES) {
+      if (chunk.wasRead && decoder.mayShareRows() && chunk.decoded.size() < MAX_SHAPES) {
         RowBuffer copy = new RowBuffer(shape);
         copy.addAll(rows);
         chunk.decoded.put(shape.needed(), copy.batch());

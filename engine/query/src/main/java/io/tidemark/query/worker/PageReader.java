@@ -30,6 +30,7 @@ final class PageReader implements RowSource {
   private final OperatorContext execution;
   private final TableId table;
   private final RowDecoder decoder;
+  private final long defaultBytes;
   private final BytesVector keys = new BytesVector();
   private final BytesVector values = new BytesVector();
   private @Nullable ShardReader shard;
@@ -40,11 +41,12 @@ final class PageReader implements RowSource {
   private int finished;
   private int chunkRows;
   private int rowsLeft;
-  private int bytesLeft;
+  private long bytesLeft;
 
   PageReader(OperatorContext execution, FragmentPlan plan) {
     this.execution = execution;
     this.table = plan.layout().table();
+    this.defaultBytes = plan.layout().defaultBytes(plan.storedColumns());
     this.decoder =
         new FilteredDecoder(
             execution, plan.layout(), plan.storedColumns(), plan.storedConditions());
@@ -58,7 +60,7 @@ final class PageReader implements RowSource {
     finished = 0;
     range = request.range();
     lastKey = request.after();
-    chunkRows = FIRST_CHUNK_ROWS;
+    chunkRows = Math.clamp(CHUNK_BYTES / (defaultBytes + 1), 1, FIRST_CHUNK_ROWS);
     rowsLeft = MAX_PAGE_ROWS;
     bytesLeft = MAX_PAGE_BYTES;
   }
@@ -97,7 +99,7 @@ final class PageReader implements RowSource {
   private void readChunk(ShardReader from) {
     ShardReader.Stride stride = from.stride(table, range, lastKey, chunkRows, keys, values);
     int count = stride.visitedRows();
-    int bytes = keys.used + values.used;
+    long bytes = keys.used + values.used + count * defaultBytes;
     execution.spend(count + bytes / 128);
     rowsLeft -= count;
     bytesLeft -= bytes;
