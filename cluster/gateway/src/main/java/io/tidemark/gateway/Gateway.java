@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.gateway.admission.Planners;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -66,7 +67,7 @@ public final class Gateway implements AutoCloseable {
   private static final int LEAST_RETIRED_PER_STEP = 50;
 
   private final EventLoopGroup loops;
-  private final ExecutorService background;
+  private final Planners background;
   private final Subscriptions subscriptions;
   private final ChannelFuture listening;
   private final OpenSessions sessions = new OpenSessions();
@@ -88,7 +89,7 @@ public final class Gateway implements AutoCloseable {
             epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     // At least two, so that one enormous statement does not hold up all planning.
     background =
-        Executors.newFixedThreadPool(
+        new Planners(
             Math.max(2, threads), helpers(Thread.ofPlatform().name("planner-", 1)));
     Function<Relation.Source, CompletableFuture<?>> validation =
         source ->
@@ -196,7 +197,7 @@ public final class Gateway implements AutoCloseable {
   @Override
   public void close() {
     loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
-    background.shutdownNow();
+    background.close();
     subscriptions.close();
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.worker;
 
+import io.tidemark.runtime.CpuBudget;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
@@ -149,7 +150,7 @@ final class ReadServer {
               ShardReader replica = worker.snapshot(other, stamp);
               return replica == null ? null : manner.apply(replica);
             };
-        return new Outcome.Done(requests.read(request, manner.apply(reader), others));
+        return new Outcome.Done(requests.read(request, manner.apply(reader), others, time -> new CpuBudget(clock, time)));
       }
     } catch (SqlException e) {
       return Outcome.Failed.of(e);

@@ -11,6 +11,7 @@ public interface Cursor extends AutoCloseable {
    * Does a bounded amount of work, and never blocks.
    *
    * @throws SqlException if the query fails. Only {@link #close} may follow.
+   * @throws WorkLimit.Reached if the thread's limit is. Nothing is lost, and the next call goes on.
    */
   Step next();
 

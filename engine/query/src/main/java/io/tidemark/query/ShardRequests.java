@@ -1,5 +1,8 @@
 package io.tidemark.query;
 
+import java.util.function.Function;
+import java.time.Duration;
+import io.tidemark.types.WorkLimit;
 import io.tidemark.plan.Catalog;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
@@ -14,9 +17,15 @@ public interface ShardRequests {
    *
    * @param shard the one that the request was sent to
    * @param others gives this node's copies of other shards, at the same epoch, if it has them
+   * @param timer gives a limit that is reached after so much work
    * @throws SqlException if the query fails
    */
-  byte[] read(byte[] request, ShardReader shard, IntFunction<@Nullable ShardReader> others);
+  byte[] read(byte[] request, ShardReader shard, IntFunction<@Nullable ShardReader> others, Function<Duration, WorkLimit> timer);
+
+  /** Runs such a step, however long it takes. */
+  default byte[] read(byte[] request, ShardReader shard, IntFunction<@Nullable ShardReader> others) {
+    return read(request, shard, others, _ -> WorkLimit.NONE);
+  }
 
   /**
    * Runs a transaction's writes against the latest state of users' tables, all or nothing.

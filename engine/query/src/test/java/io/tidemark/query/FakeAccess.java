@@ -1,5 +1,8 @@
 package io.tidemark.query;
 
+import java.util.function.Function;
+import java.time.Duration;
+import io.tidemark.types.WorkLimit;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
@@ -34,6 +37,7 @@ final class FakeAccess implements ShardAccess {
 
   IntPredicate workerHas = _ -> true;
   long unchangedSince = Long.MAX_VALUE;
+  Function<Duration, WorkLimit> timer = _ -> WorkLimit.NONE;
   int workers = 3;
   SqlException outage;
   int pointRequests;
@@ -108,7 +112,7 @@ final class FakeAccess implements ShardAccess {
         database.requests.read(
             request,
             database.shards().get(shard),
-            other -> workerHas.test(other) ? database.shards().get(other) : null);
+            other -> workerHas.test(other) ? database.shards().get(other) : null, timer);
     answerBytes += answer.length;
     return answer;
   }

@@ -2,6 +2,7 @@ package io.tidemark.gateway.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.gateway.admission.CostlyCursor;
 import io.tidemark.gateway.session.PendingDdl;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
@@ -50,11 +51,11 @@ final class Reads {
     PendingDdl ddl = session.transaction().ddl();
     if (ddl != null && restriction == null && planning.plan().onlyDescribes()) {
       Catalog own = ddl.catalog();
-      return query.open(
+      return CostlyCursor.open(snapshot, () -> query.open(
           context(
               snapshot,
               parameters,
-              table -> CompletableFuture.completedFuture(CatalogRows.of(table, own))));
+              table -> CompletableFuture.completedFuture(CatalogRows.of(table, own)))));
     }
     return open(query, snapshot, parameters, restriction);
   }
@@ -64,9 +65,9 @@ final class Reads {
       Snapshot snapshot,
       Vector[] parameters,
       @Nullable Restriction restriction) {
-    return restriction == null
+    return CostlyCursor.open(snapshot, () -> restriction == null
         ? query.open(context(snapshot, parameters))
-        : restriction.open(query, snapshot, parameters);
+        : restriction.open(query, snapshot, parameters));
   }
 
   static QueryContext context(Snapshot snapshot, Vector[] parameters) {

@@ -2,6 +2,9 @@ package io.tidemark.gateway.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
+import io.tidemark.types.WorkLimit;
+import io.tidemark.gateway.admission.CostlyCursor;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.gateway.session.Planning;
@@ -39,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a SELECT that calls on its session, as to pin an epoch or to wait for an offset. */
 final class SessionCalls {
+  /** They are computed on the event loop. */
+  private static final Duration LONGEST_ARGUMENTS = Duration.ofSeconds(1);
+
   private final Session session;
   private final Planning planning;
   private final Cluster cluster;
@@ -92,7 +98,7 @@ final class SessionCalls {
       PreparedQuery query = requireNonNull(planning.plan().query());
       return new Reading(
           query.reads().isEmpty()
-              ? query.open(context())
+              ? CostlyCursor.open(planning.snapshot(), () -> query.open(context()))
               : Reads.open(session, planning, parameters.toArray(Vector[]::new)),
           false);
     }
@@ -265,6 +271,16 @@ final class SessionCalls {
 
   /** Returns the one row of a query that reads no table, and so never has to wait. */
   private Vector[] evaluate(PreparedQuery row) {
+    try {
+      return CostlyCursor.limit(LONGEST_ARGUMENTS).over(() -> onlyRow(row));
+    } catch (WorkLimit.Reached _) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the arguments of a function that acts on the session take too long to compute");
+    }
+  }
+
+  private Vector[] onlyRow(PreparedQuery row) {
     try (Cursor cursor = row.open(context())) {
       Step step = cursor.next();
       if (!(step instanceof Step.Rows(Batch batch))) {

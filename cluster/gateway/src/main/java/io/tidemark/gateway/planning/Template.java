@@ -1,5 +1,6 @@
 package io.tidemark.gateway.planning;
 
+import io.tidemark.gateway.admission.SharedWork;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.query.planning.PreparedQuery;
@@ -85,7 +86,7 @@ public final class Template {
     CompletableFuture<Plan> plan = plans.get(zone);
     if (plan == null) {
       plan =
-          CompletableFuture.supplyAsync(
+          SharedWork.start(
               () -> Plan.of(parsed.bind(catalog, declaredTypes, zone), catalog), planners);
       plans.put(zone, plan);
       if (plans.size() > MAX_ZONES) {

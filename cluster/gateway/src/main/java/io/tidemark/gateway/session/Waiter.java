@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.gateway.admission.SharedWork;
 import io.netty.channel.EventLoop;
 import io.tidemark.gateway.admission.LongStatementQueue;
 import io.tidemark.gateway.futures.ClientFutures;
@@ -44,6 +45,9 @@ public final class Waiter {
       // The loop polls its sockets before scheduled tasks, but not between plain ones.
       loop.schedule(() -> arrived(future), 0, TimeUnit.NANOSECONDS);
     } else {
+      if (future instanceof SharedWork<?> work) {
+        work.addWaiter();
+      }
       future.whenComplete((_, _) -> rounds.execute(() -> arrived(future)));
     }
   }
@@ -68,6 +72,9 @@ public final class Waiter {
   }
 
   public void stopWaiting() {
+    if (awaited instanceof SharedWork<?> work) {
+      work.removeWaiter();
+    }
     awaited = null;
   }
 

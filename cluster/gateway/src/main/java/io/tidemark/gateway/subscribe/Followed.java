@@ -1,5 +1,6 @@
 package io.tidemark.gateway.subscribe;
 
+import io.tidemark.gateway.admission.CostlyCursor;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Catalog;
@@ -131,8 +132,8 @@ record Followed(Planned planned, Vector[] parameters) {
   }
 
   private Cursor open(PreparedQuery query, Snapshot epoch, ShardAccess shards) {
-    return query.open(
+    return CostlyCursor.open(epoch, () -> query.open(
         new QueryContext(
-            parameters, shards, epoch.epoch(), epoch.timeMicros(), epoch.errors(), epoch::rows));
+            parameters, shards, epoch.epoch(), epoch.timeMicros(), epoch.errors(), epoch::rows)));
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.types.WorkLimit;
+import io.tidemark.gateway.admission.CostlyCursor;
 import io.tidemark.gateway.session.QueryBatcher;
 import io.tidemark.query.JointRun;
 import io.tidemark.query.planning.PreparedQuery;
@@ -49,6 +51,8 @@ final class JointQueries {
       takeAll(query);
       try {
         query.jointly(run -> answer(run, snapshot));
+      } catch (WorkLimit.Reached _) {
+        // Alone, a costly query can leave the loop.
       } catch (RuntimeException | StackOverflowError e) {
         LOG.error("Queries failed unexpectedly when they were run together", e);
       }
@@ -67,7 +71,7 @@ final class JointQueries {
   }
 
   private void answer(JointRun run, Snapshot snapshot) {
-    Batch rows = run.run(snapshot, parameters);
+    Batch rows = CostlyCursor.sharedLimit().over(() -> run.run(snapshot, parameters));
     for (int i = 0, first = 0; i < alike.size(); i++) {
       int count = run.rowCount(i);
       if (count != JointRun.UNANSWERED) {

@@ -1,5 +1,6 @@
 package io.tidemark.expression.function;
 
+import io.tidemark.types.WorkLimit;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
@@ -28,6 +29,7 @@ final class Arguments {
 
   private final Vector[] vectors;
   private final RowLimits limits;
+  private final WorkLimit work = WorkLimit.current();
   private int row;
 
   private Arguments(Vector[] vectors, RowLimits limits) {
@@ -40,7 +42,7 @@ final class Arguments {
       Arguments arguments = new Arguments(vectors, limits);
       long objectBytes = 0;
       for (int i = 0; i < count; i++) {
-        arguments.row = rows[i];
+        arguments.moveTo(rows[i]);
         arguments.store(formula.apply(arguments), result);
         if (result instanceof ObjectVector) {
           objectBytes += result.variableBytes(rows[i]);
@@ -56,7 +58,7 @@ final class Arguments {
       Arguments arguments = new Arguments(vectors, limits);
       long[] values = ((LongVector) result).values;
       for (int i = 0; i < count; i++) {
-        arguments.row = rows[i];
+        arguments.moveTo(rows[i]);
         values[rows[i]] = formula.applyAsLong(arguments);
       }
     };
@@ -72,10 +74,15 @@ final class Arguments {
       Arguments arguments = new Arguments(vectors, limits);
       BytesVector out = (BytesVector) result;
       for (int i = 0; i < count; i++) {
-        arguments.row = rows[i];
+        arguments.moveTo(rows[i]);
         out.take(rows[i], formula.write(arguments, out));
       }
     };
+  }
+
+  private void moveTo(int next) {
+    work.check();
+    row = next;
   }
 
   private void store(@Nullable Object value, Vector result) {

@@ -2,6 +2,7 @@ package io.tidemark.expression.function;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.types.WorkLimit;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
@@ -94,7 +95,9 @@ public final class Casts {
     BytesVector text = new BytesVector();
     Vector value = Vector.of(to);
     return (arguments, rows, count, result, limits) -> {
+      WorkLimit work = WorkLimit.current();
       for (int i = 0; i < count; i++) {
+        work.check();
         text.clear();
         value.clear();
         if (from.kind() == Kind.BOOLEAN) {

@@ -3,6 +3,7 @@ package io.tidemark.expression.function;
 import static io.tidemark.types.SqlType.BOOLEAN;
 import static io.tidemark.types.SqlType.TEXT;
 
+import io.tidemark.types.WorkLimit;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
@@ -22,6 +23,8 @@ final class Like implements Kernel.Limited {
   private static final int ANY_RUN = -2;
   private static final int DANGLING_ESCAPE = -3;
 
+  private static final int STEPS_PER_CHECK = 1 << 16;
+
   private final boolean ignoresCase;
   private final boolean negated;
 
@@ -29,6 +32,7 @@ final class Like implements Kernel.Limited {
   private final BytesVector source = new BytesVector();
 
   private int[] tokens = {};
+  private long uncheckedSteps;
 
   private Like(boolean ignoresCase, boolean negated) {
     this.ignoresCase = ignoresCase;
@@ -66,6 +70,15 @@ final class Like implements Kernel.Limited {
               texts.starts[row] + texts.lengths[row],
               limits.steps((long) texts.lengths[row] + tokens.length));
       ((LongVector) result).values[row] = matches != negated ? 1 : 0;
+      spend(texts.lengths[row] + tokens.length);
+    }
+  }
+
+  private void spend(int steps) {
+    uncheckedSteps += steps;
+    if (uncheckedSteps > STEPS_PER_CHECK) {
+      uncheckedSteps = 0;
+      WorkLimit.current().check();
     }
   }
 
@@ -122,6 +135,7 @@ final class Like implements Kernel.Limited {
         if (steps < 0) {
           throw RowLimits.tooManySteps();
         }
+        spend(at - runEnd);
         runEnd = nextCandidate(text, Utf8.advance(text, runEnd, to, 1), to, afterRun);
         at = runEnd;
         token = afterRun;

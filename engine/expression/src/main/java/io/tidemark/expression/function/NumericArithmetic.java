@@ -7,6 +7,7 @@ import static io.tidemark.types.DecimalVector.WIDE;
 import static io.tidemark.types.Decimals.OVERFLOW;
 import static io.tidemark.types.SqlType.NUMERIC;
 
+import io.tidemark.types.WorkLimit;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
 import io.tidemark.types.NonFinite;
@@ -82,6 +83,7 @@ final class NumericArithmetic {
       } else if (NonFiniteArithmetic.occursIn(a, b, row)) {
         sums.set(row, NonFiniteArithmetic.apply((x, y) -> x + sign * y, a, b, row));
       } else {
+        WorkLimit.current().check();
         sums.set(
             row, Decimals.checked(a.get(row).add(sign < 0 ? b.get(row).negate() : b.get(row))));
       }
@@ -105,6 +107,7 @@ final class NumericArithmetic {
       } else if (NonFiniteArithmetic.occursIn(a, b, row)) {
         products.set(row, NonFiniteArithmetic.apply((x, y) -> x * y, a, b, row));
       } else {
+        WorkLimit.current().check();
         BigDecimal exact = limits.checked(a.get(row)).multiply(limits.checked(b.get(row)));
         products.set(
             row,

@@ -1,5 +1,6 @@
 package io.tidemark.expression.function;
 
+import io.tidemark.types.WorkLimit;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
@@ -31,6 +32,9 @@ final class RegularExpressions {
    */
   private static final int INSTRUCTIONS_PER_STEP = 16;
 
+  /** These take a few milliseconds at worst. */
+  private static final int INSTRUCTIONS_PER_CHECK = 1 << 20;
+
   /** With these, or with groups among alternatives, RE2 chooses other parts than PostgreSQL. */
   private static final Pattern NOT_GREEDY = Pattern.compile("[*+?}]\\?");
 
@@ -47,25 +51,33 @@ final class RegularExpressions {
   /** A row's text, which fails the row once a pattern has read too much of it. */
   private static final class MeteredText implements CharSequence {
     private final String text;
+    private final long readsPerCheck;
     private long readsLeft;
+    private long uncheckedReads;
 
     MeteredText(Arguments row, Pattern pattern) {
       text = row.text(0);
+      readsPerCheck = INSTRUCTIONS_PER_CHECK / pattern.programSize();
       readsLeft = row.limits().steps(text.length()) * INSTRUCTIONS_PER_STEP / pattern.programSize();
     }
 
     /**
      * Returns the text itself, which is quicker to search, if reading it so often is within the
-     * limit.
+     * limit and takes no time.
      */
     CharSequence readAtMost(long times) {
-      return times * text.length() <= readsLeft ? text : this;
+      long reads = times * text.length();
+      return reads <= readsLeft && reads <= readsPerCheck ? text : this;
     }
 
     @Override
     public char charAt(int index) {
       if (--readsLeft < 0) {
         throw RowLimits.tooManySteps();
+      }
+      if (++uncheckedReads > readsPerCheck) {
+        uncheckedReads = 0;
+        WorkLimit.current().check();
       }
       return text.charAt(index);
     }

@@ -1,5 +1,6 @@
 package io.tidemark.expression.program;
 
+import io.tidemark.types.WorkLimit;
 import io.tidemark.expression.function.Kernel;
 import io.tidemark.expression.function.Overload;
 import io.tidemark.expression.function.RowLimits;
@@ -30,6 +31,7 @@ final class KernelStep extends ProgramStep {
 
   @Override
   void run(Program program, int[] rows, int count) {
+    WorkLimit.current().check();
     result.reset(program.input.size());
     // Whether a row fails in a view must not depend on its batch.
     if (program.limits == RowLimits.QUERY && result instanceof BytesVector strings) {

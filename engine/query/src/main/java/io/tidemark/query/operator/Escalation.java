@@ -43,10 +43,10 @@ public final class Escalation implements RowSource {
     if (decided || work < MAX_WORK) {
       return step;
     }
-    decided = true;
     forMany = forMany == null ? factory.create(execution) : forMany;
+    forMany.open();
     chosen = forMany;
-    chosen.open();
+    decided = true;
     return OperatorContext.YIELD;
   }
 }

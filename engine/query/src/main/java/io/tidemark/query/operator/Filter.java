@@ -1,5 +1,6 @@
 package io.tidemark.query.operator;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.Expr;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
@@ -10,6 +11,9 @@ public final class Filter implements RowSource {
   private final RowTest condition;
   private final RowBuffer output;
 
+  /** The input's last rows, if their test was interrupted. */
+  private @Nullable Step pending;
+
   public Filter(OperatorContext execution, RowSource input, Expr condition, Shape shape) {
     this.input = input;
     this.condition = new RowTest(execution, condition);
@@ -18,17 +22,20 @@ public final class Filter implements RowSource {
 
   @Override
   public void open() {
+    pending = null;
     input.open();
   }
 
   @Override
   public Step next() {
     while (true) {
-      Step step = input.next();
+      Step step = pending == null ? input.next() : pending;
       if (!(step instanceof Step.Rows(Batch rows))) {
         return step;
       }
+      pending = step;
       int count = condition.select(rows);
+      pending = null;
       if (count == rows.size()) {
         return step;
       }

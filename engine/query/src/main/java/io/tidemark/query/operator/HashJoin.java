@@ -34,6 +34,7 @@ public final class HashJoin implements RowSource {
   private final JoinTable table;
   private final JoinProbe probe;
   private final OperatorContext.Reservation memory;
+  private boolean mustLookUp;
   private boolean filling;
   private boolean leftIsDone;
   private @Nullable Batch current;
@@ -54,6 +55,7 @@ public final class HashJoin implements RowSource {
   public void open() {
     current = null;
     leftIsDone = false;
+    mustLookUp = false;
     filling = false;
     probe.reset();
     left.open();
@@ -90,6 +92,11 @@ public final class HashJoin implements RowSource {
   private @Nullable Step prepare() {
     // The left goes first even while the table fills, so that both sides' requests overlap.
     Step leftPause = current == null && !leftIsDone ? takeLeft() : null;
+    if (mustLookUp && current != null) {
+      execution.setOuterRows(current);
+      beginFilling();
+      mustLookUp = false;
+    }
     while (filling) {
       Step step = right.next();
       switch (step) {
@@ -114,10 +121,7 @@ public final class HashJoin implements RowSource {
     if (step instanceof Step.Rows(Batch rows)) {
       current = rows;
       probe.begin(rows);
-      if (plan.looksUp()) {
-        execution.setOuterRows(rows);
-        beginFilling();
-      }
+      mustLookUp = plan.looksUp();
     }
     leftIsDone = step instanceof Step.Done;
     return step instanceof Step.Wait ? step : null;

@@ -31,6 +31,9 @@ final class JoinProbe {
   private int candidate;
   private int nextUnmatchedRight;
 
+  /** How many pairs have been collected for a test that was interrupted. */
+  private int untestedPairs;
+
   JoinProbe(OperatorContext execution, HashJoin.Plan plan, JoinTable table) {
     Rel.Join join = plan.join();
     this.execution = execution;
@@ -59,20 +62,23 @@ final class JoinProbe {
     codec.encode(left, keys);
     matchedLeft.clear();
     row = -1;
+    untestedPairs = 0;
     candidate = JoinTable.NONE;
   }
 
   boolean hasCandidates(Batch left) {
-    return row < left.size();
+    return row < left.size() || untestedPairs > 0;
   }
 
   /** Tries the next pairs, and returns the output for them, which may be empty. */
   Batch matchSome(Batch left) {
     Batch right = table.rows();
-    int count = collect(left, right);
+    int count = untestedPairs > 0 ? untestedPairs : collect(left, right);
     execution.spend(count);
     if (condition != null && count > 0) {
+      untestedPairs = count;
       count = condition.select(candidates.pair(left, leftRows, right, rightRows, count));
+      untestedPairs = 0;
       int[] selected = condition.rows();
       for (int i = 0; i < count; i++) {
         leftRows[i] = leftRows[selected[i]];

@@ -1,5 +1,6 @@
 package io.tidemark.query.operator;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.Expr;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
@@ -13,6 +14,9 @@ public final class Project implements RowSource {
   private final Formula formula;
   private final Vector[] output;
 
+  /** The input's last rows, if their evaluation was interrupted. */
+  private @Nullable Step pending;
+
   public Project(OperatorContext execution, RowSource input, List<Expr> expressions, Shape shape) {
     this.input = input;
     this.needed = shape.needed().stream().toArray();
@@ -23,16 +27,19 @@ public final class Project implements RowSource {
 
   @Override
   public void open() {
+    pending = null;
     input.open();
   }
 
   @Override
   public Step next() {
-    Step step = input.next();
+    Step step = pending == null ? input.next() : pending;
     if (!(step instanceof Step.Rows(Batch rows))) {
       return step;
     }
+    pending = step;
     Vector[] results = formula.evaluate(rows);
+    pending = null;
     for (int i = 0; i < needed.length; i++) {
       output[needed[i]] = results[i];
     }

@@ -13,7 +13,7 @@ public interface RowSource {
   /** Operators that repeat strings end a batch once it has this many bytes of them. */
   int BATCH_BYTES = 4 << 20;
 
-  /** Starts afresh, whatever state an earlier run has left. */
+  /** Starts afresh, whatever state an earlier run or an interrupted call has left. */
   void open();
 
   /** Works as {@link Cursor#next} does. After the end, it keeps returning the end. */

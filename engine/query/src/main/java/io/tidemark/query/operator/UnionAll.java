@@ -22,8 +22,9 @@ public final class UnionAll implements RowSource {
   public Step next() {
     Step step = inputs.get(current).next();
     while (step instanceof Step.Done && current + 1 < inputs.size()) {
-      RowSource input = inputs.get(++current);
+      RowSource input = inputs.get(current + 1);
       input.open();
+      current++;
       step = input.next();
     }
     return step;

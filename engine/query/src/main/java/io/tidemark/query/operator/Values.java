@@ -45,16 +45,15 @@ public final class Values implements RowSource {
     for (int column : needed) {
       output[column].clear();
     }
-    for (int end = position + count; position < end; position++) {
+    for (int row = position; row < position + count; row++) {
       Formula formula =
-          position < BATCH_ROWS
-              ? formulas.computeIfAbsent(position, this::compile)
-              : compile(position);
+          row < BATCH_ROWS ? formulas.computeIfAbsent(row, this::compile) : compile(row);
       Vector[] values = formula.evaluateOnce();
       for (int i = 0; i < needed.length; i++) {
         output[needed[i]].addFrom(values[i], 0);
       }
     }
+    position += count;
     execution.spend(4L * count * (needed.length + 1));
     return new Step.Rows(new Batch(output, count));
   }

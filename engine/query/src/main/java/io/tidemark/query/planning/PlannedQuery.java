@@ -2,6 +2,7 @@ package io.tidemark.query.planning;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.types.WorkLimit;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
@@ -174,8 +175,15 @@ public final class PlannedQuery implements PreparedQuery {
   private Cursor run(QueryContext context) {
     Tree tree = trees.take();
     tree.execution().begin(needsFixedOrder ? context.inFixedOrder() : context);
-    tree.root().open();
-    return new TreeCursor(tree);
+    try {
+      tree.root().open();
+      return new TreeCursor(tree, true);
+    } catch (WorkLimit.Reached _) {
+      return new TreeCursor(tree, false);
+    } catch (SqlException e) {
+      tree.execution().end();
+      throw e;
+    }
   }
 
   @Override
@@ -201,10 +209,12 @@ public final class PlannedQuery implements PreparedQuery {
 
   private final class TreeCursor implements Cursor {
     private @Nullable Tree tree;
+    private boolean opened;
     private boolean intact = true;
 
-    TreeCursor(Tree tree) {
+    TreeCursor(Tree tree, boolean opened) {
       this.tree = tree;
+      this.opened = opened;
     }
 
     @Override
@@ -214,6 +224,10 @@ public final class PlannedQuery implements PreparedQuery {
       }
       tree.execution().beginTurn();
       intact = false;
+      if (!opened) {
+        tree.root().open();
+        opened = true;
+      }
       Step step = tree.root().next();
       intact = true;
       return step;

@@ -72,13 +72,13 @@ public final class AdaptiveScan implements RowSource {
         return new Step.Wait(sweep.copy());
       }
       swept = (SweptRows) Futures.resultOf(sweep);
+      RowSource suitable = here;
       if (swept.equals(SweptRows.TOO_MANY)) {
         atShards = atShards == null ? plan.atShards.create(execution) : atShards;
-        chosen = atShards;
-      } else {
-        chosen = here;
+        suitable = atShards;
       }
-      chosen.open();
+      suitable.open();
+      chosen = suitable;
     }
     return chosen.next();
   }

@@ -1,5 +1,6 @@
 package io.tidemark.query.read;
 
+import io.tidemark.types.WorkLimit;
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
@@ -44,7 +45,9 @@ public final class FilteredDecoder implements RowDecoder {
     Batch rows = reader.read(keys, values);
     for (int i = 0; i < reader.failures().size(); i++) {
       RowReader.FailedRow row = reader.failures().get(i);
-      if (conditions.stream().noneMatch(condition -> drops(condition, row.known()))) {
+      // A read cannot go on in the middle of its rows.
+      if (WorkLimit.NONE.over(
+          () -> conditions.stream().noneMatch(condition -> drops(condition, row.known())))) {
         throw row.in(relation);
       }
     }

@@ -12,13 +12,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fragment an encoded {@link Fragment}
  * @param after the last stored key that has been read in the first shard, or null at its start
+ * @param fixedSize whether the result depends on where pages end, so that their time must not
  */
 public record PageRequest(
-    byte[] fragment, byte[] bindings, KeyRange range, int[] shards, byte @Nullable [] after) {
+    byte[] fragment, byte[] bindings, KeyRange range, int[] shards, byte @Nullable [] after, boolean fixedSize) {
   /** Reads a request whose kind has been read. */
   public static PageRequest decode(WireReader in) {
     return new PageRequest(
-        in.readBytes(), in.readBytes(), in.readRange(), in.readInts(), in.readOptionalBytes());
+        in.readBytes(), in.readBytes(), in.readRange(), in.readInts(), in.readOptionalBytes(), in.readBoolean());
   }
 
   /**
@@ -39,6 +40,7 @@ public record PageRequest(
         .writeRange(range)
         .writeInts(shards)
         .writeBytes(after)
+        .writeBoolean(fixedSize)
         .toBytes();
   }
 }

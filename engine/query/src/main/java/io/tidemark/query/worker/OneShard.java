@@ -1,5 +1,6 @@
 package io.tidemark.query.worker;
 
+import io.tidemark.types.WorkLimit;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.storage.ShardReader;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,6 @@ public final class OneShard implements ShardAccess {
 
   @Override
   public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
-    return CompletableFuture.completedFuture(READS.read(request, reader, _ -> null));
+    return CompletableFuture.completedFuture(READS.read(request, reader, _ -> null, _ -> WorkLimit.NONE));
   }
 }

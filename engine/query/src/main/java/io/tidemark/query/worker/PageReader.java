@@ -1,5 +1,6 @@
 package io.tidemark.query.worker;
 
+import io.tidemark.types.WorkLimit;
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.OperatorContext;
@@ -24,6 +25,8 @@ final class PageReader implements RowSource {
   /** Nothing is known of the rows' size until some have been read. */
   private static final int FIRST_CHUNK_ROWS = 128;
 
+  private static final int COSTLY_CHUNK_ROWS = 8;
+
   /** Turning to another shard costs about as much as reading this many rows. */
   private static final int ROWS_PER_SHARD = 8;
 
@@ -38,6 +41,7 @@ final class PageReader implements RowSource {
   private KeyRange range = KeyRange.ALL;
   private IntFunction<@Nullable ShardReader> others = _ -> null;
   private int[] shards = {};
+  private @Nullable WorkLimit time;
   private int finished;
   private int chunkRows;
   private int rowsLeft;
@@ -52,15 +56,20 @@ final class PageReader implements RowSource {
             execution, plan.layout(), plan.storedColumns(), plan.storedConditions());
   }
 
-  /** Says where the next run reads. */
-  void seek(PageRequest request, ShardReader first, IntFunction<@Nullable ShardReader> later) {
+  /**
+   * Says where the next run reads.
+   *
+   * @param time is given for costly rows, which are read a few at a time until it is over
+   */
+  void seek(PageRequest request, ShardReader first, IntFunction<@Nullable ShardReader> later, @Nullable WorkLimit time) {
+    this.time = time;
     shard = first;
     others = later;
     shards = request.shards();
     finished = 0;
     range = request.range();
     lastKey = request.after();
-    chunkRows = Math.clamp(CHUNK_BYTES / (defaultBytes + 1), 1, FIRST_CHUNK_ROWS);
+    chunkRows = time != null ? 1 : Math.clamp(CHUNK_BYTES / (defaultBytes + 1), 1, FIRST_CHUNK_ROWS);
     rowsLeft = MAX_PAGE_ROWS;
     bytesLeft = MAX_PAGE_BYTES;
   }
@@ -87,6 +96,10 @@ final class PageReader implements RowSource {
   @Override
   public Step next() {
     while (shard != null) {
+      if (time != null && time.isReached() && rowsLeft < MAX_PAGE_ROWS) {
+        stop();
+        break;
+      }
       readChunk(shard);
       Batch rows = decoder.decode(keys, values);
       if (rows.size() > 0) {
@@ -112,9 +125,11 @@ final class PageReader implements RowSource {
       stop();
     }
     if (count > 0) {
+      int mostRows =
+          time == null ? Math.min(8 * chunkRows, BATCH_ROWS) : Math.min(2 * chunkRows, COSTLY_CHUNK_ROWS);
       chunkRows =
           Math.clamp(
-              (long) CHUNK_BYTES * count / (bytes + 1), 1, Math.min(8 * chunkRows, BATCH_ROWS));
+              (long) CHUNK_BYTES * count / (bytes + 1), 1, mostRows);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.query.worker;
 
+import io.tidemark.types.WorkLimit;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Bindings;
@@ -39,17 +40,18 @@ final class PageRunner {
     this.root = plan.over(reader).create(execution);
   }
 
-  /** Answers a request, and offers itself for the next. */
+  /** Answers a request as {@link PageReader#seek} says, and offers itself for the next. */
   byte[] run(
       PageRequest request,
       ShardReader shard,
       IntFunction<@Nullable ShardReader> others,
+      @Nullable WorkLimit time,
       Spares<PageRunner> spares) {
     execution.begin(
         Bindings.decode(fragment.parameters(), request.bindings()).contextOn(new OneShard(shard)));
     byte[] answer;
     try {
-      reader.seek(request, shard, others);
+      reader.seek(request, shard, others, time);
       answer = readPage();
     } finally {
       execution.end();

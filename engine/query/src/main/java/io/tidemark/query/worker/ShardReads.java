@@ -1,5 +1,8 @@
 package io.tidemark.query.worker;
 
+import java.util.function.Function;
+import java.time.Duration;
+import io.tidemark.types.WorkLimit;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidemark.query.BackupPages;
@@ -28,6 +31,9 @@ public final class ShardReads {
   /** Stands for the operators that are kept with a plan. */
   private static final int EXTRA_BYTES_PER_PLAN = 8 << 10;
 
+  private static final Duration USUAL_PAGE = Duration.ofMillis(200);
+  private static final Duration LONGEST_PAGE = Duration.ofSeconds(5);
+
   private final LoadingCache<ByteBuffer, Spares<PageRunner>> runners =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -37,7 +43,7 @@ public final class ShardReads {
           .build(ShardReads::compile);
 
   /** Works as {@link ShardRequests#read} does. */
-  public byte[] read(byte[] request, ShardReader shard, IntFunction<@Nullable ShardReader> others) {
+  public byte[] read(byte[] request, ShardReader shard, IntFunction<@Nullable ShardReader> others, Function<Duration, WorkLimit> timer) {
     WireReader in = new WireReader(request);
     RequestKind kind = RequestKind.read(in);
     return switch (kind) {
@@ -48,15 +54,11 @@ public final class ShardReads {
         yield read(
             in.readBytes(),
             shard.changedSince(earlierEpoch, before),
-            other -> changed(others.apply(other), earlierEpoch, before));
+            other -> changed(others.apply(other), earlierEpoch, before), timer);
       }
       case READ_RANGE -> RangeRead.serve(in, shard);
       case SWEEP -> Sweep.serve(in, shard, others);
-      case SCAN_PAGE -> {
-        PageRequest page = PageRequest.decode(in);
-        Spares<PageRunner> spares = runners.get(ByteBuffer.wrap(page.fragment()));
-        yield spares.take().run(page, shard, others, spares);
-      }
+      case SCAN_PAGE -> page(PageRequest.decode(in), shard, others, timer);
       case BACKUP_PAGE -> BackupPages.serve(in, shard);
       case CHANGE_ROWS,
           RUN_STATEMENT,
@@ -68,6 +70,39 @@ public final class ShardReads {
           ON_TERMS ->
           throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a write was sent as a read");
     };
+  }
+
+  /**
+   * A worker does not hear of a statement's end, and other scans wait for the thread. So a page
+   * whose rows prove costly is read again, and then ends early.
+   */
+  private byte[] page(
+      PageRequest request,
+      ShardReader shard,
+      IntFunction<@Nullable ShardReader> others,
+      Function<Duration, WorkLimit> timer) {
+    Spares<PageRunner> spares = runners.get(ByteBuffer.wrap(request.fragment()));
+    Function<@Nullable WorkLimit, byte[]> run =
+        time -> spares.take().run(request, shard, others, time, spares);
+    try {
+      return timer.apply(request.fixedSize() ? LONGEST_PAGE : USUAL_PAGE).over(() -> run.apply(null));
+    } catch (WorkLimit.Reached _) {
+      if (request.fixedSize()) {
+        throw tooCostly();
+      }
+    }
+    try {
+      return timer.apply(LONGEST_PAGE).over(() -> run.apply(timer.apply(USUAL_PAGE)));
+    } catch (WorkLimit.Reached _) {
+      throw tooCostly();
+    }
+  }
+
+  private static SqlException tooCostly() {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "the statement's expressions take more than %d s for one page of a scan"
+            .formatted(LONGEST_PAGE.toSeconds()));
   }
 
   private static @Nullable ShardReader changed(

@@ -1,5 +1,8 @@
 package io.tidemark.query.write;
 
+import java.util.function.Function;
+import java.time.Duration;
+import io.tidemark.types.WorkLimit;
 import io.tidemark.query.ShardRequests;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteTarget;
@@ -21,8 +24,8 @@ public final class Requests implements ShardRequests {
   }
 
   @Override
-  public byte[] read(byte[] request, ShardReader shard, IntFunction<@Nullable ShardReader> others) {
-    return reads.read(request, shard, others);
+  public byte[] read(byte[] request, ShardReader shard, IntFunction<@Nullable ShardReader> others, Function<Duration, WorkLimit> timer) {
+    return reads.read(request, shard, others, timer);
   }
 
   @Override

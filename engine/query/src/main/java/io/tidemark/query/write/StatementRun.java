@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import io.tidemark.types.WorkLimit;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.Step;
@@ -100,6 +101,7 @@ final class StatementRun {
     }
 
     void run() {
+      WorkLimit limit = WorkLimit.current().or(result::isDone);
       Step step;
       try {
         do {
@@ -111,7 +113,7 @@ final class StatementRun {
             drained.completeExceptionally(ready.exceptionNow());
             return;
           }
-          step = ready.state() == Future.State.SUCCESS ? advance() : new Step.Wait(ready);
+          step = ready.state() == Future.State.SUCCESS ? limit.over(this::advance) : new Step.Wait(ready);
         } while (step instanceof Step.Rows);
       } catch (RuntimeException | StackOverflowError e) {
         drained.completeExceptionally(e);

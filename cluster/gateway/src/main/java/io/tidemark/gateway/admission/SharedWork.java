@@ -1,0 +1,66 @@
+package io.tidemark.gateway.admission;
+
+import io.tidemark.types.WorkLimit;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * The result of work on another thread that several sessions may wait for, such as a plan. Long
+ * work stops once all of them have given up, and starts again if another comes. Safe from any
+ * thread.
+ */
+public final class SharedWork<T> extends CompletableFuture<T> {
+  /** Shorter work is finished, so that a statement with a short timeout succeeds the next time. */
+  private static final Duration GRACE = Duration.ofSeconds(1);
+
+  private final Supplier<T> work;
+  private final Executor executor;
+  private int waiters;
+  private boolean stopped;
+  private volatile boolean abandoned;
+
+  private SharedWork(Supplier<T> work, Executor executor) {
+    this.work = work;
+    this.executor = executor;
+  }
+
+  public static <T> CompletableFuture<T> start(Supplier<T> work, Executor executor) {
+    SharedWork<T> result = new SharedWork<>(work, executor);
+    executor.execute(result::run);
+    return result;
+  }
+
+  public synchronized void addWaiter() {
+    waiters++;
+    abandoned = false;
+    resumeIfWanted();
+  }
+
+  /** Notes that a waiter has given up. */
+  public synchronized void removeWaiter() {
+    abandoned = --waiters == 0;
+  }
+
+  private void run() {
+    WorkLimit grace = CostlyCursor.limit(GRACE);
+    try {
+      complete(WorkLimit.current().or(() -> grace.isReached() && abandoned).over(work));
+    } catch (WorkLimit.Reached _) {
+      synchronized (this) {
+        stopped = true;
+        resumeIfWanted();
+      }
+    } catch (RuntimeException | Error e) {
+      completeExceptionally(e);
+    }
+  }
+
+  private void resumeIfWanted() {
+    if (stopped && !abandoned) {
+      stopped = false;
+      executor.execute(this::run);
+    }
+  }
+}
