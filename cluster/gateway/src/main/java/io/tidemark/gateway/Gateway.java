@@ -2,7 +2,6 @@ package io.tidemark.gateway;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.gateway.admission.Planners;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -23,6 +22,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.admission.LongStatementQueue;
+import io.tidemark.gateway.admission.Planners;
 import io.tidemark.gateway.auth.Security;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.session.QueryBatcher;
@@ -44,8 +44,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -89,8 +87,7 @@ public final class Gateway implements AutoCloseable {
             epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     // At least two, so that one enormous statement does not hold up all planning.
     background =
-        new Planners(
-            Math.max(2, threads), helpers(Thread.ofPlatform().name("planner-", 1)));
+        new Planners(Math.max(2, threads), helpers(Thread.ofPlatform().name("planner-", 1)));
     Function<Relation.Source, CompletableFuture<?>> validation =
         source ->
             CompletableFuture.runAsync(

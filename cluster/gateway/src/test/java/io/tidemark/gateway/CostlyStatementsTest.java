@@ -3,19 +3,19 @@ package io.tidemark.gateway;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.AfterEach;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Statements of which one step would take many minutes, on a gateway with one event loop. */
-@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CostlyStatementsTest extends GatewayFixture {
   /** The gateway's planner threads. */
   private static final int PLANNERS = 2;
@@ -24,6 +24,10 @@ class CostlyStatementsTest extends GatewayFixture {
       IntStream.range(0, 40)
           .mapToObj("sqrt(9e20000 + g + %d)"::formatted)
           .collect(joining(" + ", "(", " = 1)"));
+  private static final String POWERS =
+      IntStream.range(125_000, 130_000)
+          .mapToObj("power(9::numeric, %d)"::formatted)
+          .collect(joining(", ", "(", ")"));
   private static final String SERIES = " FROM generate_series(1, 5000) g";
 
   static List<String> statements() {
@@ -32,9 +36,8 @@ class CostlyStatementsTest extends GatewayFixture {
         "SELECT g" + SERIES + " WHERE g < 3000 OR " + COSTLY,
         "INSERT INTO notes SELECT g, 'a'" + SERIES + " WHERE " + COSTLY,
         "SUBSCRIBE (SELECT count(*)" + SERIES + " WHERE " + COSTLY + ")",
-        IntStream.range(0, 10_000)
-            .mapToObj("(sqrt(9e20000 + %d) > 0)::int"::formatted)
-            .collect(joining(", ", "SELECT 1 FROM notes WHERE 2 IN (", ")")));
+        "SELECT 9e0 WHERE 1 IN " + POWERS,
+        "SELECT 9e0 FROM notes WHERE 1 IN " + POWERS);
   }
 
   @ParameterizedTest(name = "{index}")
@@ -53,7 +56,7 @@ class CostlyStatementsTest extends GatewayFixture {
   }
 
   @AfterEach
-  @Timeout(60)
+  @Timeout(30)
   void nothingRunsOn() throws InterruptedException {
     until(() -> threadsThatCompute() == 0);
   }
@@ -85,7 +88,8 @@ class CostlyStatementsTest extends GatewayFixture {
   private static long threadsThatCompute() {
     return Thread.getAllStackTraces().values().stream()
         .filter(stack ->
-            Arrays.stream(stack).anyMatch(frame -> frame.getClassName().endsWith("KernelStep")))
+            Arrays.stream(stack)
+                .anyMatch(frame -> frame.getClassName().matches(".*(KernelStep|ConstantFolding)")))
         .count();
   }
 }

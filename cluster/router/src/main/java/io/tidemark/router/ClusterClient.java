@@ -84,7 +84,7 @@ public final class ClusterClient implements Cluster {
     sessions = new SessionDirectory(platform, loop, roster);
     commands = new CoordinatorCommands(platform, loop, roster);
     writes = new UserWrites(this, platform, loop, feed, visibility, this::use);
-    definitions = new DefinitionChanges(this, loop, visibility, commands, writes);
+    definitions = new DefinitionChanges(this, platform, loop, visibility, commands, writes);
   }
 
   /** Connects, and stays connected for as long as the node lives. */

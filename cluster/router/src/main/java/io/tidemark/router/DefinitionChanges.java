@@ -12,9 +12,11 @@ import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Platform;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.WorkLimit;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -44,18 +46,24 @@ final class DefinitionChanges {
           "the transaction was given up before its writes were sent, and had no effect");
 
   private final Cluster cluster;
+  private final Platform platform;
   private final Loop loop;
   private final Visibility visibility;
   private final CoordinatorCommands commands;
   private final UserWrites writes;
 
+  /** Plans replacements, which can take minutes. It starts with the first. */
+  private @Nullable Loop planner;
+
   DefinitionChanges(
       Cluster cluster,
+      Platform platform,
       Loop loop,
       Visibility visibility,
       CoordinatorCommands commands,
       UserWrites writes) {
     this.cluster = cluster;
+    this.platform = platform;
     this.loop = loop;
     this.visibility = visibility;
     this.commands = commands;
@@ -117,15 +125,31 @@ final class DefinitionChanges {
     // A gateway that is cut off says so before it sends anything, while the outcome is still known.
     return cluster
         .confirmed(loop)
-        .thenCompose(snapshot -> {
-          Catalog catalog = catalogFor(ddl, snapshot);
-          List<ViewError> errors = ((EpochSnapshot) snapshot).committed().errors();
-          Statement.Ddl planned = StateReuse.plan(ddl, catalog, snapshot.shardCount(), errors);
-          checkCompiles(planned, catalog, snapshot);
-          return commands.define(planned, cancel);
-        })
+        .thenCompose(snapshot ->
+            ddl.parts().stream().anyMatch(Statement.Replace.class::isInstance)
+                ? planAside(ddl, snapshot, cancel)
+                    .thenComposeAsync(planned -> commands.define(planned, cancel), loop)
+                : commands.define(plan(ddl, snapshot), cancel))
         .thenCompose(version ->
             visibility.await(snapshot -> snapshot.catalog().version() >= version, ifUnseen));
+  }
+
+  /** All queries of this gateway need its loop. */
+  private synchronized CompletableFuture<Statement.Ddl> planAside(
+      Statement.Ddl ddl, Snapshot snapshot, CompletableFuture<?> cancel) {
+    planner = planner == null ? platform.newBulkLoop("replacements") : planner;
+    CompletableFuture<Statement.Ddl> planned = new CompletableFuture<>();
+    var _ = cancel.thenRun(() -> planned.completeExceptionally(Outcomes.CANCELLED.toException()));
+    WorkLimit untilCancelled = planned::isDone;
+    return planned.completeAsync(() -> untilCancelled.over(() -> plan(ddl, snapshot)), planner);
+  }
+
+  private static Statement.Ddl plan(Statement.Ddl ddl, Snapshot snapshot) {
+    Catalog catalog = catalogFor(ddl, snapshot);
+    List<ViewError> errors = ((EpochSnapshot) snapshot).committed().errors();
+    Statement.Ddl planned = StateReuse.plan(ddl, catalog, snapshot.shardCount(), errors);
+    checkCompiles(planned, catalog, snapshot);
+    return planned;
   }
 
   /** A source that starts at its log's end must not miss what is sent after its CREATE returns. */

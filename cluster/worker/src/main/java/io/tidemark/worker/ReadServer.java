@@ -1,12 +1,12 @@
 package io.tidemark.worker;
 
-import io.tidemark.runtime.CpuBudget;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
 import io.tidemark.query.ShardRequests;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.CpuBudget;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
@@ -150,7 +150,9 @@ final class ReadServer {
               ShardReader replica = worker.snapshot(other, stamp);
               return replica == null ? null : manner.apply(replica);
             };
-        return new Outcome.Done(requests.read(request, manner.apply(reader), others, time -> new CpuBudget(clock, time)));
+        return new Outcome.Done(
+            requests.read(
+                request, manner.apply(reader), others, time -> new CpuBudget(clock, time)));
       }
     } catch (SqlException e) {
       return Outcome.Failed.of(e);

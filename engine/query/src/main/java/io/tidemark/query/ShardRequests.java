@@ -1,12 +1,12 @@
 package io.tidemark.query;
 
-import java.util.function.Function;
-import java.time.Duration;
-import io.tidemark.types.WorkLimit;
 import io.tidemark.plan.Catalog;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.WorkLimit;
+import java.time.Duration;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +20,15 @@ public interface ShardRequests {
    * @param timer gives a limit that is reached after so much work
    * @throws SqlException if the query fails
    */
-  byte[] read(byte[] request, ShardReader shard, IntFunction<@Nullable ShardReader> others, Function<Duration, WorkLimit> timer);
+  byte[] read(
+      byte[] request,
+      ShardReader shard,
+      IntFunction<@Nullable ShardReader> others,
+      Function<Duration, WorkLimit> timer);
 
   /** Runs such a step, however long it takes. */
-  default byte[] read(byte[] request, ShardReader shard, IntFunction<@Nullable ShardReader> others) {
+  default byte[] read(
+      byte[] request, ShardReader shard, IntFunction<@Nullable ShardReader> others) {
     return read(request, shard, others, _ -> WorkLimit.NONE);
   }
 

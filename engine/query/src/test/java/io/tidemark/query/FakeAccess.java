@@ -1,8 +1,5 @@
 package io.tidemark.query;
 
-import java.util.function.Function;
-import java.time.Duration;
-import io.tidemark.types.WorkLimit;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
@@ -10,10 +7,13 @@ import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.WorkLimit;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
@@ -112,7 +112,8 @@ final class FakeAccess implements ShardAccess {
         database.requests.read(
             request,
             database.shards().get(shard),
-            other -> workerHas.test(other) ? database.shards().get(other) : null, timer);
+            other -> workerHas.test(other) ? database.shards().get(other) : null,
+            timer);
     answerBytes += answer.length;
     return answer;
   }

@@ -56,15 +56,16 @@ class InterruptedQueriesTest {
   void aPageOfCostlyRowsEndsEarly() {
     client.write("INSERT INTO bag SELECT g, 1, 1, 'b' FROM generate_series(1, 2000) g");
     client.access.cache = null;
-    // Each row takes 10 ms.
+    // The work between two checks takes 10 ms.
     client.access.timer = time -> after(time.dividedBy(Duration.ofMillis(10)));
 
     assertThat(client.query("SELECT count(*), sum(a) FROM bag WHERE sqrt(a::numeric) > 10"))
         .containsExactly("1900|1995950");
-    assertThat(client.access.bulkRequests).isGreaterThan(50);
+    assertThat(client.access.bulkRequests).isGreaterThan(10);
     // Its result depends on where pages end.
-    assertThat(Client.failureOf(
-            () -> client.query("SELECT array_agg(a) FROM bag WHERE sqrt(a::numeric) > 10")))
+    assertThat(
+            Client.failureOf(
+                () -> client.query("SELECT array_agg(a) FROM bag WHERE sqrt(a::numeric) > 10")))
         .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 
@@ -86,7 +87,9 @@ class InterruptedQueriesTest {
       WorkLimit once = () -> checks.getAndIncrement() == interrupted;
       List<String> rows = new ArrayList<>();
       try (Cursor cursor = once.over(() -> client.open(prepared, parameters))) {
-        for (Step step = next(cursor, once); !(step instanceof Step.Done); step = next(cursor, once)) {
+        for (Step step = next(cursor, once);
+            !(step instanceof Step.Done);
+            step = next(cursor, once)) {
           if (step instanceof Step.Wait(CompletableFuture<?> ready)) {
             client.access.deliverUntil(ready);
           } else if (step instanceof Step.Rows(Batch batch)) {

@@ -2,18 +2,16 @@ package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.types.SqlType;
+import io.tidemark.plan.CatalogChanges;
 import io.tidemark.plan.ColumnDefault;
-import io.tidemark.types.Column;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
-import java.util.List;
-import io.tidemark.sql.ParsedStatement;
 import io.tidemark.plan.Statement;
-import io.tidemark.plan.CatalogChanges;
-import io.tidemark.plan.Catalog;
 import io.tidemark.types.Batch;
+import io.tidemark.types.Column;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -66,7 +64,8 @@ class LongStringsTest {
             false,
             List.of(new ColumnDefault(1, value, value)));
     client.database.define(
-        CatalogChanges.apply(client.database.catalog(), new Statement.AddColumns(widened, 1), List.of()));
+        CatalogChanges.apply(
+            client.database.catalog(), new Statement.AddColumns(widened, 1), List.of()));
 
     assertSmallBatches("SELECT s FROM keyed", 100);
     assertSmallBatches("SELECT s FROM keyed WHERE a BETWEEN 1 AND 50", 50);
@@ -94,8 +93,9 @@ class LongStringsTest {
         .containsExactly("{1,1,2}");
     assertThat(client.query("SELECT string_agg(CASE WHEN a + b < 4 THEN 'x' END, ',')" + rows))
         .containsExactly("x,x,x");
-    assertThat(Client.failureOf(
-            () -> client.query("SELECT array_agg(b) FILTER (WHERE a + b > 4)" + rows)))
+    assertThat(
+            Client.failureOf(
+                () -> client.query("SELECT array_agg(b) FILTER (WHERE a + b > 4)" + rows)))
         .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 

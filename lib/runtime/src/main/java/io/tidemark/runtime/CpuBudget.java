@@ -4,8 +4,8 @@ import io.tidemark.types.WorkLimit;
 import java.time.Duration;
 
 /**
- * A limit to the CPU time of one stretch of work on one thread, which a pause or a busy machine does
- * not use up. It counts from when it is first asked.
+ * A limit to the CPU time of one stretch of work on one thread, which a pause or a busy machine
+ * does not use up. It counts from when it is first asked.
  */
 public final class CpuBudget implements WorkLimit {
   /** Asking for the CPU time is a system call. */

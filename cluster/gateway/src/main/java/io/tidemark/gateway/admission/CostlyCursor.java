@@ -37,6 +37,7 @@ public final class CostlyCursor implements Cursor {
   /** Turns are counted in rows, and so would never end for a few rows from each slow step. */
   private static final long LONGEST_TURN_NANOS = Duration.ofMillis(10).toNanos();
 
+  private static final long LONGEST_WAIT_MILLIS = 250;
   private static final int MAX_THREADS = 64;
   private static final int NICENESS = 8;
   private static final Executor THREADS =
@@ -72,8 +73,10 @@ public final class CostlyCursor implements Cursor {
     return new CostlyCursor(sharedLimit().over(opening), epoch);
   }
 
-  /** Returns the limit for one stretch of work on a thread that serves others too. A pause
-   * reaches it as well, so it must not end in an error. */
+  /**
+   * Returns the limit for one stretch of work on a thread that serves others too. A pause reaches
+   * it as well, so it must not end in an error.
+   */
   public static WorkLimit sharedLimit() {
     long startNanos = CLOCK.nanos();
     return () -> CLOCK.nanos() - startNanos > LONGEST_STEP_NANOS;
@@ -96,7 +99,10 @@ public final class CostlyCursor implements Cursor {
     CompletableFuture<Step> step = running == null ? startStep() : running;
     if (!step.isDone()) {
       running = step;
-      return new Step.Wait(step.copy());
+      // A subscription's feed looks whether it has ended only between two steps.
+      return new Step.Wait(
+          step.handle((_, _) -> true)
+              .completeOnTimeout(false, LONGEST_WAIT_MILLIS, TimeUnit.MILLISECONDS));
     }
     running = null;
     return ClientFutures.result(step);

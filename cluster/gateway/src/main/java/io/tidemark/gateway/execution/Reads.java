@@ -51,11 +51,14 @@ final class Reads {
     PendingDdl ddl = session.transaction().ddl();
     if (ddl != null && restriction == null && planning.plan().onlyDescribes()) {
       Catalog own = ddl.catalog();
-      return CostlyCursor.open(snapshot, () -> query.open(
-          context(
-              snapshot,
-              parameters,
-              table -> CompletableFuture.completedFuture(CatalogRows.of(table, own)))));
+      return CostlyCursor.open(
+          snapshot,
+          () ->
+              query.open(
+                  context(
+                      snapshot,
+                      parameters,
+                      table -> CompletableFuture.completedFuture(CatalogRows.of(table, own)))));
     }
     return open(query, snapshot, parameters, restriction);
   }
@@ -65,9 +68,12 @@ final class Reads {
       Snapshot snapshot,
       Vector[] parameters,
       @Nullable Restriction restriction) {
-    return CostlyCursor.open(snapshot, () -> restriction == null
-        ? query.open(context(snapshot, parameters))
-        : restriction.open(query, snapshot, parameters));
+    return CostlyCursor.open(
+        snapshot,
+        () ->
+            restriction == null
+                ? query.open(context(snapshot, parameters))
+                : restriction.open(query, snapshot, parameters));
   }
 
   static QueryContext context(Snapshot snapshot, Vector[] parameters) {

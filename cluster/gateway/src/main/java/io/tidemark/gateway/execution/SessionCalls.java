@@ -2,8 +2,6 @@ package io.tidemark.gateway.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
-import io.tidemark.types.WorkLimit;
 import io.tidemark.gateway.admission.CostlyCursor;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
@@ -28,7 +26,9 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import io.tidemark.types.WorkLimit;
 import io.tidemark.types.text.TextFormat;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;

@@ -14,8 +14,10 @@ import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
+import io.tidemark.types.WorkLimit;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /** Runs INSERT, UPDATE, DELETE and COPY FROM. */
@@ -90,9 +92,16 @@ final class Writes {
   /** Starts work on another thread. Cancelling the result cancels the work's own future. */
   @SuppressWarnings("FutureReturnValueIgnored")
   static <T> CompletableFuture<T> startOn(Executor executor, Supplier<CompletableFuture<T>> work) {
-    CompletableFuture<CompletableFuture<T>> started = CompletableFuture.supplyAsync(work, executor);
+    AtomicBoolean ended = new AtomicBoolean();
+    // It may do much before it has a future of its own.
+    CompletableFuture<CompletableFuture<T>> started =
+        CompletableFuture.supplyAsync(
+            () -> WorkLimit.current().or(ended::get).over(work), executor);
     CompletableFuture<T> result = started.thenCompose(running -> running);
-    result.whenComplete((_, _) -> started.thenAccept(running -> running.cancel(false)));
+    result.whenComplete((_, _) -> {
+      ended.set(true);
+      started.thenAccept(running -> running.cancel(false));
+    });
     return result;
   }
 }

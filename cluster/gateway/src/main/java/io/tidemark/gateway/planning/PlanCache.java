@@ -1,5 +1,6 @@
 package io.tidemark.gateway.planning;
 
+import io.tidemark.gateway.admission.SharedWork;
 import io.tidemark.sql.Fingerprint;
 import io.tidemark.sql.Literals;
 import io.tidemark.sql.ParsedStatement;
@@ -83,7 +84,7 @@ public final class PlanCache {
   }
 
   private CompletableFuture<List<Template>> startParsing(Key key) {
-    return CompletableFuture.supplyAsync(
+    return SharedWork.start(
         () ->
             ParsedStatement.parseAll(key.sql).stream()
                 .map(parsed -> new Template(parsed, key.declaredTypes, planners))

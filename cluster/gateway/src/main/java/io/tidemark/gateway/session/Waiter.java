@@ -1,8 +1,8 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.gateway.admission.SharedWork;
 import io.netty.channel.EventLoop;
 import io.tidemark.gateway.admission.LongStatementQueue;
+import io.tidemark.gateway.admission.SharedWork;
 import io.tidemark.gateway.futures.ClientFutures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package io.tidemark.gateway.subscribe;
 
-import io.tidemark.gateway.admission.CostlyCursor;
 import io.tidemark.expression.function.Functions;
+import io.tidemark.gateway.admission.CostlyCursor;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
@@ -132,8 +132,16 @@ record Followed(Planned planned, Vector[] parameters) {
   }
 
   private Cursor open(PreparedQuery query, Snapshot epoch, ShardAccess shards) {
-    return CostlyCursor.open(epoch, () -> query.open(
-        new QueryContext(
-            parameters, shards, epoch.epoch(), epoch.timeMicros(), epoch.errors(), epoch::rows)));
+    return CostlyCursor.open(
+        epoch,
+        () ->
+            query.open(
+                new QueryContext(
+                    parameters,
+                    shards,
+                    epoch.epoch(),
+                    epoch.timeMicros(),
+                    epoch.errors(),
+                    epoch::rows)));
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.types.WorkLimit;
 import io.tidemark.gateway.admission.CostlyCursor;
 import io.tidemark.gateway.session.QueryBatcher;
 import io.tidemark.query.JointRun;
@@ -8,6 +7,7 @@ import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Vector;
+import io.tidemark.types.WorkLimit;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -20,9 +20,11 @@ import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.Usage;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.WorkLimit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -136,7 +138,11 @@ class WriteSequencerTest implements ShardRequests {
   public void resumeWrites(WriteTarget target, WriteAdmission room) {}
 
   @Override
-  public byte[] read(byte[] request, ShardReader reader, IntFunction<ShardReader> others) {
+  public byte[] read(
+      byte[] request,
+      ShardReader reader,
+      IntFunction<ShardReader> others,
+      Function<Duration, WorkLimit> timer) {
     throw new UnsupportedOperationException();
   }
 }

@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.bytes;
 
-import io.tidemark.types.codec.RowOrder;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowCodec;
+import io.tidemark.types.codec.RowOrder;
 import io.tidemark.types.codec.Varints;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -11,6 +11,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.WorkLimit;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> earlier) {
   /** Returns whether they do the same to the same rows, wherever they keep their state. */
   boolean computeAlike(OperatorNode fresh, OperatorNode old) {
+    WorkLimit.current().check();
     return alike(fresh, old, false);
   }
 

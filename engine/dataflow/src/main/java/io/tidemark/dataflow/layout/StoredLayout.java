@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.layout;
 
-import io.tidemark.plan.Expr;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.graph.ViewGraphs;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.SortKey;

@@ -1,6 +1,5 @@
 package io.tidemark.expression.function;
 
-import io.tidemark.types.WorkLimit;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
@@ -11,6 +10,7 @@ import io.tidemark.types.LongVector;
 import io.tidemark.types.NonFinite;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.Vector;
+import io.tidemark.types.WorkLimit;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.function.ToLongFunction;

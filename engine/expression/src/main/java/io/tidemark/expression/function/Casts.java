@@ -2,7 +2,6 @@ package io.tidemark.expression.function;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.types.WorkLimit;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
@@ -13,6 +12,7 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.Vector;
+import io.tidemark.types.WorkLimit;
 import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.text.Zone;
 import java.math.BigDecimal;

@@ -3,13 +3,13 @@ package io.tidemark.expression.function;
 import static io.tidemark.types.SqlType.BOOLEAN;
 import static io.tidemark.types.SqlType.TEXT;
 
-import io.tidemark.types.WorkLimit;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Utf8;
 import io.tidemark.types.Vector;
+import io.tidemark.types.WorkLimit;
 import io.tidemark.types.codec.RowOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

@@ -7,12 +7,12 @@ import static io.tidemark.types.DecimalVector.WIDE;
 import static io.tidemark.types.Decimals.OVERFLOW;
 import static io.tidemark.types.SqlType.NUMERIC;
 
-import io.tidemark.types.WorkLimit;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
 import io.tidemark.types.NonFinite;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import io.tidemark.types.WorkLimit;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.tidemark.expression.function;
 
-import io.tidemark.types.WorkLimit;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.WorkLimit;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package io.tidemark.expression.program;
 
-import io.tidemark.types.WorkLimit;
 import io.tidemark.expression.function.Kernel;
 import io.tidemark.expression.function.Overload;
 import io.tidemark.expression.function.RowLimits;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.Vector;
+import io.tidemark.types.WorkLimit;
 import java.util.List;
 
 /** Applies a function to its arguments. */

@@ -1,9 +1,9 @@
 package io.tidemark.query.operator;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.Expr;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the rows for which a condition is true. */
 public final class Filter implements RowSource {

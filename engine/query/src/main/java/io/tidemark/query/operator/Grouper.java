@@ -1,12 +1,12 @@
 package io.tidemark.query.operator;
 
-import io.tidemark.types.LongVector;
 import io.tidemark.dataflow.aggregate.Aggregation;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Rel;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.tidemark.query.operator;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.Expr;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Vector;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Computes those of a list of expressions that are needed. */
 public final class Project implements RowSource {

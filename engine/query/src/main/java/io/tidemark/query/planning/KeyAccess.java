@@ -112,11 +112,14 @@ record KeyAccess(
     return Steps.chain(
         chain.withStoredConditions(remaining),
         needed,
-        shape -> Steps.stored(layout, shape,
-            execution ->
-                merges
-                    ? new MergedRead(execution, layout, parts, span, remaining, shape)
-                    : new Lookup(execution, layout, parts, span, remaining, shape)));
+        shape ->
+            Steps.stored(
+                layout,
+                shape,
+                execution ->
+                    merges
+                        ? new MergedRead(execution, layout, parts, span, remaining, shape)
+                        : new Lookup(execution, layout, parts, span, remaining, shape)));
   }
 
   /** Returns a way to make many runs of the chain together, if it does nothing but look up. */

@@ -2,7 +2,6 @@ package io.tidemark.query.planning;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.types.WorkLimit;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
@@ -23,6 +22,7 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
+import io.tidemark.types.WorkLimit;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

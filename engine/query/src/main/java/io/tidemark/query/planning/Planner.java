@@ -163,7 +163,12 @@ final class Planner {
             chain.layout(),
             access.span(),
             chain.storedConditions(),
-            source -> above.apply(Steps.chain(chain.top(), read, shape -> Steps.stored(chain.layout(), shape, source.apply(shape)))),
+            source ->
+                above.apply(
+                    Steps.chain(
+                        chain.top(),
+                        read,
+                        shape -> Steps.stored(chain.layout(), shape, source.apply(shape)))),
             KeySpans.countable(chain)
                 .map(range -> unlessNarrow(atShards, chain, range, read, above))
                 .orElse(atShards));

@@ -1,8 +1,6 @@
 package io.tidemark.query.planning;
 
 import io.tidemark.dataflow.layout.StoredLayout;
-import java.util.Set;
-import io.tidemark.types.ObjectVector;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -22,12 +20,14 @@ import io.tidemark.query.operator.Sorter;
 import io.tidemark.query.operator.Unnest;
 import io.tidemark.query.operator.Windower;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Field;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 

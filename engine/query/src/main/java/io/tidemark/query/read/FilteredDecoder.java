@@ -1,6 +1,5 @@
 package io.tidemark.query.read;
 
-import io.tidemark.types.WorkLimit;
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
@@ -13,6 +12,7 @@ import io.tidemark.query.operator.RowTest;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Vector;
+import io.tidemark.types.WorkLimit;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

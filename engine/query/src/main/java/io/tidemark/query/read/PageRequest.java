@@ -15,11 +15,21 @@ import org.jspecify.annotations.Nullable;
  * @param fixedSize whether the result depends on where pages end, so that their time must not
  */
 public record PageRequest(
-    byte[] fragment, byte[] bindings, KeyRange range, int[] shards, byte @Nullable [] after, boolean fixedSize) {
+    byte[] fragment,
+    byte[] bindings,
+    KeyRange range,
+    int[] shards,
+    byte @Nullable [] after,
+    boolean fixedSize) {
   /** Reads a request whose kind has been read. */
   public static PageRequest decode(WireReader in) {
     return new PageRequest(
-        in.readBytes(), in.readBytes(), in.readRange(), in.readInts(), in.readOptionalBytes(), in.readBoolean());
+        in.readBytes(),
+        in.readBytes(),
+        in.readRange(),
+        in.readInts(),
+        in.readOptionalBytes(),
+        in.readBoolean());
   }
 
   /**

@@ -131,7 +131,10 @@ public final class ShardScan implements RowSource {
   }
 
   private void ask(int[] shards, byte @Nullable [] after) {
-    byte[] request = new PageRequest(encodedFragment, bindings, range, shards, after, execution.context().fixedOrder()).encode();
+    byte[] request =
+        new PageRequest(
+                encodedFragment, bindings, range, shards, after, execution.context().fixedOrder())
+            .encode();
     inFlight.add(new Page(shards, execution.scan().read(shards[0], request)));
   }
 

@@ -1,8 +1,8 @@
 package io.tidemark.query.worker;
 
-import io.tidemark.types.WorkLimit;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.storage.ShardReader;
+import io.tidemark.types.WorkLimit;
 import java.util.concurrent.CompletableFuture;
 
 /** A shard that is at hand, as the only one there is. Every read is done when it returns. */
@@ -27,6 +27,7 @@ public final class OneShard implements ShardAccess {
 
   @Override
   public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
-    return CompletableFuture.completedFuture(READS.read(request, reader, _ -> null, _ -> WorkLimit.NONE));
+    return CompletableFuture.completedFuture(
+        READS.read(request, reader, _ -> null, _ -> WorkLimit.NONE));
   }
 }

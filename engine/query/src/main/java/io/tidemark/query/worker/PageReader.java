@@ -1,6 +1,5 @@
 package io.tidemark.query.worker;
 
-import io.tidemark.types.WorkLimit;
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.OperatorContext;
@@ -13,6 +12,7 @@ import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.WorkLimit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +61,11 @@ final class PageReader implements RowSource {
    *
    * @param time is given for costly rows, which are read a few at a time until it is over
    */
-  void seek(PageRequest request, ShardReader first, IntFunction<@Nullable ShardReader> later, @Nullable WorkLimit time) {
+  void seek(
+      PageRequest request,
+      ShardReader first,
+      IntFunction<@Nullable ShardReader> later,
+      @Nullable WorkLimit time) {
     this.time = time;
     shard = first;
     others = later;
@@ -69,7 +73,8 @@ final class PageReader implements RowSource {
     finished = 0;
     range = request.range();
     lastKey = request.after();
-    chunkRows = time != null ? 1 : Math.clamp(CHUNK_BYTES / (defaultBytes + 1), 1, FIRST_CHUNK_ROWS);
+    chunkRows =
+        time != null ? 1 : Math.clamp(CHUNK_BYTES / (defaultBytes + 1), 1, FIRST_CHUNK_ROWS);
     rowsLeft = MAX_PAGE_ROWS;
     bytesLeft = MAX_PAGE_BYTES;
   }
@@ -126,10 +131,10 @@ final class PageReader implements RowSource {
     }
     if (count > 0) {
       int mostRows =
-          time == null ? Math.min(8 * chunkRows, BATCH_ROWS) : Math.min(2 * chunkRows, COSTLY_CHUNK_ROWS);
-      chunkRows =
-          Math.clamp(
-              (long) CHUNK_BYTES * count / (bytes + 1), 1, mostRows);
+          time == null
+              ? Math.min(8 * chunkRows, BATCH_ROWS)
+              : Math.min(2 * chunkRows, COSTLY_CHUNK_ROWS);
+      chunkRows = Math.clamp((long) CHUNK_BYTES * count / (bytes + 1), 1, mostRows);
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.query.worker;
 
-import io.tidemark.types.WorkLimit;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Bindings;
@@ -14,6 +13,7 @@ import io.tidemark.query.read.Fragment;
 import io.tidemark.query.read.PageRequest;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
+import io.tidemark.types.WorkLimit;
 import io.tidemark.types.codec.RowCodec;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;

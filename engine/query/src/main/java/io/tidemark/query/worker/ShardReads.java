@@ -1,8 +1,5 @@
 package io.tidemark.query.worker;
 
-import java.util.function.Function;
-import java.time.Duration;
-import io.tidemark.types.WorkLimit;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidemark.query.BackupPages;
@@ -20,7 +17,10 @@ import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.WorkLimit;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,11 @@ public final class ShardReads {
           .build(ShardReads::compile);
 
   /** Works as {@link ShardRequests#read} does. */
-  public byte[] read(byte[] request, ShardReader shard, IntFunction<@Nullable ShardReader> others, Function<Duration, WorkLimit> timer) {
+  public byte[] read(
+      byte[] request,
+      ShardReader shard,
+      IntFunction<@Nullable ShardReader> others,
+      Function<Duration, WorkLimit> timer) {
     WireReader in = new WireReader(request);
     RequestKind kind = RequestKind.read(in);
     return switch (kind) {
@@ -54,7 +58,8 @@ public final class ShardReads {
         yield read(
             in.readBytes(),
             shard.changedSince(earlierEpoch, before),
-            other -> changed(others.apply(other), earlierEpoch, before), timer);
+            other -> changed(others.apply(other), earlierEpoch, before),
+            timer);
       }
       case READ_RANGE -> RangeRead.serve(in, shard);
       case SWEEP -> Sweep.serve(in, shard, others);
@@ -85,7 +90,9 @@ public final class ShardReads {
     Function<@Nullable WorkLimit, byte[]> run =
         time -> spares.take().run(request, shard, others, time, spares);
     try {
-      return timer.apply(request.fixedSize() ? LONGEST_PAGE : USUAL_PAGE).over(() -> run.apply(null));
+      return timer
+          .apply(request.fixedSize() ? LONGEST_PAGE : USUAL_PAGE)
+          .over(() -> run.apply(null));
     } catch (WorkLimit.Reached _) {
       if (request.fixedSize()) {
         throw tooCostly();

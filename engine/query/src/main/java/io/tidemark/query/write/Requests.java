@@ -1,14 +1,14 @@
 package io.tidemark.query.write;
 
-import java.util.function.Function;
-import java.time.Duration;
-import io.tidemark.types.WorkLimit;
 import io.tidemark.query.ShardRequests;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteTarget;
 import io.tidemark.query.worker.ShardReads;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.WorkLimit;
+import java.time.Duration;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,11 @@ public final class Requests implements ShardRequests {
   }
 
   @Override
-  public byte[] read(byte[] request, ShardReader shard, IntFunction<@Nullable ShardReader> others, Function<Duration, WorkLimit> timer) {
+  public byte[] read(
+      byte[] request,
+      ShardReader shard,
+      IntFunction<@Nullable ShardReader> others,
+      Function<Duration, WorkLimit> timer) {
     return reads.read(request, shard, others, timer);
   }
 

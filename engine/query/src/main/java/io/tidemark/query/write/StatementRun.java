@@ -1,6 +1,5 @@
 package io.tidemark.query.write;
 
-import io.tidemark.types.WorkLimit;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.Step;
@@ -8,6 +7,7 @@ import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.WorkLimit;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -113,7 +113,10 @@ final class StatementRun {
             drained.completeExceptionally(ready.exceptionNow());
             return;
           }
-          step = ready.state() == Future.State.SUCCESS ? limit.over(this::advance) : new Step.Wait(ready);
+          step =
+              ready.state() == Future.State.SUCCESS
+                  ? limit.over(this::advance)
+                  : new Step.Wait(ready);
         } while (step instanceof Step.Rows);
       } catch (RuntimeException | StackOverflowError e) {
         drained.completeExceptionally(e);
