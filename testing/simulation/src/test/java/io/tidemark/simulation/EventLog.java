@@ -1,5 +1,8 @@
 package io.tidemark.simulation;
 
+import io.tidemark.runtime.Clock;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -24,7 +27,8 @@ final class EventLog {
   private final EventLog original;
   private long[] starts = {};
   private boolean reachable = true;
-  private boolean stalled;
+  private final Set<Clock> cutOff = new HashSet<>();
+private boolean stalled;
   private boolean broken;
 
   private EventLog(EventLog original) {
@@ -129,7 +133,16 @@ final class EventLog {
     return reachable;
   }
 
-  void setReachable(boolean reachable) {
+  /** A process is known by its clock. */
+boolean isReachableBy(Clock process) {
+ return reachable && !cutOff.contains(process);
+}
+
+void cutOff(Clock process) {
+ cutOff.add(process);
+}
+
+void setReachable(boolean reachable) {
     this.reachable = reachable;
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -46,7 +47,12 @@ public final class SourceWatch implements AutoCloseable {
   /** Whether neither this node's worker nor any of its monitors reaches a source. */
   private boolean blind;
 
-  private record Watched(
+  /** Whether any monitor has had an answer under this leader. */
+private boolean hasSeen;
+
+private boolean othersRead;
+
+private record Watched(
       Map<String, String> options, SourceMonitor monitor, long sinceNanos, LogEnds ends) {}
 
   public SourceWatch(Clock clock, Connectors connectors) {
@@ -77,6 +83,7 @@ public final class SourceWatch implements AutoCloseable {
                   source.options(), connectors.monitor(source), clock.nanos(), new LogEnds()));
       if (finding(source.id()) instanceof SourceMonitor.Found found) {
         requireNonNull(watched.get(source.id())).ends.add(found);
+hasSeen = true;
       }
       if (isUnreachable(source.id())) {
         unreachableNanos.putIfAbsent(source.id(), clock.nanos());
@@ -135,7 +142,8 @@ public final class SourceWatch implements AutoCloseable {
   /** Notes whether this node's own worker was cut off in an epoch, and which workers read. */
   void noteAccess(boolean ownCutOff, List<NodeId> reaching) {
     blind = (blind || ownCutOff) && watched.keySet().stream().allMatch(this::isSilent);
-    if (!blind || !reaching.isEmpty()) {
+    othersRead = (othersRead || !reaching.isEmpty()) && watched.keySet().stream().allMatch(this::isUnreachable);
+if (!blind || !reaching.isEmpty()) {
       betterPlaced = blind ? reaching : List.of();
     }
   }
@@ -144,9 +152,11 @@ public final class SourceWatch implements AutoCloseable {
    * Returns the nodes that should rather lead, because this one reaches no source and they do. Only
    * the leader's monitors can prove the tables fresh.
    */
-  public List<NodeId> betterPlaced() {
-    return betterPlaced;
-  }
+  public List<NodeId> betterPlaced(List<NodeId> coordinators) {
+// Without workers of their own, nothing tells which coordinator does better. One that has never
+// had an answer stays, so that the lead does not circle while a broker is down.
+boolean triesOthers = hasSeen && othersRead && watched.keySet().stream().allMatch(this::isDown);
+return triesOthers && Collections.disjoint(betterPlaced, coordinators) ? coordinators : betterPlaced; }
 
   /** Returns why one of the source's readers waits, if one does. */
   public @Nullable String obstacle(RelationId source) {
