@@ -7,6 +7,9 @@
 **Cause.** The table followed the newest catalog, which queries get only with the next commit.
 
 **Fix.** A published view stays listed until the served epoch has it. B12 has the part of this row about `release_epoch`. The
-rejected events that evicted another source's have [their own page](bug-B10-rejections-evict-anothers.md). The epoch numbers of a restored cluster were not reached.
+rejected events that evicted another source's have [their own page](bug-B10-rejections-evict-anothers.md). 
+
+That a restored cluster uses the original's later epoch numbers for other contents is no bug. It is another cluster, the promises are about
+one, and it cannot know which numbers an original that may still be running will use.
 
 **Test.** `BuildsTableTest`.

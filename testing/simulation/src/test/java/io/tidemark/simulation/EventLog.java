@@ -1,14 +1,14 @@
 package io.tidemark.simulation;
 
 import io.tidemark.runtime.Clock;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
@@ -28,7 +28,7 @@ final class EventLog {
   private long[] starts = {};
   private boolean reachable = true;
   private final Set<Clock> cutOff = new HashSet<>();
-private boolean stalled;
+  private boolean stalled;
   private boolean broken;
 
   private EventLog(EventLog original) {
@@ -134,15 +134,15 @@ private boolean stalled;
   }
 
   /** A process is known by its clock. */
-boolean isReachableBy(Clock process) {
- return reachable && !cutOff.contains(process);
-}
+  boolean isReachableBy(Clock process) {
+    return reachable && !cutOff.contains(process);
+  }
 
-void cutOff(Clock process) {
- cutOff.add(process);
-}
+  void cutOff(Clock process) {
+    cutOff.add(process);
+  }
 
-void setReachable(boolean reachable) {
+  void setReachable(boolean reachable) {
     this.reachable = reachable;
   }
 }

@@ -31,7 +31,8 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock) implements Connect
     return new SourceMonitor() {
       @Override
       public Finding latest() {
-        return log.isReachableBy(clock) ? new Found(log.identity() + " " + topic, log.starts(), log.ends(), clock.wallMillis())
+        return log.isReachableBy(clock)
+            ? new Found(log.identity() + " " + topic, log.starts(), log.ends(), clock.wallMillis())
             : new Unreachable("the log is down");
       }
 

@@ -1,16 +1,16 @@
 package io.tidemark.simulation;
 
-import io.tidemark.protocol.WorkerGroups;
-import io.tidemark.types.NodeId;
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.Simulation;
+import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.router.Snapshot;
+import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,42 +44,49 @@ class StalenessTest {
   }
 
   @Test
-void aLeaderWithoutAWorkerThatReachesNoSourceHandsOnButOnlyOnce() {
-  SimulatedCluster cluster = new SimulatedCluster(simulation, new SimulatedCluster.Shape(7, 6, WorkerGroups.GROUPED_FROM, 2), bank.logs);
-  simulation.runFor(Duration.ofSeconds(2));
-  Session session = cluster.sessionOn(simulation.nodes().getFirst());
-  await(session.define(Bank.SCHEMA.getFirst()));
-  await(session.define("CREATE MATERIALIZED VIEW seen AS SELECT count(*) FROM wires"));
-  EventLog wires = bank.logs.get("wires");
+  void aLeaderWithoutAWorkerThatReachesNoSourceHandsOnButOnlyOnce() {
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            simulation, new SimulatedCluster.Shape(7, 6, WorkerGroups.GROUPED_FROM, 2), bank.logs);
+    simulation.runFor(Duration.ofSeconds(2));
+    Session session = cluster.sessionOn(simulation.nodes().getFirst());
+    await(session.define(Bank.SCHEMA.getFirst()));
+    await(session.define("CREATE MATERIALIZED VIEW seen AS SELECT count(*) FROM wires"));
+    EventLog wires = bank.logs.get("wires");
 
-  wires.cutOff(simulation.node(leader(session)).platform().clock());
-  leadersUnderLoad(session, wires);
-  Snapshot epoch = await(session.latest());
-  assertThat(epoch.staleness(epoch.catalog().find("seen").orElseThrow().id())).isLessThan(Duration.ofSeconds(2));
+    wires.cutOff(simulation.node(leader(session)).platform().clock());
+    leadersUnderLoad(session, wires);
+    Snapshot epoch = await(session.latest());
+    assertThat(epoch.staleness(epoch.catalog().find("seen").orElseThrow().id()))
+        .isLessThan(Duration.ofSeconds(2));
 
-  simulation.nodes().forEach(node -> wires.cutOff(node.platform().clock()));
-  assertThat(leadersUnderLoad(session, wires)).hasSize(2);
-}
-
-/** Returns who led in the next minute, in turn. */
-private List<NodeId> leadersUnderLoad(Session session, EventLog log) {
-  List<NodeId> leaders = new ArrayList<>();
-  for (int second = 0; second < 60; second++) {
-    log.append(simulation.random(), 0);
-    simulation.runFor(Duration.ofSeconds(1));
-    NodeId leader = leader(session);
-    if (leaders.isEmpty() || !leaders.getLast().equals(leader)) {
-      leaders.add(leader);
-    }
+    simulation.nodes().forEach(node -> wires.cutOff(node.platform().clock()));
+    assertThat(leadersUnderLoad(session, wires)).hasSize(2);
   }
-  return leaders;
-}
 
-private NodeId leader(Session session) {
-  return new NodeId(await(session.query("SELECT name FROM tidemark.nodes WHERE is_leader", await(session.latest()))).getFirst());
-}
+  /** Returns who led in the next minute, in turn. */
+  private List<NodeId> leadersUnderLoad(Session session, EventLog log) {
+    List<NodeId> leaders = new ArrayList<>();
+    for (int second = 0; second < 60; second++) {
+      log.append(simulation.random(), 0);
+      simulation.runFor(Duration.ofSeconds(1));
+      NodeId leader = leader(session);
+      if (leaders.isEmpty() || !leaders.getLast().equals(leader)) {
+        leaders.add(leader);
+      }
+    }
+    return leaders;
+  }
 
-private <T> T await(CompletableFuture<T> future) {
+  private NodeId leader(Session session) {
+    return new NodeId(
+        await(
+                session.query(
+                    "SELECT name FROM tidemark.nodes WHERE is_leader", await(session.latest())))
+            .getFirst());
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
     simulation.await("a statement", Duration.ofMinutes(1), future::isDone);
     return future.join();
   }

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -13,6 +12,7 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -48,11 +48,11 @@ public final class SourceWatch implements AutoCloseable {
   private boolean blind;
 
   /** Whether any monitor has had an answer under this leader. */
-private boolean hasSeen;
+  private boolean hasSeen;
 
-private boolean othersRead;
+  private boolean othersRead;
 
-private record Watched(
+  private record Watched(
       Map<String, String> options, SourceMonitor monitor, long sinceNanos, LogEnds ends) {}
 
   public SourceWatch(Clock clock, Connectors connectors) {
@@ -83,7 +83,7 @@ private record Watched(
                   source.options(), connectors.monitor(source), clock.nanos(), new LogEnds()));
       if (finding(source.id()) instanceof SourceMonitor.Found found) {
         requireNonNull(watched.get(source.id())).ends.add(found);
-hasSeen = true;
+        hasSeen = true;
       }
       if (isUnreachable(source.id())) {
         unreachableNanos.putIfAbsent(source.id(), clock.nanos());
@@ -142,8 +142,10 @@ hasSeen = true;
   /** Notes whether this node's own worker was cut off in an epoch, and which workers read. */
   void noteAccess(boolean ownCutOff, List<NodeId> reaching) {
     blind = (blind || ownCutOff) && watched.keySet().stream().allMatch(this::isSilent);
-    othersRead = (othersRead || !reaching.isEmpty()) && watched.keySet().stream().allMatch(this::isUnreachable);
-if (!blind || !reaching.isEmpty()) {
+    othersRead =
+        (othersRead || !reaching.isEmpty())
+            && watched.keySet().stream().allMatch(this::isUnreachable);
+    if (!blind || !reaching.isEmpty()) {
       betterPlaced = blind ? reaching : List.of();
     }
   }
@@ -153,10 +155,13 @@ if (!blind || !reaching.isEmpty()) {
    * the leader's monitors can prove the tables fresh.
    */
   public List<NodeId> betterPlaced(List<NodeId> coordinators) {
-// Without workers of their own, nothing tells which coordinator does better. One that has never
-// had an answer stays, so that the lead does not circle while a broker is down.
-boolean triesOthers = hasSeen && othersRead && watched.keySet().stream().allMatch(this::isDown);
-return triesOthers && Collections.disjoint(betterPlaced, coordinators) ? coordinators : betterPlaced; }
+    // Without workers of their own, nothing tells which coordinator does better. One that has never
+    // had an answer stays, so that the lead does not circle while a broker is down.
+    boolean triesOthers = hasSeen && othersRead && watched.keySet().stream().allMatch(this::isDown);
+    return triesOthers && Collections.disjoint(betterPlaced, coordinators)
+        ? coordinators
+        : betterPlaced;
+  }
 
   /** Returns why one of the source's readers waits, if one does. */
   public @Nullable String obstacle(RelationId source) {
