@@ -5,8 +5,10 @@ import static io.tidemark.storage.Rows.STOCK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import io.tidemark.types.Stamp;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,8 +69,52 @@ class LargeReplicaTest extends StoreStory {
     assertThat(node.store.freeDiskShare()).isGreaterThan(0.8);
   }
 
-  private void step() {
-    commit();
+  @Test
+  void aReplicaOnTwoFifthsOfTheDiskCanBeRewrittenAgainAndAgain() {
+    List<String> keys = load(2400);
+    for (int round = 0; round < 5; round++) {
+      for (List<String> some : Lists.partition(keys, 32)) {
+        rewrite(some);
+        step();
+        assertThat(node.store.freeDiskBytes()).isPositive();
+      }
+    }
+  }
+
+  @Test
+  void pinsCannotTakeTheRoomThatItTakesToFreeThem() {
+    List<String> keys = load(1200);
+
+    List<Long> pins = new ArrayList<>();
+    for (int turn = 0; node.store.freeDiskShare() > 0.05; turn++) {
+      if (turn % 12 == 0) {
+        pins.add(shard().head().epoch());
+      }
+      int first = turn % 40 * 30;
+      rewrite(keys.subList(first, first + 30));
+      step(Longs.toArray(pins));
+    }
+    for (int turn = 0; turn < 20; turn++) {
+      step();
+    }
+    assertThat(node.store.freeDiskShare()).isGreaterThan(0.5);
+  }
+
+  private List<String> load(int rows) {
+    node.machine.disk().setCapacity(DISK_BYTES);
+    for (List<String> some : Lists.partition(KEYS.subList(0, rows), 32)) {
+      rewrite(some);
+      step();
+    }
+    return KEYS.subList(0, rows);
+  }
+
+  private void rewrite(List<String> keys) {
+    Rows.putAll(shard(), PRICES, keys, _ -> "%05d".formatted(shard().head().epoch()).repeat(200));
+  }
+
+  private void step(long... pins) {
+    commit(pins);
     simulation.runFor(Duration.ofMillis(250));
   }
 }

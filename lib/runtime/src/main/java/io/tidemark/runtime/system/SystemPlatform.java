@@ -41,6 +41,9 @@ public final class SystemPlatform implements Platform, AutoCloseable {
 
   private static final int DISK_BYTES_PER_RESERVED_BYTE = 32;
 
+  /** Freeing the log takes a new file for each replica, and each file a page. */
+  private static final long LEAST_RESERVE_BYTES = 4 << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(SystemPlatform.class);
 
   /**
@@ -173,7 +176,10 @@ public final class SystemPlatform implements Platform, AutoCloseable {
 
   /** Sets some of the disk aside for when it is full. Call it before any role starts. */
   public void keepDiskReserve(long bytes) {
-    disk = new ReservingDisk(disk, Math.min(bytes, diskBytes / DISK_BYTES_PER_RESERVED_BYTE));
+    long share =
+        Math.max(
+            diskBytes / DISK_BYTES_PER_RESERVED_BYTE, Math.min(LEAST_RESERVE_BYTES, diskBytes / 8));
+    disk = new ReservingDisk(disk, Math.min(bytes, share));
   }
 
   @Override

@@ -45,7 +45,8 @@ final class Checkpointer {
   }
 
   boolean fitsWhole(StoredReplica replica) {
-    return room.fitsRows(replica.state.wholeBytes(), replica.state.stack().fileBytes());
+    return room.fits(
+        replica.state.fileBytesFor(replica.state.wholeBytes()), replica.state.stack().fileBytes());
   }
 
   /**
@@ -66,9 +67,11 @@ final class Checkpointer {
         StoredReplica.Logged tail = replica.tail();
         SegmentStack stack = install(replica, checkpoint, created);
         replica.neededFrom = tail.position();
+        replica.state.noteOverrun(false);
         saveLater(replica, stack);
       } catch (EpochGone | NoRoom _) {
         replica.needsRewrite |= reason == Checkpoint.Reason.REWRITE;
+        replica.state.noteOverrun(true);
         created.forEach(id -> files.folder.delete(FileKind.SEGMENT.fileName(id)));
       } catch (StorageFailure e) {
         files.fail(e);

@@ -98,7 +98,12 @@ final class Compactor {
   private void compact() {
     List<StoredReplica> all = replicas.get();
     long logged = loggedBytes();
-    long allowance = logAllowance.bytes(all, logged, files.measureFreeBytes(), files.log.bytes());
+    long freeBytes = files.measureFreeBytes();
+    MergeRoom merges = MergeRoom.plan(all, files, freeBytes);
+    files.keepForMerges(merges.keptBytes());
+    long allowance =
+        logAllowance.bytes(
+            all, logged, Math.max(0, freeBytes - merges.wantedBytes()), files.log.bytes());
     limitLogFiles(allowance);
     long step = Math.max(1, allowance / Math.max(1, all.size()));
     pacedUpTo = Math.max(pacedUpTo, logged - allowance);

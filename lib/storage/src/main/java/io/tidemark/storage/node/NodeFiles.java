@@ -30,6 +30,9 @@ final class NodeFiles {
   private static final Logger LOG = LoggerFactory.getLogger(NodeFiles.class);
   private static final int MAX_QUEUED_BYTES = 1 << 20;
 
+  /** What a DROP leaves of a replica. It may open the reserve, or the log would never be freed. */
+  private static final int TINY_SEGMENT_BYTES = 4 << 10;
+
   final Disk folder;
   final Manifest manifest;
   final WriteAheadLog log;
@@ -43,6 +46,8 @@ final class NodeFiles {
 
   /** The log position at which the disk would be full, by its last measurement. */
   private volatile long fullAt;
+
+  private volatile long keptForMergesBytes;
 
   NodeFiles(Disk folder, Loop loop, Budget budget) {
     this.segments = new Segment.Context(budget, this::fail);
@@ -74,12 +79,22 @@ final class NodeFiles {
    * Returns the free bytes that tables may grow into, as last measured, less what was logged since.
    */
   long freeBytes() {
-    return Math.max(0, fullAt - log.end() - folder.reservedBytes());
+    return Math.max(0, unreservedBytes() - keptForMergesBytes);
   }
 
+  /** Sets how much of the free space tables must leave for merges. */
+  void keepForMerges(long bytes) {
+    keptForMergesBytes = bytes;
+  }
+
+  /** Returns the free bytes beyond the reserve, which is negative once that is being used. */
   long measureFreeBytes() {
     fullAt = log.end() - log.queuedBytes() + Math.min(folder.freeBytes(), Long.MAX_VALUE / 2);
-    return freeBytes();
+    return unreservedBytes();
+  }
+
+  private long unreservedBytes() {
+    return fullAt - log.end() - folder.reservedBytes();
   }
 
   /**
@@ -88,7 +103,10 @@ final class NodeFiles {
    */
   boolean hasRoomFor(long segmentBytes, long replacedBytes) {
     long keptBytes = segmentBytes <= replacedBytes ? 0 : folder.reservedBytes() / 8;
-    return segmentBytes + keptBytes <= folder.freeBytes();
+    return segmentBytes + keptBytes <= folder.freeBytes()
+        || (segmentBytes <= TINY_SEGMENT_BYTES
+            && folder.admitsCommits(folder.reservedBytes() / 4)
+            && folder.reservedBytes() > 0);
   }
 
   @Nullable StorageFailure failure() {

@@ -90,7 +90,8 @@ public final class Checkpoint implements AutoCloseable {
 
   /** A merge that overran the disk would take the store out of service, so it takes fewer. */
   private int countThatFits(int wanted, ShardState state, DiskRoom room) {
-    if (wanted == 0 || room.fitsRows(state.wholeBytes(), fileBytesOfNewest(wanted))) {
+    if (wanted == 0
+        || room.fits(state.fileBytesFor(state.wholeBytes()), fileBytesOfNewest(wanted))) {
       return wanted;
     }
     long unsaved = state.unsavedBytes();

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of a shard. Safe from any thread. */
 public final class ShardState {
+  private static final double UNKNOWN_OVERHEAD = 1.25;
+
   public final Spiller spiller;
   public final Archives archives;
 
@@ -32,6 +34,7 @@ public final class ShardState {
   private final Amortiser dropping;
   private final Amortiser repacking;
   private volatile Size size = Size.NONE;
+  private volatile double estimateMargin = 1;
   private long collections;
   private boolean frozen;
   private boolean awaitsDrop;
@@ -267,6 +270,21 @@ public final class ShardState {
     synchronized (tables) {
       return size.liveBytes() + size.pinnedBytes() + shrunkBytes();
     }
+  }
+
+  /** Returns about how large a segment with so many bytes of this shard's rows would be. */
+  public long fileBytesFor(long dataBytes) {
+    SegmentStack stack = tables.stack;
+    double overhead =
+        stack.dataBytes() < dataBytes / 2 + 1
+            ? UNKNOWN_OVERHEAD
+            : Math.min(UNKNOWN_OVERHEAD, (double) stack.fileBytes() / stack.dataBytes() + 0.02);
+    return (long) (dataBytes * overhead * estimateMargin);
+  }
+
+  /** Takes note of whether a segment ran out of room, so that it is not tried again and again. */
+  public void noteOverrun(boolean overran) {
+    estimateMargin = overran ? Math.min(2, 1.1 * estimateMargin) : 1;
   }
 
   /** A checkpoint has the rows of the horizon, which may be far more than the newest. */
