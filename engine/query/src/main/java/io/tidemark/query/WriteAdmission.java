@@ -64,7 +64,7 @@ public interface WriteAdmission {
   /** Counts rows that have been written, and returns whether there is room for more. */
   boolean spend(long rows, long bytes);
 
-  /** Throws if there is no disk space for keeping a large write until it is complete. */
+  /** Throws if there is no disk space for new rows or versions, or for keeping a large write. */
   void requireDisk();
 
   /** Returns how much of the fullest worker's disk is free, from 0 to 1. */

@@ -268,6 +268,45 @@ class StagedWritesTest {
     assertHolds("bag", "0|null");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"keyed", "bag"})
+  void aTruncateOnItsOwnKeepsNoRowsForTakingItBack(String table) {
+    commit(client.request(upload(), LOAD.formatted(table, 1, 60_000)));
+    commit(client.request(upload(), LOAD.formatted("other", 1, 20_000)));
+    freeDiskShare = 0.55;
+    WriteResult begun = send(client.request("TRUNCATE other, " + table));
+    assertThat(begun.kind()).isEqualTo(WriteResult.Kind.RUNNING);
+    freeDiskShare = 0.2;
+
+    finish(begun);
+    assertHolds(table, "0|null");
+    assertThat(client.query("SELECT count(*) FROM other")).containsExactly("0");
+  }
+
+  @Test
+  void aTruncateThatMayHaveToBeTakenBackLeavesMoreRoomThanItHasUsed() {
+    commit(client.request(upload(), LOAD.formatted("keyed", 1, 60_000)));
+    freeDiskShare = 0.4;
+    WriteResult begun = send(client.request("TRUNCATE keyed"));
+    freeDiskShare = 0.22;
+
+    assertThat(failureOf(() -> finish(begun))).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+    assertHolds("keyed", "60000|270000");
+  }
+
+  @Test
+  void aFullDiskTakesDeletionsButOnlySmallUpdates() {
+    commit(client.request(upload(), LOAD.formatted("other", 1, 60_000)));
+    commit(client.request(LOAD.formatted("keyed", 1, 4000)));
+    diskFull = true;
+    assertThat(failureOf(() -> commit(client.request("UPDATE keyed SET n = 1000000"))))
+        .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+    assertThat(commit(client.request("UPDATE keyed SET n = 7 WHERE id = 1")).number()).isOne();
+    assertThat(commit(client.request("DELETE FROM keyed WHERE id > 1")).number()).isEqualTo(3999);
+    diskFull = false;
+    assertHolds("keyed", "1|7");
+  }
+
   @Test
   void piecesThatNobodyCommitsAreDeleted() {
     byte[] request = client.request(upload(), LOAD.formatted("keyed", 1, 60_000));

@@ -26,6 +26,9 @@ public final class ShardWrites {
   /** Writes that come after the others of their epoch have taken so long wait for the next. */
   private static final long LATEST_START_NANOS = Duration.ofMillis(600).toNanos();
 
+  /** An UPDATE that stores no more than this may go on in a full disk's reserve. */
+  private static final int SMALL_UPDATE_BYTES = 16 << 10;
+
   private final WriteTarget target;
   private final WriteAdmission admission;
   private final StagingArea area;
@@ -135,6 +138,11 @@ public final class ShardWrites {
       throw forClient(e);
     }
     List<TableChange> changes = resolved.stream().map(Resolved::change).toList();
+    if (changes.stream().mapToLong(change -> change.added().byteCount()).sum()
+        > SMALL_UPDATE_BYTES) {
+      // Old versions stay until they are merged away, so even an UPDATE takes space.
+      admission.requireDisk();
+    }
     WriteAdmission.Demand demand = demandOf(changes);
     if (!admission.admits(demand)) {
       return WriteResult.BUSY;

@@ -18,11 +18,16 @@ import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.codec.RowCodec;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One epoch's part of applying a staged write, or of taking it back. */
@@ -31,6 +36,11 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
   private static final int STEP_ROOM_BYTES = 1 << 20;
 
   private static final int FIRST_TRUNCATED_ROWS = 16;
+
+  /** With this much free, the disk can take a deletion for every row that it holds. */
+  private static final double ROOMY_DISK_SHARE = 0.5;
+
+  private static final int MOST_FINAL_TRUNCATIONS = 64;
 
   /** Goes on while the epoch has room, and returns whether the write is over. */
   boolean advance(WriteAdmission admission) {
@@ -52,9 +62,11 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
         return false;
       }
       if (undoing) {
-        room = apply(--write.nextStep, true, admission);
+        room = apply(area.get(write, Entry.STEP, --write.nextStep), true, admission);
       } else if (write.nextStep < write.steps) {
-        room = apply(write.nextStep++, false, admission);
+        room = apply(area.get(write, Entry.STEP, write.nextStep++), false, admission);
+      } else if (onlyTruncates()) {
+        room = truncateForGood(admission);
       } else {
         checkNextPiece(admission);
         room = admission.spend(0, 0);
@@ -67,10 +79,14 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
     Relation.Table table = resolved.change().table();
     new WriteHistory(target, table.id()).recordPart(table, resolved.keys());
     write.rowCount += resolved.rowCount();
-    resolved.change().forEachBatch(rows -> addSteps(table, rows));
+    resolved.change().forEachBatch(rows -> cut(table, rows, this::store));
   }
 
-  private void addSteps(Relation.Table table, Batch rows) {
+  private void store(byte[] step) {
+    area.put(write, Entry.STEP, write.steps++, step);
+  }
+
+  private void cut(Relation.Table table, Batch rows, Consumer<byte[]> steps) {
     RowCost cost = target.listener().costOf(table.id());
     byte[] encoded =
         rows.size() > cost.rowsIn(STEP_ROOM_BYTES)
@@ -78,17 +94,15 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
             : RowCodec.of(table.types()).encodeBatch(rows);
     int maxBytes = Math.min(Upload.PIECE_BYTES, cost.bytesIn(STEP_ROOM_BYTES));
     if (encoded == null || (encoded.length > maxBytes && rows.size() > 1)) {
-      addSteps(table, RowLog.slice(table.types(), rows, 0, rows.size() / 2));
-      addSteps(table, RowLog.slice(table.types(), rows, rows.size() / 2, rows.size()));
+      cut(table, RowLog.slice(table.types(), rows, 0, rows.size() / 2), steps);
+      cut(table, RowLog.slice(table.types(), rows, rows.size() / 2, rows.size()), steps);
     } else if (rows.size() > 0) {
-      byte[] step = new WireWriter().writeLong(table.id().value()).writeBytes(encoded).toBytes();
-      area.put(write, Entry.STEP, write.steps++, step);
+      steps.accept(new WireWriter().writeLong(table.id().value()).writeBytes(encoded).toBytes());
     }
   }
 
   /** Applies a step or its opposite, and returns whether there is room for more. */
-  private boolean apply(int index, boolean backward, WriteAdmission admission) {
-    byte[] step = area.get(write, Entry.STEP, index);
+  private boolean apply(byte[] step, boolean backward, WriteAdmission admission) {
     WireReader in = new WireReader(step);
     RelationId id = new RelationId(in.readInt());
     if (!(target.catalog().find(id).orElse(null) instanceof Relation.Table table)) {
@@ -98,6 +112,48 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
     Batch rows = RowCodec.of(table.types()).decodeBatch(in.readBytes(), RowLog.addedValues(table));
     ShardWrites.apply(table, writer -> writer.accept(backward ? opposite(rows) : rows), target);
     return admission.spend(rows.size(), step.length);
+  }
+
+  /** Returns whether nothing is left that could fail, so that no row has to be kept for an undo. */
+  private boolean onlyTruncates() {
+    return write.build == null
+        && write.steps == 0
+        && write.firstFreeDiskShare >= ROOMY_DISK_SHARE
+        && write.pieces - write.nextPiece <= MOST_FINAL_TRUNCATIONS
+        && IntStream.range(write.nextPiece, write.pieces)
+            .allMatch(index -> {
+              WireReader piece = new WireReader(area.get(write, Entry.PIECE, index));
+              var _ = piece.readInt();
+              return TableWrites.truncates(piece.readBytes());
+            });
+  }
+
+  /** Removes the next rows without storing them, and returns whether there is room for more. */
+  private boolean truncateForGood(WriteAdmission admission) {
+    int slot = new WireReader(area.get(write, Entry.PIECE, write.nextPiece)).readInt();
+    RelationId id = new RelationId(write.tables[slot]);
+    Deque<byte[]> steps = new ArrayDeque<>();
+    byte[] last = null;
+    if (id.value() != StagedWrite.PASSED_OVER
+        && target.catalog().find(id).orElse(null) instanceof Relation.Table table) {
+      try {
+        last = removeNextRows(table, steps::add);
+      } catch (HeapGuard.Exhausted | SqlException _) {
+        // Memory is short. The rows that are gone cannot come back, so it tries again.
+        return false;
+      }
+    }
+    boolean room = true;
+    while (room && !steps.isEmpty()) {
+      room = apply(steps.remove(), false, admission);
+    }
+    if (steps.isEmpty()) {
+      write.truncatedUpTo = last;
+      if (last == null) {
+        var _ = area.delete(write, Entry.PIECE, write.nextPiece++);
+      }
+    }
+    return room;
   }
 
   private void checkNextPiece(WriteAdmission admission) {
@@ -128,7 +184,7 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
     } else {
       TableWrites writes = TableWrites.readFrom(request, _ -> table);
       if (writes.mode() == TableWrites.Mode.TRUNCATING) {
-        write.truncatedUpTo = removeNextRows(table);
+        write.truncatedUpTo = removeNextRows(table, this::store);
         return write.truncatedUpTo == null;
       }
       Resolver.Part part = resolver.partOf(writes, write.mergedRows);
@@ -141,8 +197,8 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
     return unmergedRows == 0;
   }
 
-  /** Adds steps that remove a piece's worth of rows. Returns the last key, or null at the end. */
-  private byte @Nullable [] removeNextRows(Relation.Table table) {
+  /** Makes steps that remove a piece's worth of rows. Returns the last key, or null at the end. */
+  private byte @Nullable [] removeNextRows(Relation.Table table, Consumer<byte[]> steps) {
     StoredLayout layout = StoredLayout.of(table);
     RowDecoder decoder = layout.newDecoder(Shape.whole(table.types()).needed());
     byte[] after = write.truncatedUpTo;
@@ -155,7 +211,7 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
           target.shard().scanPage(layout.table(), KeyRange.ALL, after, limit, keys, values);
       int count = keys.size;
       if (count > 0) {
-        addSteps(table, opposite(decoder.decode(keys, values)));
+        cut(table, opposite(decoder.decode(keys, values)), steps);
         long[] vacated = WrittenKeys.sorted(WrittenKeys.hashes(keys));
         new WriteHistory(target, table.id())
             .recordPart(table, new WrittenKeys(vacated, WrittenKeys.NONE, WrittenKeys.NONE));

@@ -82,10 +82,12 @@ final class StagedWrite {
    */
   void requireDisk(WriteAdmission admission) {
     admission.requireDisk();
-    if (admission.freeDiskShare() < firstFreeDiskShare / 2) {
+    // Taking back a TRUNCATE needs all that it has stored, and room for a checkpoint on top.
+    double leftShare = truncatedUpTo == null ? 0.5 : 2.0 / 3;
+    if (admission.freeDiskShare() < firstFreeDiskShare * leftShare) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,
-          "this large write has used half of a worker's free disk space, and had no effect; split it into smaller ones");
+          "this large write has used too much of a worker's free disk space, and had no effect; split it into smaller ones");
     }
   }
 

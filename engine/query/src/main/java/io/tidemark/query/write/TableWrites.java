@@ -37,7 +37,7 @@ record TableWrites(Mode mode, List<Proposals> proposals, TableChange change, lon
   }
 
   static TableWrites readFrom(WireReader in, Function<RelationId, Relation.Table> tables) {
-    Mode mode = Mode.valueOf(new String(in.readBytes(), UTF_8));
+    Mode mode = readMode(in);
     List<Proposals> proposals =
         Stream.generate(() -> Proposals.readFrom(in)).limit(in.readInt()).toList();
     TableChange change = TableChange.readFrom(in, tables);
@@ -45,6 +45,16 @@ record TableWrites(Mode mode, List<Proposals> proposals, TableChange change, lon
     int vacated = in.hasMore() ? in.readInt() : 0;
     return new TableWrites(
         mode, proposals, change, LongStream.generate(in::readLong).limit(vacated).toArray());
+  }
+
+  /** Returns whether a request is one of the {@link #pieces} that remove all rows. */
+  static boolean truncates(byte[] piece) {
+    WireReader in = new WireReader(piece);
+    return RequestKind.read(in) == RequestKind.CHANGE_ROWS && readMode(in) == Mode.TRUNCATING;
+  }
+
+  private static Mode readMode(WireReader in) {
+    return Mode.valueOf(new String(in.readBytes(), UTF_8));
   }
 
   void writeTo(WireWriter out) {
