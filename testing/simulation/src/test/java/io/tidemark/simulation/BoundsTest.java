@@ -24,7 +24,7 @@ class BoundsTest {
   private static final long START_MILLIS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
   private static final String BALANCES = "SELECT account, balance FROM balances";
 
-  private final Simulation simulation = new Simulation(1);
+  private final Simulation simulation = new Simulation(Long.getLong("firstSeed", 1));
   private final Bank bank = new Bank();
   private final SimulatedCluster cluster = new SimulatedCluster(simulation, 4, bank.logs);
 
@@ -112,6 +112,23 @@ class BoundsTest {
   }
 
   @Test
+  void eventsThatWaitForAFullDiskDoNotSpendItsReserveOnEmptyEpochs() {
+    SimulatedNode full = simulation.nodes().getLast();
+    full.keepDiskReserve(1 << 20);
+    full.restart();
+    underLoad(Duration.ofSeconds(10));
+    full.disk().setCapacity(full.disk().usedBytes());
+    underLoad(Duration.ofSeconds(20));
+    long before = await(session().latest()).epoch();
+    underLoad(Duration.ofSeconds(30));
+    assertThat(await(session().latest()).epoch() - before).isLessThan(30);
+
+    full.disk().setCapacity(Long.MAX_VALUE);
+    underLoad(Duration.ofSeconds(20));
+    assertThat(staleness("balances")).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
   void aViewThatIsFillingTheDisksHoldsOnlyItsOwnSource() {
     await(session().define("CREATE MATERIALIZED VIEW cashed AS SELECT count(*) FROM cheques"));
     await(
@@ -119,29 +136,42 @@ class BoundsTest {
             .define(
                 """
                 CREATE MATERIALIZED VIEW hog AS
-                SELECT payer, payee, amount, repeat(md5(amount::text), 15) FROM wires\
+                SELECT payer, payee, amount, max(repeat(md5(amount::text), 60)) FROM wires GROUP BY 1, 2, 3\
                 """));
-    underLoad(Duration.ofSeconds(30));
+    underLoad(Duration.ofSeconds(40));
     simulation.nodes().forEach(node -> node.disk().setCapacity(node.disk().usedBytes() * 2));
 
-    for (int i = 0; i < 60; i++) {
-      bank.logs
-          .get("cheques")
-          .append(simulation.random(), START_MILLIS + simulation.now().toMillis());
-      underLoad(Duration.ofSeconds(1));
+    for (int seconds = 0; heldSources().isEmpty(); seconds++) {
+      assertThat(seconds).as("seconds until the hold").isLessThan(90);
+      passOneSecondWithFreshCheques();
+    }
+    // A hold ends after a minute.
+    for (int seconds = 0; seconds < 50; seconds++) {
+      passOneSecondWithFreshCheques();
+      assertThat(heldSources())
+          .singleElement()
+          .asString()
+          .startsWith("wires it waits")
+          .endsWith("hog");
     }
     assertThat(staleness("hog")).isGreaterThan(Duration.ofSeconds(10));
-    assertThat(staleness("cashed")).isLessThan(Duration.ofSeconds(2));
-    String held = "SELECT name, error FROM tidemark.sources WHERE error IS NOT NULL";
-    assertThat(await(session().query(held, await(session().latest()))))
-        .singleElement()
-        .asString()
-        .startsWith("wires it waits")
-        .endsWith("hog");
 
     await(session().define("DROP MATERIALIZED VIEW hog"));
     underLoad(Duration.ofSeconds(30));
     assertThat(staleness("balances")).isLessThan(Duration.ofSeconds(2));
+  }
+
+  private void passOneSecondWithFreshCheques() {
+    bank.logs
+        .get("cheques")
+        .append(simulation.random(), START_MILLIS + simulation.now().toMillis());
+    underLoad(Duration.ofSeconds(1));
+    assertThat(staleness("cashed")).isLessThan(Duration.ofSeconds(2));
+  }
+
+  private List<String> heldSources() {
+    String sql = "SELECT name, error FROM tidemark.sources WHERE error IS NOT NULL";
+    return await(session().query(sql, await(session().latest())));
   }
 
   private void underLoad(Duration length) {

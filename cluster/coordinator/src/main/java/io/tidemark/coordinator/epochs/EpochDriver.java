@@ -339,9 +339,15 @@ public final class EpochDriver {
     watch.follow(state.history().newestCatalog());
     return windingDown
         || isAwaited(open)
-        || !commits.replicas().unsettled().isEmpty()
         || (open.opener.resting() && workers.haveEventsIn(open.planned.plan().stamp()))
-        || open.planned.plan().feeds().stream().anyMatch(this::hasUnread);
+        || (hasDiskRoom(open)
+            && (!commits.replicas().unsettled().isEmpty()
+                || open.planned.plan().feeds().stream().anyMatch(this::hasUnread)));
+  }
+
+  /** On a full disk no epoch reads anything, and each takes some of the reserve. */
+  private static boolean hasDiskRoom(Epoch epoch) {
+    return epoch.planned.plan().eventBudget() > 0;
   }
 
   private boolean hasUnread(EpochPlan.Feed feed) {
@@ -473,7 +479,7 @@ public final class EpochDriver {
     pacing.trailing(next.lagMillis(), timings(), clock.nanos());
     proposedNanos = clock.nanos();
     cadence.committed(proposedNanos - epoch.closedNanos, timings());
-    if (!next.builds().isEmpty()
+    if ((!next.builds().isEmpty() && hasDiskRoom(epoch))
         || next.errors().stream().anyMatch(ViewError::passes)
         || epoch.results.stream()
             .anyMatch(result -> result.changedRows() || result.mostEvents() > 0)) {
