@@ -2,6 +2,7 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -35,7 +36,14 @@ class ClusterSimulationTest {
     check(Math.ceilDiv(SEEDS, 4), Run::whileMoving);
   }
 
-  private static void check(int seeds, LongFunction<Run.Summary> play) {
+  @Test
+  void theyHoldWhileOneNodeAfterAnotherLosesItsDisk() {
+    assertThat(check(Math.ceilDiv(SEEDS, 4), Run::losingDisksInTurn))
+        .anyMatch(run -> run.diskTurns() > 0);
+  }
+
+  @CanIgnoreReturnValue
+  private static List<Run.Summary> check(int seeds, LongFunction<Run.Summary> play) {
     SortedMap<Long, AssertionError> failures = Collections.synchronizedSortedMap(new TreeMap<>());
     List<Run.Summary> runs =
         LongStream.range(FIRST_SEED, FIRST_SEED + seeds)
@@ -67,6 +75,7 @@ class ClusterSimulationTest {
         runs.stream().mapToInt(Run.Summary::stepsServed).sum(),
         runs.stream().mapToInt(Run.Summary::nodeChanges).sum());
     assertThat(runs).allSatisfy(run -> assertThat(run.epochsChecked()).isPositive());
+    return runs;
   }
 
   @Test

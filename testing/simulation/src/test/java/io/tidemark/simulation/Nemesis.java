@@ -9,26 +9,35 @@ import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * Brings faults about at random, several at a time. Only one node loses or damages its disk in a
- * run, though it may do so often, because two such losses at once can take all replicas of an
+ * Brings faults about at random, several at a time. Only one node at a time loses or damages its
+ * disk, though it may do so often, because two such losses at once can take all replicas of an
  * epoch.
  */
 final class Nemesis {
   /** A status and the refusal that it causes can each be two seconds late. */
   private static final Duration NEWS_TRAVELS = Duration.ofSeconds(5);
 
+  private static final List<Fault> DISK_LOSSES =
+      List.of(Fault.WIPED_DISK, Fault.OLD_DISK, Fault.DAMAGED_DISK);
+
   private final Simulation simulation;
   private final RandomGenerator random;
   private final Bank bank;
   private final SimulatedCluster cluster;
-  private final SimulatedNode unlucky;
-  private final List<SimulatedDisk.Image> oldDisks = new ArrayList<>();
+  private final Map<NodeId, List<SimulatedDisk.Image>> oldDisks = new HashMap<>();
   private final List<String> history = new ArrayList<>();
+  private SimulatedNode unlucky;
+  private boolean inTurn;
+  private int turns;
+  private int swaps;
+  private Duration swappedAt = Duration.ZERO;
   private boolean stopped;
   private boolean moving;
   private int changesDone;
@@ -85,10 +94,69 @@ final class Nemesis {
     moving = true;
   }
 
+  /** Has one node after another lose its disk, and lets any disk be full or fail its syncs. */
+  void loseDisksInTurn() {
+    inTurn = true;
+  }
+
+  /** Returns how often the losses of disks have passed to another node. */
+  int turns() {
+    return turns;
+  }
+
   void start() {
     strikeSoon();
+    if (inTurn) {
+      copyDisks();
+      loseDisk();
+      passOnSoon();
+    }
     if (moving) {
       moveSoon();
+    }
+  }
+
+  /** Another node's disk is next, once the last one's node and all others are up and in sync. */
+  private void passOnSoon() {
+    simulation.schedule(
+        Duration.ofMillis(700),
+        () -> {
+          if (stopped) {
+            return;
+          }
+          passOnSoon();
+          Session session = cluster.sessionOn(unlucky);
+          if (session != null && simulation.now().minus(swappedAt).toSeconds() >= 3) {
+            int before = swaps;
+            var _ =
+                session
+                    .latest()
+                    .thenCompose(at -> session.query("SELECT state FROM tidemark.nodes", at))
+                    .thenAccept(
+                        states -> simulation.schedule(Duration.ZERO, () -> passOn(states, before)));
+          }
+        });
+  }
+
+  private void passOn(List<String> states, int swapsWhenAsked) {
+    if (!stopped
+        && swaps == swapsWhenAsked
+        && states.equals(Collections.nCopies(simulation.nodes().size(), "up"))) {
+      for (SimulatedNode last = unlucky; unlucky.equals(last); ) {
+        unlucky = anyNode();
+      }
+      turns++;
+      loseDisk();
+    }
+  }
+
+  private void loseDisk() {
+    strike(DISK_LOSSES.get(random.nextInt(DISK_LOSSES.size())), unlucky);
+  }
+
+  private void copyDisks() {
+    for (SimulatedNode node : inTurn ? simulation.nodes() : List.of(unlucky)) {
+      oldDisks.computeIfAbsent(node.id(), _ -> new ArrayList<>()).add(node.disk().copy());
     }
   }
 
@@ -105,10 +173,10 @@ final class Nemesis {
 
   private void strikeSoon() {
     simulation.schedule(
-        Duration.ofMillis(random.nextInt(100, 5000)),
+        Duration.ofMillis(random.nextInt(100, inTurn ? 8000 : 5000)),
         () -> {
           if (!stopped) {
-            oldDisks.add(unlucky.disk().copy());
+            copyDisks();
             strike(Fault.values()[random.nextInt(Fault.values().length)], anyNode());
             strikeSoon();
           }
@@ -126,7 +194,9 @@ final class Nemesis {
   private void strike(Fault fault, SimulatedNode node) {
     Duration length =
         Duration.ofMillis(random.nextInt(4) == 0 ? random.nextInt(300) : random.nextInt(300, 6000));
-    SimulatedNode victim = fault.compareTo(Fault.WIPED_DISK) >= 0 ? unlucky : node;
+    boolean isUnluckys =
+        inTurn ? DISK_LOSSES.contains(fault) : fault.compareTo(Fault.WIPED_DISK) >= 0;
+    SimulatedNode victim = isUnluckys ? unlucky : node;
     history.add("%s: %s of %s for %s".formatted(simulation.now(), fault, victim.id(), length));
     Runnable undo = () -> restore(victim);
     switch (fault) {
@@ -172,8 +242,10 @@ final class Nemesis {
             nodes.subList(0, nodes.size() >= 5 && random.nextBoolean() ? 5 : 3));
       }
       case WIPED_DISK -> swapDisk(SimulatedDisk::wipe);
-      case OLD_DISK ->
-          swapDisk(disk -> disk.restore(oldDisks.get(random.nextInt(oldDisks.size()))));
+      case OLD_DISK -> {
+        List<SimulatedDisk.Image> images = oldDisks.get(unlucky.id());
+        swapDisk(disk -> disk.restore(images.get(random.nextInt(images.size()))));
+      }
       case DAMAGED_DISK -> swapDisk(disk -> disk.flipRandomByte(_ -> true));
       case FULL_DISK -> {
         victim.disk().setCapacity(victim.disk().usedBytes());
@@ -216,6 +288,8 @@ final class Nemesis {
   }
 
   private void swapDisk(Consumer<SimulatedDisk> change) {
+    swaps++;
+    swappedAt = simulation.now();
     ifRunning(unlucky, SimulatedNode::crash);
     change.accept(unlucky.disk());
   }

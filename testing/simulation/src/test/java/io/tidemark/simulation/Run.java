@@ -37,6 +37,7 @@ final class Run {
       int versionsServed,
       int stepsServed,
       int nodeChanges,
+      int diskTurns,
       List<String> faults,
       Duration took) {}
 
@@ -70,6 +71,13 @@ final class Run {
                 ? new SimulatedCluster.Shape(10, 14, 2, 1)
                 : SimulatedCluster.Shape.small(4 + (int) (seed % 4)));
     run.nemesis.keepWorkMoving();
+    return play(run);
+  }
+
+  /** Takes the disk of one node after another, each as soon as the last has caught up. */
+  static Summary losingDisksInTurn(long seed) {
+    Run run = new Run(seed, SimulatedCluster.Shape.small(3 + (int) (seed % 3)));
+    run.nemesis.loseDisksInTurn();
     return play(run);
   }
 
@@ -144,6 +152,7 @@ final class Run {
         referee.versions.servedCount(),
         referee.migrations.servedCount(),
         nemesis.changesDone(),
+        nemesis.turns(),
         nemesis.history(),
         simulation.now());
   }
