@@ -48,9 +48,11 @@ class CostlyInputTest extends SmallClusterTest {
   private static final int ROWS = Integer.getInteger("rows", 40_000);
   private static final int PARTITIONS = 3;
 
-  /** Too large, too busy, suspended, still working off a burst, and out of range. */
-  private static final Set<String> CLEAR_ERRORS =
-      Set.of("54000", "53000", "55000", "57P03", "22003");
+  /** A row that costs too much, and one that is out of range. */
+  private static final Set<String> ROW_ERRORS = Set.of("54000", "22003");
+
+  /** Says that a join has more than 2⁶³ rows, which no slowing down can help. */
+  private static final String OVERFLOW = "a count of its rows is out of range";
 
   /** Each of these has to do a great deal at once, and fails for no row. */
   private static final List<String> BURSTING =
@@ -124,6 +126,10 @@ class CostlyInputTest extends SmallClusterTest {
       String bursting = BURSTING.get((int) (seed % BURSTING.size()));
       small.run("CREATE MATERIALIZED VIEW burst AS " + bursting);
       steps.add(bursting);
+      if (input == Input.EVENTS) {
+        // A query cannot read events.
+        small.run("CREATE MATERIALIZED VIEW kept AS SELECT id, k, n, until FROM t");
+      }
       List<String> views = new ArrayList<>(List.of("burst"));
       Instant expiry = Instant.EPOCH;
       int rows = 0;
@@ -147,17 +153,20 @@ class CostlyInputTest extends SmallClusterTest {
         }
       }
       awaitTrue("SELECT now() > '%s'".formatted(expiry));
-      if (input == Input.EVENTS) {
-        awaitTrue("SELECT count(*) >= 0 FROM burst");
-        return;
-      }
+      String stored = input == Input.EVENTS ? "kept" : "t";
       awaitTrue(
           "SELECT (SELECT count(*) FROM burst) = (SELECT count(*) FROM (%s) q)"
-              .formatted(bursting.replace(", note FROM", " FROM")));
-      deleteAll(input, topic, rows);
+              .formatted(bursting.replace(", note FROM", " FROM").replace("FROM t", "FROM " + stored)));
       for (String view : views) {
-        assertEmptyOrStopped(view);
+        awaitCaughtUp(view);
       }
+      if (input != Input.EVENTS) {
+        deleteAll(input, topic, rows);
+        for (String view : views) {
+          assertEmpty(view);
+        }
+      }
+      assertNotStalled("ok");
     } finally {
       small.run(input == Input.TABLE ? "DROP TABLE t CASCADE" : "DROP SOURCE t CASCADE");
     }
@@ -290,24 +299,32 @@ class CostlyInputTest extends SmallClusterTest {
     }
   }
 
-  /** Each row must have been taken back just as it was counted, whether it failed or not. */
-  private void assertEmptyOrStopped(String view) throws InterruptedException {
-    while (true) {
-      try {
-        assertThat(small.run("SELECT count(*) FROM " + view)).as("%s", steps).isEqualTo("0");
-        return;
-      } catch (SQLException e) {
-        if (!e.getSQLState().equals("57P03")) {
-          assertThat(e.getMessage()).as("%s", steps).containsAnyOf("is suspended", "has stopped");
-          System.out.println(steps.getFirst() + ": " + e.getMessage());
-          return;
-        }
-        Thread.sleep(100);
-      }
+  private void awaitCaughtUp(String view) throws InterruptedException {
+    try {
+      small.runAfterBursts("SELECT count(*) FROM " + view);
+    } catch (SQLException e) {
+      assertNotCausedByLoad(e);
     }
   }
 
-  /** Runs a statement, and returns false if it failed with an error that a user can act on. */
+  /** Each row must have been taken back just as it was counted, whether it failed or not. */
+  private void assertEmpty(String view) throws Exception {
+    String suspension =
+        small.run("SELECT suspended FROM tidemark.relations WHERE name = '%s'".formatted(view));
+    if (suspension != null) {
+      assertThat(suspension).as("%s", steps).contains(OVERFLOW);
+      small.run("ALTER MATERIALIZED VIEW %s RESUME".formatted(view));
+    }
+    assertThat(small.runAfterBursts("SELECT count(*) FROM " + view)).as("%s", steps).isEqualTo("0");
+  }
+
+  private void assertNotCausedByLoad(SQLException e) {
+    if (!e.getMessage().contains(OVERFLOW)) {
+      assertThat(e.getSQLState()).as("%s after %s", e.getMessage(), steps).isIn(ROW_ERRORS);
+    }
+  }
+
+  /** Runs a statement, and returns false if its rows have made it fail. */
   private boolean attempt(String statement) throws InterruptedException {
     steps.add(statement);
     String state = "ok";
@@ -315,7 +332,7 @@ class CostlyInputTest extends SmallClusterTest {
       small.run(statement);
     } catch (SQLException e) {
       state = e.getSQLState();
-      assertThat(state).as("%s after %s", e.getMessage(), steps).isIn(CLEAR_ERRORS);
+      assertNotCausedByLoad(e);
     }
     assertNotStalled(state);
     return state.equals("ok");
