@@ -220,6 +220,20 @@ class SuspensionTest {
     assertThat(shop.insert("t", "1").commit().read("v")).containsExactly("600,32");
   }
 
+  @Test
+  void aNewFormulaKeepsAHeldJoinButTheSameTextBuildsItAgain() {
+    String view = "MATERIALIZED VIEW v AS SELECT k, c %s FROM (SELECT k, sum(n * c) c FROM orders JOIN PATHS USING (k) GROUP BY k) s";
+    Engine shop = overflowing("CREATE " + view.formatted(""), true);
+    shop.replace("CREATE OR REPLACE " + view.formatted("+ 1 AS c").replace("PATHS", PATHS));
+    IntStream.range(0, 20).forEach(_ -> shop.step());
+    assertThat(((Relation.View) shop.switchToBuilds().relation("v")).backfills()).isEmpty();
+    assertThat(shop.commit().read("v")).containsExactly("1,1201");
+
+    Engine other = overflowing("CREATE " + view.formatted(""), true);
+    other.replace("CREATE OR REPLACE " + view.formatted("").replace("PATHS", PATHS)).switchToBuilds();
+    assertThat(((Relation.View) other.relation("v")).backfills()).contains(other.relation("t").id());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"avg(n)", "sum(n) / 2", "max(n) - 400"})
   void aReplacementKeepsTheAggregatesThatAreJoinedWithStoppedOnes(String formula) {
@@ -259,6 +273,15 @@ class SuspensionTest {
     resumeWithoutHistory(shop.insert("t", "1"), "b", "report");
     assertThat(shop.catalog().suspended()).isEmpty();
     assertThat(shop.commit().read("report")).containsExactly("1200,64");
+  }
+
+  @Test
+  void aViewThatIsBuiltAgainRemembersThatItHasDiscarded() {
+    String script = "MATERIALIZED VIEW v WITH (history = 'discard') AS SELECT s, c FROM (SELECT sum(n) s FROM orders) r, PATHS";
+    Engine shop = overflowing("CREATE " + script, false);
+    String again = "CREATE OR REPLACE " + script.replace("PATHS", PATHS);
+    shop.replace(again.replace("WITH (history = 'discard')", "")).publish();
+    assertThat(shop.replace(again).catalog().builds()).isEmpty();
   }
 
   @Test

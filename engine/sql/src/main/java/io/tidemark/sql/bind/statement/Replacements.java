@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import java.util.TreeMap;
 import io.tidemark.expression.function.FilterGuards;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Definition;
@@ -53,7 +54,7 @@ final class Replacements {
           version.name());
     }
 
-    Catalog after = with(catalog.removing(replaced), version);
+    Catalog after = with(catalog.removing(replaced), rememberingDiscard((Relation.Derived) old, version, catalog));
     Map<RelationId, RelationId> successors = new HashMap<>();
     successors.put(old.id(), after.userRelations().getLast().id());
     for (Relation dependent : affected.subList(1, affected.size())) {
@@ -78,8 +79,9 @@ final class Replacements {
     return new Statement.Replace(
         List.copyOf(all.subList(all.size() - replaced.size(), all.size())),
         replaced,
-        discards && !hasDiscarded,
-        repeats);
+        discards && !hasDiscarded, repeats,
+// The same text asks to build a failed operator again, unless it only comes from a script.
+!repeats || discards);
   }
 
   /** Replaces a view with its own definition, which does nothing unless the view has stopped. */
@@ -108,6 +110,19 @@ final class Replacements {
   /** Returns a plan as it runs today. An earlier release's runs as it is stored. */
   private static Rel guarded(Rel plan) {
     return FilterGuards.apply(plan, value -> !value.children().isEmpty());
+  }
+
+  /** A query that is only built again has still discarded, or a script with the option would do so anew. */
+  private static Relation rememberingDiscard(Relation.Derived old, Relation.Derived version, Catalog catalog) {
+    if (!(version instanceof Relation.View view)
+        || view.options().containsKey(ViewOptions.HISTORY)
+        || !hasDiscarded(old, version)
+        || !(isSameText(old, version) || isSamePlan(old, version, catalog))) {
+      return version;
+    }
+    Map<String, String> options = new TreeMap<>(view.options());
+    options.put(ViewOptions.HISTORY, ViewOptions.DISCARD);
+    return new Relation.View(view.id(), view.name(), view.columns(), view.definition(), view.plan(), options, view.indexKey(), view.building(), view.starts(), view.layoutVersion(), view.inheritance(), view.defaults());
   }
 
   private static boolean hasDiscarded(Relation.Derived old, Relation.Derived version) {
