@@ -222,7 +222,8 @@ class SuspensionTest {
 
   @Test
   void aNewFormulaKeepsAHeldJoinButTheSameTextBuildsItAgain() {
-    String view = "MATERIALIZED VIEW v AS SELECT k, c %s FROM (SELECT k, sum(n * c) c FROM orders JOIN PATHS USING (k) GROUP BY k) s";
+    String view =
+        "MATERIALIZED VIEW v AS SELECT k, c %s FROM (SELECT k, sum(n * c) c FROM orders JOIN PATHS USING (k) GROUP BY k) s";
     Engine shop = overflowing("CREATE " + view.formatted(""), true);
     shop.replace("CREATE OR REPLACE " + view.formatted("+ 1 AS c").replace("PATHS", PATHS));
     IntStream.range(0, 20).forEach(_ -> shop.step());
@@ -230,8 +231,11 @@ class SuspensionTest {
     assertThat(shop.commit().read("v")).containsExactly("1,1201");
 
     Engine other = overflowing("CREATE " + view.formatted(""), true);
-    other.replace("CREATE OR REPLACE " + view.formatted("").replace("PATHS", PATHS)).switchToBuilds();
-    assertThat(((Relation.View) other.relation("v")).backfills()).contains(other.relation("t").id());
+    other
+        .replace("CREATE OR REPLACE " + view.formatted("").replace("PATHS", PATHS))
+        .switchToBuilds();
+    assertThat(((Relation.View) other.relation("v")).backfills())
+        .contains(other.relation("t").id());
   }
 
   @ParameterizedTest
@@ -277,7 +281,8 @@ class SuspensionTest {
 
   @Test
   void aViewThatIsBuiltAgainRemembersThatItHasDiscarded() {
-    String script = "MATERIALIZED VIEW v WITH (history = 'discard') AS SELECT s, c FROM (SELECT sum(n) s FROM orders) r, PATHS";
+    String script =
+        "MATERIALIZED VIEW v WITH (history = 'discard') AS SELECT s, c FROM (SELECT sum(n) s FROM orders) r, PATHS";
     Engine shop = overflowing("CREATE " + script, false);
     String again = "CREATE OR REPLACE " + script.replace("PATHS", PATHS);
     shop.replace(again.replace("WITH (history = 'discard')", "")).publish();

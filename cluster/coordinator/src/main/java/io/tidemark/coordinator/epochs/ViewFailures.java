@@ -6,8 +6,10 @@ import io.tidemark.plan.Caution;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,8 +30,14 @@ public final class ViewFailures {
   private static final Logger LOG = LoggerFactory.getLogger(ViewFailures.class);
   private static final long REMEMBERED_NANOS = Duration.ofMinutes(1).toNanos();
 
+  /** A slowed view asks for little, so a heap that is full is mostly others' doing, and passes. */
+  private static final int TOLERATED_SHORTAGES = 2;
+
   /** When each slowed view last failed or was behind. */
   private final SortedMap<RelationId, Long> slowed = new TreeMap<>();
+
+  /** When slowed views have lately found the heap full. */
+  private final Map<RelationId, List<Long>> shortages = new HashMap<>();
 
   private final Set<RelationId> stoppedSources = new HashSet<>();
 
@@ -51,6 +59,9 @@ public final class ViewFailures {
       LOG.warn("Slowing {} down, because it has failed: {}", relation.name(), report.reason());
       return Optional.empty();
     }
+    if (HeapGuard.Exhausted.caused(report.reason()) && toleratesShortage(id, nowNanos)) {
+      return Optional.empty();
+    }
     LOG.error("Setting {} aside, because it keeps failing: {}", relation.name(), report.reason());
     if (relation instanceof Relation.Source) {
       stoppedSources.add(id);
@@ -62,6 +73,16 @@ public final class ViewFailures {
     return Optional.of(
         new CommitLogRecord.SuspendView(
             id, report.reason(), report.operator(), report.canHold() && !heldInVain));
+  }
+
+  private boolean toleratesShortage(RelationId id, long nowNanos) {
+    shortages
+        .values()
+        .forEach(times -> times.removeIf(nanos -> nowNanos - nanos > REMEMBERED_NANOS));
+    shortages.values().removeIf(List::isEmpty);
+    List<Long> times = shortages.computeIfAbsent(id, _ -> new ArrayList<>());
+    times.add(nowNanos);
+    return times.size() <= TOLERATED_SHORTAGES;
   }
 
   /** Returns the next epoch's caution, given the errors of the last that has committed. */

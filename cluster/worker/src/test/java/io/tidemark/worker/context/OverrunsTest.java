@@ -1,5 +1,6 @@
 package io.tidemark.worker.context;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.dataflow.Dataflow;
@@ -25,6 +26,14 @@ class OverrunsTest implements Clock {
     assertThatThrownBy(() -> work(1, LONG))
         .isInstanceOf(ViewFailure.class)
         .hasMessageContaining("3000 ms");
+  }
+
+  @Test
+  void theFirstOverrunSlowsTheViewForTwoMinutes() {
+    work(1, LONG);
+    assertThat(overruns.recent()).containsExactly(VIEW);
+    nanos += Duration.ofSeconds(121).toNanos();
+    assertThat(overruns.recent()).isEmpty();
   }
 
   @Test

@@ -73,7 +73,8 @@ record BackfillScan(
     RowCost cost = Route.costOf(routes.stream().filter(route -> route.view().equals(view)));
     FanOutBudget budget = wiring.limits.fanOut();
     // All shards and all building views share the stage's budget.
-    long maxBytes = Math.min(wiring.limits.loadBytes(), budget.available(view));
+    long maxBytes =
+        Math.min(budget.turnBytes(view, wiring.limits.loadBytes()), budget.available(view));
     budget.spend(view, maxBytes);
     long startNanos = budget.nanos();
     long madeBefore = wiring.madeBytes();

@@ -44,6 +44,7 @@ final class InputQueue {
   private static final int PARTS = 1 << 30;
   private static final int PART_END = 1 + Long.BYTES + Integer.BYTES;
   private static final int PAGE_ROWS = 256;
+  private static final int PAGE_BYTES = 256 << 10;
 
   private final StageSchedule.Task task;
   private final TableId table;
@@ -57,6 +58,7 @@ final class InputQueue {
   private long nextBatch;
   private byte[] lastTaken = HEADER;
   private boolean moreStored;
+  private int pageRows = 1;
 
   private record Waiting(
       byte[] place, int input, int width, BytesVector keys, BytesVector values, int row) {
@@ -186,7 +188,12 @@ final class InputQueue {
   private void readPage() {
     Records stored = new Records();
     moreStored =
-        state.scanPage(table, KeyRange.ALL, lastTaken, PAGE_ROWS, stored.keys, stored.values);
+        state.scanPage(table, KeyRange.ALL, lastTaken, pageRows, stored.keys, stored.values);
+    pageRows =
+        Math.clamp(
+            (long) PAGE_BYTES * stored.size() / (stored.values.used + 1),
+            1,
+            Math.min(4 * pageRows, PAGE_ROWS));
     Records records = new Records();
     byte[] data = stored.values.data;
     for (int row = 0; row < stored.size(); row++) {

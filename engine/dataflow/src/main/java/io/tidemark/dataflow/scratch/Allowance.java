@@ -54,7 +54,7 @@ public final class Allowance {
   public void beginTurn() {
     freeBytes = 0;
     slowed = budget.isSlowed(view);
-    turnBytes = slowed ? budget.slowedTurnBytes() : MAX_TURN_BYTES;
+    turnBytes = budget.turnBytes(view, MAX_TURN_BYTES);
     turnNanos = 0;
     paidNanos = budget.nanos();
   }

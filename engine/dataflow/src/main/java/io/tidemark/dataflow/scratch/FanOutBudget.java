@@ -60,8 +60,9 @@ public final class FanOutBudget {
     return slowed.views.contains(view);
   }
 
-  long slowedTurnBytes() {
-    return slowed.turnBytes;
+  /** Returns how much a view may do in one turn, given how much others may. */
+  public long turnBytes(RelationId view, long usualBytes) {
+    return isSlowed(view) ? Math.min(usualBytes, slowed.turnBytes) : usualBytes;
   }
 
   boolean inflates(RelationId view) {

@@ -156,7 +156,8 @@ class CostlyInputTest extends SmallClusterTest {
       String stored = input == Input.EVENTS ? "kept" : "t";
       awaitTrue(
           "SELECT (SELECT count(*) FROM burst) = (SELECT count(*) FROM (%s) q)"
-              .formatted(bursting.replace(", note FROM", " FROM").replace("FROM t", "FROM " + stored)));
+              .formatted(
+                  bursting.replace(", note FROM", " FROM").replace("FROM t", "FROM " + stored)));
       for (String view : views) {
         awaitCaughtUp(view);
       }

@@ -7,8 +7,8 @@ import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 
 /**
- * Random rows with skew, ties and one time of expiry. They may also have large
- * values, or values that views make large. The property {@code costly} says how many.
+ * Random rows with skew, ties and one time of expiry. They may also have large values, or values
+ * that views make large. The property {@code costly} says how many.
  */
 record CostlyRows(
     int first,

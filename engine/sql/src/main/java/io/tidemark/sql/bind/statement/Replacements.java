@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.statement;
 
-import java.util.TreeMap;
 import io.tidemark.expression.function.FilterGuards;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Definition;
@@ -23,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
@@ -54,7 +54,10 @@ final class Replacements {
           version.name());
     }
 
-    Catalog after = with(catalog.removing(replaced), rememberingDiscard((Relation.Derived) old, version, catalog));
+    Catalog after =
+        with(
+            catalog.removing(replaced),
+            rememberingDiscard((Relation.Derived) old, version, catalog));
     Map<RelationId, RelationId> successors = new HashMap<>();
     successors.put(old.id(), after.userRelations().getLast().id());
     for (Relation dependent : affected.subList(1, affected.size())) {
@@ -79,9 +82,10 @@ final class Replacements {
     return new Statement.Replace(
         List.copyOf(all.subList(all.size() - replaced.size(), all.size())),
         replaced,
-        discards && !hasDiscarded, repeats,
-// The same text asks to build a failed operator again, unless it only comes from a script.
-!repeats || discards);
+        discards && !hasDiscarded,
+        repeats,
+        // The same text asks to build a failed operator again, unless it only comes from a script.
+        !repeats || discards);
   }
 
   /** Replaces a view with its own definition, which does nothing unless the view has stopped. */
@@ -112,8 +116,12 @@ final class Replacements {
     return FilterGuards.apply(plan, value -> !value.children().isEmpty());
   }
 
-  /** A query that is only built again has still discarded, or a script with the option would do so anew. */
-  private static Relation rememberingDiscard(Relation.Derived old, Relation.Derived version, Catalog catalog) {
+  /**
+   * A query that is only built again has still discarded, or a script with the option would do so
+   * anew.
+   */
+  private static Relation rememberingDiscard(
+      Relation.Derived old, Relation.Derived version, Catalog catalog) {
     if (!(version instanceof Relation.View view)
         || view.options().containsKey(ViewOptions.HISTORY)
         || !hasDiscarded(old, version)
@@ -122,7 +130,19 @@ final class Replacements {
     }
     Map<String, String> options = new TreeMap<>(view.options());
     options.put(ViewOptions.HISTORY, ViewOptions.DISCARD);
-    return new Relation.View(view.id(), view.name(), view.columns(), view.definition(), view.plan(), options, view.indexKey(), view.building(), view.starts(), view.layoutVersion(), view.inheritance(), view.defaults());
+    return new Relation.View(
+        view.id(),
+        view.name(),
+        view.columns(),
+        view.definition(),
+        view.plan(),
+        options,
+        view.indexKey(),
+        view.building(),
+        view.starts(),
+        view.layoutVersion(),
+        view.inheritance(),
+        view.defaults());
   }
 
   private static boolean hasDiscarded(Relation.Derived old, Relation.Derived version) {
