@@ -6,11 +6,12 @@
 
 **Cause.** Only the leader's monitors prove the tables fresh, and it handed on only when its own worker was cut off too.
 
-**Fix.** It also hands on once all its sources have been unreachable for 15 s while workers read events. A leader that has never had an
-answer stays, so the lead does not circle while a broker is down.
+**Fix.** It also hands on, to the next coordinator in turn, once all its sources have been unreachable for 15 s while workers read events. A
+leader that has never had an answer waits 2 minutes.
 
-**Test.** `StalenessTest.aLeaderWithoutAWorkerThatReachesNoSourceHandsOnButOnlyOnce`.
+**Test.** `StalenessTest.aLeaderWithoutAWorkerThatReachesNoSourceHandsOn`.
 
-**What is left.** A coordinator that is cut off already when it is elected cannot tell that from an outage, and stays.
+**Tried in vain.** At first a leader that had never had an answer stayed for good, which left out one that is cut off already when it is
+elected.
 
-**Cost.** An outage of one broker can cause one orderly change of the leader.
+**Cost.** A coordinator cannot tell this from the outage of one broker, during which the lead passes on in order every 2 minutes.

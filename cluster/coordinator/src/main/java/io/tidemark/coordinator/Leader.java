@@ -349,9 +349,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   /** Prefers the coordinators that reach the workers, or else the sources, as this one does not. */
   private void considerRivals() {
     List<NodeId> rivals = reach.betterPlaced(state.placement(), obstacle() != null);
-    membershipManager
-        .voterChange()
-        .prefer(rivals.isEmpty() ? watch.betterPlaced(register.voters()) : rivals);
+    membershipManager.voterChange().prefer(rivals.isEmpty() ? watch.betterPlaced() : rivals);
+    if (watch.seemsCutOff()) {
+      membershipManager.voterChange().tryNext();
+    }
     if (!rivals.isEmpty() && membershipManager.voterChange().isDue()) {
       // The open epochs cannot be committed first.
       phase = new Recovering("this coordinator does not reach the workers");

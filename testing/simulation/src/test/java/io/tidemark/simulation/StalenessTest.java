@@ -44,7 +44,7 @@ class StalenessTest {
   }
 
   @Test
-  void aLeaderWithoutAWorkerThatReachesNoSourceHandsOnButOnlyOnce() {
+  void aLeaderWithoutAWorkerThatReachesNoSourceHandsOn() {
     SimulatedCluster cluster =
         new SimulatedCluster(
             simulation, new SimulatedCluster.Shape(7, 6, WorkerGroups.GROUPED_FROM, 2), bank.logs);
@@ -55,19 +55,20 @@ class StalenessTest {
     EventLog wires = bank.logs.get("wires");
 
     wires.cutOff(simulation.node(leader(session)).platform().clock());
-    leadersUnderLoad(session, wires);
+    leadersUnderLoad(session, wires, 20);
     Snapshot epoch = await(session.latest());
     assertThat(epoch.staleness(epoch.catalog().find("seen").orElseThrow().id()))
         .isLessThan(Duration.ofSeconds(2));
 
     simulation.nodes().forEach(node -> wires.cutOff(node.platform().clock()));
-    assertThat(leadersUnderLoad(session, wires)).hasSize(2);
+    assertThat(leadersUnderLoad(session, wires, 60)).hasSize(2);
+    assertThat(leadersUnderLoad(session, wires, 100)).hasSize(2);
   }
 
-  /** Returns who led in the next minute, in turn. */
-  private List<NodeId> leadersUnderLoad(Session session, EventLog log) {
+  /** Returns who led in the next seconds, in turn. */
+  private List<NodeId> leadersUnderLoad(Session session, EventLog log, int seconds) {
     List<NodeId> leaders = new ArrayList<>();
-    for (int second = 0; second < 60; second++) {
+    for (int second = 0; second < seconds; second++) {
       log.append(simulation.random(), 0);
       simulation.runFor(Duration.ofSeconds(1));
       NodeId leader = leader(session);

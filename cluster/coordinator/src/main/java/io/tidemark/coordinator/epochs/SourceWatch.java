@@ -12,7 +12,6 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -27,6 +26,11 @@ public final class SourceWatch implements AutoCloseable {
 
   /** A busy machine or an election among the brokers makes a source unreachable for less long. */
   private static final Duration OUTAGE = Duration.ofSeconds(15);
+
+  /**
+   * A leader that has never had an answer waits longer, or the lead would race round in an outage.
+   */
+  private static final Duration OUTAGE_FROM_THE_START = Duration.ofMinutes(2);
 
   /** A monitor's finding outlives the log by more than a reader takes to give up. */
   private static final long RECENT_MILLIS = 1000;
@@ -154,13 +158,14 @@ public final class SourceWatch implements AutoCloseable {
    * Returns the nodes that should rather lead, because this one reaches no source and they do. Only
    * the leader's monitors can prove the tables fresh.
    */
-  public List<NodeId> betterPlaced(List<NodeId> coordinators) {
-    // Without workers of their own, nothing tells which coordinator does better. One that has never
-    // had an answer stays, so that the lead does not circle while a broker is down.
-    boolean triesOthers = hasSeen && othersRead && watched.keySet().stream().allMatch(this::isDown);
-    return triesOthers && Collections.disjoint(betterPlaced, coordinators)
-        ? coordinators
-        : betterPlaced;
+  public List<NodeId> betterPlaced() {
+    return betterPlaced;
+  }
+
+  /** Returns whether this node has long reached no source, although workers read events. */
+  public boolean seemsCutOff() {
+    Duration patience = hasSeen ? OUTAGE : OUTAGE_FROM_THE_START;
+    return othersRead && watched.keySet().stream().allMatch(source -> isDownFor(source, patience));
   }
 
   /** Returns why one of the source's readers waits, if one does. */
@@ -182,8 +187,12 @@ public final class SourceWatch implements AutoCloseable {
 
   /** Returns whether the source has been unreachable, without a break, for too long to wait on. */
   boolean isDown(RelationId source) {
+    return isDownFor(source, OUTAGE);
+  }
+
+  private boolean isDownFor(RelationId source, Duration time) {
     return isUnreachable(source)
-        && clock.nanos() - unreachableNanos.getOrDefault(source, clock.nanos()) > OUTAGE.toNanos();
+        && clock.nanos() - unreachableNanos.getOrDefault(source, clock.nanos()) > time.toNanos();
   }
 
   @Override

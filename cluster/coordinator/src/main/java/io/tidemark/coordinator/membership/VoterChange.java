@@ -11,6 +11,7 @@ import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -65,6 +66,16 @@ public final class VoterChange {
   /** Names the nodes that should rather lead than this one, if they are coordinators. */
   public void prefer(List<NodeId> nodes) {
     preferred = nodes;
+  }
+
+  /** Prefers the next coordinator in turn, unless one of those that are preferred is ready. */
+  public void tryNext() {
+    List<NodeId> turn = new ArrayList<>(register.voters());
+    Collections.rotate(turn, -turn.indexOf(network.self()));
+    if (heirs().isEmpty()) {
+      preferred =
+          turn.stream().skip(1).filter(node -> register.seat(node).isPresent()).limit(1).toList();
+    }
   }
 
   /** Returns whether successors are ready. */
