@@ -70,6 +70,13 @@ class PipelinesTest {
     assertThat(run("SELECT next_offset FROM tidemark.source_offsets WHERE source = 'prices'"))
         .containsExactly("0");
     run("CREATE MATERIALIZED VIEW skus AS SELECT count(*) FROM prices");
+    for (String query : List.of("TABLE skus", "SELECT * FROM prices WHERE sku = 'b'")) {
+      assertThatThrownBy(() -> run(query)).hasMessageContainingAll("was rejected", "offset 4");
+    }
+    last = send("prices", "b", "{\"price\": 2}");
+    for (String source : List.of("prices", "price_log")) {
+      run("SELECT wait_for_offset('%s', 0, %d)".formatted(source, last));
+    }
     assertThat(run("SELECT * FROM skus")).containsExactly("2");
     assertThat(run("SELECT * FROM prices ORDER BY sku")).containsExactly("a|4", "b|2");
     assertThat(run("SELECT event_offset FROM tidemark.rejected_events WHERE source = 'prices'"))
