@@ -1,13 +1,16 @@
-# H10: a slow view holds commits, and a huge join stops its view
+# H10: a slow view held commits, and a huge join stopped its view
 
-**Found by** the review of 14958fd2.
+**Found by** the review of 14958fd2. A tester of the core showed that even a refused `COPY` could stop a join.
 
-**How it showed.** One slow view holds all commits through five overruns. A join of over 250 million pairs stops its view until it
-is replaced. A leader without a worker does not notice that it is cut off from Kafka.
+**How it showed.** One slow view held all commits through five overruns. A join of over 250 million pairs stopped its view until it
+was replaced, which needed its history.
 
-**Cause.** The first two are deliberate limits, in `Overruns` and `PacedJoin`.
+**Cause.** An overrun was only counted, and nothing changed before the fifth. A join that stopped threw its input away.
 
-**Fix.** Only in part: replacing a view whose join has stopped now keeps the operators that the join does not feed, as in
-[L7](bug-L7-suspension-loses-totals.md). The limits and the leader are as they were.
+**Fix.** The first overrun slows the view on that worker, so that its operators stop after 0.4 s of a stage and
+[queue the rest](bug-L7-suspension-loses-totals.md). Too many pairs now suspend a view that is in use, with its join held, and
+`RESUME` works them off. A new view still fails its `CREATE`.
 
-**Test.** `SuspensionTest` covers the shared rule. There is none for a stopped join.
+**Test.** `OverrunsTest.theFirstOverrunSlowsTheViewForTwoMinutes` and `SuspensionTest.aJoinWithTooManyPairsIsHeldOnceItsViewIsInUse`.
+
+**Cost.** The first overrun still holds its epoch. Such a join's reads fail with `55000` instead of `54000`, after two rollbacks.

@@ -12,6 +12,9 @@ bounds, wide hops and rankings had the same mistake.
 many copies. The other operators read through `scanPage`, which now also cuts a page when its vectors have grown before. A ranking
 counts as long, and has shorter segments and fewer spare rows, if its rows are wide.
 
+A tester of the core found more shapes. An entry now goes by the widest row that it will meet instead of the mean, and a wide hop can
+pause within one row. Wide groups are paced as in [L7](bug-L7-suspension-loses-totals.md), which also has the shape that is left.
+
 **Test.** `WideRowsTest`.
 
 **Cost.** Rankings copy their leading rows once more when they read them. One very wide change still meets a whole 4 kB chunk of a

@@ -8,8 +8,9 @@ would have kept it.
 **Cause.** The fix of L23 let a repeated statement discard if the view had stopped, which cost nothing while a suspension threw
 all state away.
 
-**Fix.** A query that has discarded never does so again. For a suspended view the statement is a `RESUME`.
+**Fix.** A query that has discarded never does so again. For a suspended view the statement is a `RESUME`. A tester of the core
+then found that reviving such a view with the same query, but without the option, forgot the discard. The new version now keeps the option.
 
-**Test.** `RepeatedDefinitionsTest.oneQueryDiscardsHistoryOnlyOnce`.
+**Test.** `RepeatedDefinitionsTest.oneQueryDiscardsHistoryOnlyOnce` and `SuspensionTest.aViewThatIsBuiltAgainRemembersThatItHasDiscarded`.
 
 **Cost.** If such a view cannot be resumed for want of history, it has to be dropped and created again, as the error says.

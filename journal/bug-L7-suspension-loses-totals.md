@@ -2,24 +2,33 @@
 
 **Found by** the review of 14958fd2.
 
-**How it showed.** One join of a view overflowed. Its lifetime revenue, in another operator, could not be got back once Kafka had
-dropped the early orders. Valid but wide rows were enough to suspend a ranking.
+**How it showed.** One join of a view overflowed. Its lifetime revenue could not be got back once Kafka had dropped the early orders.
+Valid but wide rows were enough to suspend a view, and deleting 320 upserts of 500 kB also stopped their source.
 
-**Cause.** A suspended view stopped as a whole, so no later version could keep any state. A join that had stopped for its size had
-the same effect. The rankings read and wrote a fixed number of rows at once, as in [H20](bug-H20-wide-rows-in-bursts.md).
+**Cause.** An operator had only two states: it got all of an epoch's rows, or none ever again. Only joins, rankings and `now()`
+filters could put work off, so an aggregate or an upsert source that made much of a short record could only fail.
 
-**Fix.** A failure now names its operator, and the catalog records that. Only that operator and those that it feeds stop, in the
-view and in the views over it. All others go on, and `RESUME` or a replacement keeps their state. The work of a new version's
-formulas is charged to that version. Not fixed: the failed operator itself and those that it feeds are built again, and so need
-their history. Wide changes now reach an
-operator in passes of 4 MB. Two loads still suspend a view on nodes of 1 GiB: a ranking that shows 160 MB of rows of 500 kB, whose
-summaries hold whole rows, and deletes of as many such upserts in one epoch, whose retractions nothing paces. The
-second can also stop the source.
+**Fix.** An operator's input can wait in a queue in its shard (`InputQueue`), which commits with the offsets.
 
-**Test.** `SuspensionTest` and `WideRowsTest`.
+- A failure names its operator. At a suspension that one is held, so its input goes to the queue and all else runs on. `RESUME` keeps
+  all state and works the queue off. A held join adds its changes up (`HeldChanges`), so rows that broke it and were deleted never reach it.
+- A view that has failed or overrun once is slowed (`ViewFailures`, `Overruns`). It, and the operators that feed it, take their queue
+  in steps that start with one key (`SmallSteps`). An operator that is seen to amplify its input does so without a failure (`Feeding`).
+- A long ranking reads its summaries page by page, and their keys are cut to what separates two segments. Each used to hold a whole row.
 
-**Tried in vain.** Freezing the state together with its offsets was considered and dropped. It cannot work for an operator that
-reads a table, and it loses the totals after all if the suspension outlasts Kafka's retention.
+Not fixed: a top N of up to 1,000 rows keeps its candidates in one value and emits its output at once, so 100 MB of them still
+suspend it. It must keep step with the table that it reads again, and so cannot be held either. It is rebuilt from that table, but a
+join of its rows with events then needs their history. The same goes for an operator that fails while it is held, on the way into it.
 
-**Cost.** A suspended view still uses some CPU time and disk. New fields in the catalog, in `SuspendView` and in `ViewFailed`,
-whose absence means that the whole view stops.
+**Test.** `SuspensionTest`, `SlowedViewsTest`, `ViewFailuresTest`, `RandomViewsTest.viewsThatAreSlowedAtAnyTimeCatchUp` and
+`FailingViewsTest`. `CostlyInputTest` has 40,000 costly rows again. It accepts a suspension only for a count beyond 2⁶³, and then resumes the view.
+
+**Tried in vain.** Freezing the state with Kafka's offsets cannot work for an operator that reads a table, and loses the totals if the
+suspension outlasts retention. Stopping only the failed operator and those above it saved the others' totals, but not theirs. Sizing
+steps by their time alone shrank them to one record where each had a fixed cost, and the queue never ended. A share for each shard
+was overdrawn by one wide row in all 16 at once, so a lane now carries that debt to its next shard.
+
+**Cost.** A suspended view stores its input without bound, until the disk's backpressure stops its sources. A slowed view can make
+the views and upsert sources that it reads answer `57P03`. A hopeless view costs four rollbacks for memory instead of two. Each
+visit of an operator has one more look-up. The catalog, `Replace`, `SuspendView` and the summaries of rankings have a new field
+whose absence means the old behaviour, and the queues are new tables. The protocol has changed.

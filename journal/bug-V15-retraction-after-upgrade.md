@@ -10,8 +10,8 @@ meaning cannot be reproduced.
 
 **Fix.** In a view of layout 0, `DoubtfulRetractions` finds the retractions that reach a conversion to a value that is not finite,
 or a limit on a row's cost. It holds them back, and the view fails with `55000` until it is replaced. Its state is kept, and the
-replacement builds only that operator and those above it again. A join's own condition is not checked, and nor is damage from a
-deletion under 0.2.0.
+replacement builds only that operator and those above it again. A join's own condition is checked in the same way
+(`PairErrors`). Damage from a deletion under 0.2.0 has left no trace to check.
 
 **Test.** `ChangedMeaningTest`.
 
