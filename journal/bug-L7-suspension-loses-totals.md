@@ -14,7 +14,7 @@ filters could put work off, so an aggregate or an upsert source that made much o
   all state and works the queue off. A held join adds its changes up (`HeldChanges`), so rows that broke it and were deleted never reach it.
 - A view that has failed or overrun once is slowed (`ViewFailures`, `Overruns`). It, and the operators that feed it, take their queue
   in steps that start with one key (`SmallSteps`). An operator that is seen to amplify its input does so without a failure (`Feeding`).
-- A long ranking reads its summaries page by page, and their keys are cut to what separates two segments. Each used to hold a whole row.
+- A long ranking reads its summaries page by page, and their keys are cut to what separates two segments. Each used to hold a whole row, which was also the unbounded memory of long lists in M9.
 
 Not fixed: a top N of up to 1,000 rows keeps its candidates in one value and emits its output at once, so 100 MB of them still
 suspend it. It must keep step with the table that it reads again, and so cannot be held either. It is rebuilt from that table, but a

@@ -1,0 +1,71 @@
+#!/usr/bin/env python3
+"""An upsert source of 0.1.0 goes on answering with the Debezium durations that this release took for seconds.
+
+Steps: in release 0.1.0 (commit d2c1bdf), an upsert source and a view of events read a duration of 5 s in Avro. Another view uses a WITH query twice
+over a tie. Upgrade, and send one more event.
+Right: each relation gives the right rows, or 55000.
+"""
+import os
+from rig import Registry, Short, SqlError, bar, framed, parts
+
+SCHEMA = {"type": "record", "name": "call", "fields": [
+    {"name": "id", "type": "int"}, {"name": "took", "type": {"type": "long", "connect.name": "io.debezium.time.MicroDuration"}}]}
+TIES = "WITH best AS (SELECT * FROM t ORDER BY points LIMIT 1) SELECT (SELECT a FROM best) + (SELECT b FROM best) AS n"
+
+
+def check(rig):
+    environment, clone = {name: value for name, value in os.environ.items() if name != "TIDEMARK_BUILD"}, rig.folder / "released"
+    if os.environ.get("RELEASE"):  # A tree of 0.1.0 that is built already.
+        clone = os.environ["RELEASE"]
+    else:
+        for command in (["git", "clone", "-q", "--no-checkout", ".", clone], ["git", "-C", clone, "checkout", "-q", "d2c1bdf"], [clone / "bin/tidemark", "build"]):
+            if rig.spawn("build", command, env=environment).wait():
+                raise OSError("cannot build the release: " + (rig.folder / "build.log").read_text()[-300:])
+    avro = {"format": "avro", "registry": rig.start_registry() + "/r", "topic": "calls"}
+    Registry.schemas["r", 1] = SCHEMA
+    rig.start_broker()
+    cluster, kafka = rig.cluster(), rig.producer()
+    kafka.create("calls")
+    cluster.launcher, cluster.environment = f"{clone}/bin/tidemark", environment
+    sql = cluster.up("--nodes", 1, "--shards", 4).session()
+
+    def send(key):
+        offset = kafka.send("calls", b"%d" % key, framed(1, SCHEMA, {"id": key, "took": 5_000_000}))
+        for source in "calls", "latest":
+            sql.query(f"SELECT wait_for_offset('{source}', 0, {offset})")
+
+    sql.query(rig.source("calls", "id int, took interval", **avro))
+    sql.query(rig.source("latest", "id int PRIMARY KEY, took interval", envelope="upsert", key_format="text", **avro))
+    sql.query("CREATE MATERIALIZED VIEW longest AS SELECT max(took) FROM calls")
+    sql.query("CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM calls")
+    sql.query("CREATE MATERIALIZED VIEW keys AS SELECT count(*) FROM latest")
+    sql.query("CREATE TABLE t (points int, a int, b int)")
+    sql.query("INSERT INTO t VALUES (0, 1, 2), (0, 2, 1)")
+    sql.query("CREATE MATERIALIZED VIEW ties AS " + TIES)
+    send(1)
+    cluster.down()
+    cluster.launcher, cluster.environment = "bin/tidemark", None
+    sql = cluster.up().session()
+    send(2)
+
+    def right(query, want, replacement=None):
+        try:
+            got = sql.read(query)
+        except SqlError as error:
+            if error.code != "55000" or want == "2":
+                raise Short(str(error))
+            if not replacement:
+                return "55000"
+            sql.query("CREATE OR REPLACE MATERIALIZED VIEW " + replacement)
+            return "55000, and then " + right(query, want)
+        if got != [want]:
+            raise Short(f"{got} for {want}")
+        return want
+
+    return parts({"events": lambda: right("TABLE longest", "00:00:05", "longest AS SELECT max(took) FROM calls"),
+                  "other columns": lambda: right("TABLE counted", "2"),
+                  "ties": lambda: right("TABLE ties", "3", "ties AS " + TIES),
+                  "upserts": lambda: right("SELECT max(took) FROM latest", "00:00:05")})
+
+
+bar(check)
