@@ -91,6 +91,17 @@ class ProtocolTest extends GatewayFixture {
   }
 
   @Test
+  void skipsSimpleQueriesToo() throws IOException {
+    assertThat(client.value("SELECT 1")).isEqualTo("1");
+    client.parse("", "SELEC").send();
+    assertThat(client.next()).startsWith("ERROR 42601");
+    for (int i = 0; i < 200; i++) {
+      client.message('Q', "SELECT 1").sendByteByByte();
+    }
+    assertThat(client.sync()).containsExactly("ready I");
+  }
+
+  @Test
   void sendsAPortalInPages() throws IOException {
     client.query("BEGIN");
     assertThat(client.parse("", "SELECT n FROM numbers").bind("p", "").execute("p", 2).sync())

@@ -170,6 +170,11 @@ public sealed interface Relation {
     }
   }
 
+  /** Returns the usual name of a relation's primary key. */
+  static String keyNameOf(String relation) {
+    return relation + "_pkey";
+  }
+
   /** A table that users write. */
   record Table(
       RelationId id,
@@ -178,7 +183,8 @@ public sealed interface Relation {
       List<Integer> primaryKey,
       List<Integer> notNull,
       boolean building,
-      List<ColumnDefault> defaults)
+      List<ColumnDefault> defaults,
+      @Nullable String givenKeyName)
       implements Relation {
     public Table(
         RelationId id,
@@ -186,22 +192,31 @@ public sealed interface Relation {
         List<Column> columns,
         List<Integer> primaryKey,
         List<Integer> notNull) {
-      this(id, name, columns, primaryKey, notNull, false, List.of());
+      this(id, name, columns, primaryKey, notNull, false, List.of(), null);
+    }
+
+    /**
+     * Returns the name of its primary key. Earlier releases gave none, and it follows the table's.
+     */
+    public String keyName() {
+      return givenKeyName == null ? keyNameOf(name) : givenKeyName;
     }
 
     @Override
     public Table withBuilding(boolean hidden) {
-      return new Table(id, name, columns, primaryKey, notNull, hidden, defaults);
+      return new Table(id, name, columns, primaryKey, notNull, hidden, defaults, givenKeyName);
     }
 
     @Override
     public Table renamed(String otherName) {
-      return new Table(id, otherName, columns, primaryKey, notNull, building, defaults);
+      return new Table(
+          id, otherName, columns, primaryKey, notNull, building, defaults, givenKeyName);
     }
 
     @Override
     public Table renumbered(UnaryOperator<RelationId> ids) {
-      return new Table(ids.apply(id), name, columns, primaryKey, notNull, building, defaults);
+      return new Table(
+          ids.apply(id), name, columns, primaryKey, notNull, building, defaults, givenKeyName);
     }
   }
 

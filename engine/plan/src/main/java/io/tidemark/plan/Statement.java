@@ -374,8 +374,14 @@ public sealed interface Statement {
     }
   }
 
+  /** What a statement says of a transaction, with null for what it leaves as it is. */
+  record Modes(@Nullable Boolean readOnly, @Nullable String isolation) {}
+
   /** BEGIN or START TRANSACTION. */
-  record Begin(@Nullable Boolean readOnly) implements Statement {}
+  record Begin(Modes modes) implements Statement {}
+
+  /** SET TRANSACTION, or with {@code byDefault} SET SESSION CHARACTERISTICS. */
+  record SetModes(Modes modes, boolean byDefault) implements Statement {}
 
   /** COMMIT or END. */
   record Commit() implements Statement {}

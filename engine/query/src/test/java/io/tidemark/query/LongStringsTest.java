@@ -62,7 +62,8 @@ class LongStringsTest {
             table.primaryKey(),
             table.notNull(),
             false,
-            List.of(new ColumnDefault(1, value, value)));
+            List.of(new ColumnDefault(1, value, value)),
+            null);
     client.database.define(
         CatalogChanges.apply(
             client.database.catalog(), new Statement.AddColumns(widened, 1), List.of()));

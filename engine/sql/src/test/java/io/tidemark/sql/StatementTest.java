@@ -104,7 +104,7 @@ class StatementTest {
             Map.entry("alter source s resume", new Statement.PauseSource("s", false)),
             Map.entry(
                 "start transaction isolation level serializable, read only",
-                new Statement.Begin(true)),
+                new Statement.Begin(new Statement.Modes(true, "serializable"))),
             Map.entry("end work", new Statement.Commit()),
             Map.entry("abort", new Statement.Rollback()),
             Map.entry(
@@ -118,11 +118,10 @@ class StatementTest {
             Map.entry("set time zone 'UTC'", new Statement.SetVariable("timezone", "UTC", false)),
             Map.entry(
                 "set transaction read only",
-                new Statement.SetVariable("transaction_read_only", "on", true)),
+                new Statement.SetModes(new Statement.Modes(true, null), false)),
             Map.entry(
                 "set session characteristics as transaction isolation level read committed",
-                new Statement.SetVariable(
-                    "default_transaction_isolation", "read committed", false)),
+                new Statement.SetModes(new Statement.Modes(null, "read committed"), true)),
             Map.entry("reset all", new Statement.SetVariable("all", null, false)),
             Map.entry(
                 "show transaction isolation level", new Statement.Show("transaction_isolation")),

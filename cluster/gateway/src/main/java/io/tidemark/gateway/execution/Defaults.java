@@ -57,7 +57,8 @@ final class Defaults {
             table.primaryKey(),
             table.notNull(),
             false,
-            defaults),
+            defaults,
+            table.givenKeyName()),
         earlierWidth);
   }
 

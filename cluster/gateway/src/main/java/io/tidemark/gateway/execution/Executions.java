@@ -19,6 +19,7 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,8 @@ public final class Executions {
       case Statement.CopyIn copy -> Writes.copyIn(session, planning, copy);
       case Statement.Ddl ddl -> Definitions.start(session, planning, ddl, last);
       case Statement.Begin begin -> {
-        session.begin(begin.readOnly());
+        change(session, variables -> variables.set(begin.modes(), false));
+        session.begin();
         yield Execution.done("BEGIN");
       }
       case Statement.Commit _ when session.status() == Session.Status.FAILED ->
@@ -76,6 +78,10 @@ public final class Executions {
       case Statement.Rollback _ -> rollBack(session);
       case Statement.Savepoint point -> savepoint(session, point);
       case Statement.SetVariable set -> set(session, set);
+      case Statement.SetModes set -> {
+        change(session, variables -> variables.set(set.modes(), set.byDefault()));
+        yield Execution.done("SET");
+      }
       case Statement.Show show -> new Showing(show.name(), session.variables().current());
       case Statement.Deallocate(var name) -> deallocate(session, name);
       case Statement.DiscardAll _ -> discardAll(session);
@@ -151,20 +157,32 @@ public final class Executions {
   }
 
   static Execution set(Session session, Statement.SetVariable set) {
+    change(
+        session,
+        set.value() == null && set.name().equals("all")
+            ? Variables::resetAll
+            : variables -> variables.set(Setting.named(set.name()), set.value(), set.local()));
+    return Execution.done(set.value() == null ? "RESET" : "SET");
+  }
+
+  /** A change that is refused is undone with its transaction. */
+  private static void change(Session session, Consumer<Variables> change) {
     Variables variables = session.variables();
     OptionalLong readEpoch = variables.current().readEpoch();
-    if (set.value() == null && set.name().equals("all")) {
-      variables.resetAll();
-    } else {
-      variables.set(Setting.named(set.name()), set.value(), set.local());
+    boolean readOnly = variables.isReadOnly();
+    change.accept(variables);
+    boolean hasRead = session.transaction().snapshot() != null;
+    if (hasRead && readOnly && !variables.isReadOnly()) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "transaction read-write mode must be set before any query");
     }
-    if (session.transaction().snapshot() != null
-        && !variables.current().readEpoch().equals(readEpoch)) {
+    if (hasRead && !variables.current().readEpoch().equals(readEpoch)) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
           "read_epoch must be set before a transaction's first query");
     }
-    return Execution.done(set.value() == null ? "RESET" : "SET");
+    variables.requireIsolation();
   }
 
   private static Execution deallocate(Session session, @Nullable String name) {

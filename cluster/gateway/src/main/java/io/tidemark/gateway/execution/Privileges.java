@@ -84,7 +84,7 @@ final class Privileges {
       case Statement.CopyOut _, Statement.Explain _, Statement.Subscribe _ -> true;
       case Statement.Begin _, Statement.Commit _, Statement.Rollback _, Statement.Savepoint _ ->
           true;
-      case Statement.SetVariable _, Statement.Show _ -> true;
+      case Statement.SetVariable _, Statement.SetModes _, Statement.Show _ -> true;
       case Statement.Deallocate _, Statement.DiscardAll _, Statement.Nothing _ -> true;
     };
   }

@@ -175,7 +175,7 @@ public record Plan(
           false;
       case Statement.Begin _, Statement.Commit _, Statement.Rollback _, Statement.Savepoint _ ->
           true;
-      case Statement.SetVariable _, Statement.Show _ -> true;
+      case Statement.SetVariable _, Statement.SetModes _, Statement.Show _ -> true;
       case Statement.Deallocate _, Statement.DiscardAll _, Statement.Nothing _ -> true;
     };
   }

@@ -14,7 +14,6 @@ import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One client's state between statements.
@@ -164,12 +163,8 @@ public final class Session implements AutoCloseable {
     return blocksEnded;
   }
 
-  /** Takes null for a block that says neither READ ONLY nor READ WRITE. */
-  public void begin(@Nullable Boolean readOnly) {
+  public void begin() {
     status = Status.IN_BLOCK;
-    if (readOnly != null) {
-      variables.set(Setting.TRANSACTION_READ_ONLY, readOnly ? "on" : "off", true);
-    }
   }
 
   /** Starts to commit. Call {@link #committed} once that has succeeded, and else {@link #fail}. */

@@ -36,7 +36,10 @@ public final class Settings {
 
   /** Returns the settings with one changed, or refuses the value. */
   public Settings with(Setting setting, String value) {
-    String accepted = setting.accept(value);
+    return withAccepted(setting, setting.accept(value));
+  }
+
+  Settings withAccepted(Setting setting, String accepted) {
     if (accepted.equals(get(setting))) {
       return this;
     }

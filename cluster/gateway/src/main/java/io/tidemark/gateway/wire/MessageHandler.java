@@ -58,6 +58,7 @@ final class MessageHandler implements AutoCloseable {
   /** Returns whether the session could end without undoing anything that the client has sent. */
   boolean isAtRest() {
     return task == null
+        && !skipping
         && (type == 0 || endsWithReady())
         && client.in().nextType() == ClientInput.NONE
         && !session.inBlock();

@@ -52,9 +52,13 @@ public record ClassEntry(int oid, String name, char kind, Relation table, List<S
         };
     ClassEntry own = new ClassEntry(oid, name, kind, relation, List.of());
     List<SortKey> key = SortKey.ascending(primaryKey(relation));
+    String keyName =
+        relation instanceof Relation.Table written && written.givenKeyName() != null
+            ? written.keyName()
+            : Relation.keyNameOf(name);
     return key.isEmpty()
         ? Stream.of(own)
-        : Stream.of(own, new ClassEntry(oid + 1, name + "_pkey", 'i', relation, key));
+        : Stream.of(own, new ClassEntry(oid + 1, keyName, 'i', relation, key));
   }
 
   private static List<Integer> primaryKey(Relation relation) {

@@ -137,9 +137,9 @@ final class Constraints {
     List<Integer> key = table.primaryKey();
     return new SqlException(
         SqlState.UNIQUE_VIOLATION,
-        "duplicate key value violates unique constraint \"%s_pkey\": key (%s)=%s already exists"
+        "duplicate key value violates unique constraint \"%s\": key (%s)=%s already exists"
             .formatted(
-                table.name(),
+                table.keyName(),
                 key.stream()
                     .map(column -> table.columns().get(column).name())
                     .collect(Collectors.joining(", ")),

@@ -12,6 +12,7 @@ import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.CatalogType;
 import io.tidemark.types.TypeNames;
 import io.tidemark.types.WireType;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,10 @@ final class Descriptions {
     Map<String, Integer> ids = new LinkedHashMap<>();
     switch (type) {
       case REGCLASS ->
-          entries.forEach(entry -> spellings(entry).forEach(name -> ids.put(name, entry.oid())));
+          // A key may have been given the name of a relation, which must not hide it.
+          entries.stream()
+              .sorted(Comparator.comparing(entry -> !entry.isPrimaryKey()))
+              .forEach(entry -> spellings(entry).forEach(name -> ids.put(name, entry.oid())));
       case REGTYPE ->
           CatalogRows.types()
               .forEach((name, known) ->

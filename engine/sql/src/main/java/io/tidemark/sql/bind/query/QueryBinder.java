@@ -13,6 +13,7 @@ import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.catalog.Recursion;
 import io.tidemark.sql.bind.scalar.Clause;
 import io.tidemark.sql.bind.scalar.ExpressionBinder;
+import io.tidemark.sql.grammar.SqlParser;
 import io.tidemark.sql.grammar.SqlParser.CommonTableContext;
 import io.tidemark.sql.grammar.SqlParser.NamedTableContext;
 import io.tidemark.sql.grammar.SqlParser.NestedTermContext;
@@ -31,6 +32,7 @@ import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.sql.logical.Sorts;
 import io.tidemark.sql.subquery.Subqueries;
 import io.tidemark.sql.subquery.SubqueryJoins;
+import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,12 +43,14 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.tree.ParseTree;
+import org.antlr.v4.runtime.tree.Trees;
 
 /** Binds a query: WITH, a SELECT or a set operation, ORDER BY and LIMIT. */
 public final class QueryBinder {
   private final Binding binding;
   private final Recursion recursion;
   private final Map<CommonTableContext, Boolean> shared = new HashMap<>();
+  private int commonTableDepth;
 
   public QueryBinder(Binding binding) {
     this.binding = binding;
@@ -86,18 +90,31 @@ public final class QueryBinder {
         throw Errors.of(
             SqlState.DUPLICATE_ALIAS, "WITH query name \"%s\" specified more than once", name);
       }
-      // Each use binds it again. This reports the errors of one that is never used.
-      commonTable(table, scope);
+      if (names.size() > StatementLimits.TABLES) {
+        throw StatementLimits.tooComplex(
+            "it has more than " + StatementLimits.TABLES + " WITH queries");
+      }
+      // Each use binds it again. This reports the errors of one that is never used, and gives its
+      // parameters their types before the rest of the statement can.
+      if (countUses(table.getParent(), name) == countUses(table, name)
+          || !Trees.findAllTokenNodes(table, SqlParser.PARAMETER).isEmpty()) {
+        commonTable(table, scope);
+      }
       scope = scope.with(table);
     }
     return scope;
   }
 
   BoundQuery commonTable(CommonTableContext table, Scope scope) {
+    if (++commonTableDepth > StatementLimits.PLAN_DEPTH) {
+      throw StatementLimits.tooComplex(
+          "it has a chain of more than " + StatementLimits.PLAN_DEPTH + " WITH queries");
+    }
     BoundQuery query =
         recursion
             .bind(table, scope)
             .orElseGet(() -> bind(table.query(), scope).materialized(binding));
+    commonTableDepth--;
     String name = table.name().getText();
     // Each use computes the query again, and all uses must see the same rows.
     boolean isShared = shared.computeIfAbsent(table, _ -> countUses(table.getParent(), name) > 1);

@@ -33,6 +33,8 @@ public final class Series {
 
   private static final int MAX_ROWS = 100_000;
   private static final int PIECE_ROWS = 1024;
+  private static final int PIECES_IN_ONE = 64;
+  private static final int MAX_PIECES = 1 << 16;
 
   private Series() {}
 
@@ -61,31 +63,46 @@ public final class Series {
     }
   }
 
+  /** Each level has the starts of the pieces that the next one fills in. */
   private static BoundQuery inPieces(List<Expr> bounds, String name, Binding binding) {
     Typing typing = binding.typing();
     SqlType type = bounds.getFirst().type();
     Expr last = bounds.get(1);
     Expr step = bounds.size() == 3 ? bounds.get(2) : new Expr.Literal("1", type);
     Expr exactStep = typing.implicit(step, SqlType.NUMERIC);
-    Expr stride = typing.call("*", exactStep, Exprs.bigint(PIECE_ROWS));
-    ColumnRef start = binding.ids().next(SqlType.NUMERIC);
-    Expr reach = typing.call("+", start, typing.call("-", stride, exactStep));
-    Expr end =
-        new Expr.Case(
-            List.of(typing.call(">", step, Exprs.bigint(0))),
-            List.of(typing.call("least", reach, last)),
-            typing.call("greatest", reach, last),
-            SqlType.NUMERIC);
-    LogicalNode starts =
-        unnest(
-            LogicalNodes.ONE_ROW,
-            start,
-            typing.call(FUNCTION, bounds.getFirst(), last, stride),
-            binding);
+    LogicalNode rows = LogicalNodes.ONE_ROW;
+    Expr from = bounds.getFirst();
+    Expr to = last;
+    for (long values = longestPiece(bounds); values >= PIECE_ROWS; values /= PIECES_IN_ONE) {
+      Expr stride = typing.call("*", exactStep, Exprs.bigint(values));
+      ColumnRef start = binding.ids().next(SqlType.NUMERIC);
+      rows = unnest(rows, start, typing.call(FUNCTION, from, to, stride), binding);
+      Expr reach = typing.call("+", start, typing.call("-", stride, exactStep));
+      from = start;
+      to =
+          new Expr.Case(
+              List.of(typing.call(">", step, Exprs.bigint(0))),
+              List.of(typing.call("least", reach, last)),
+              typing.call("greatest", reach, last),
+              SqlType.NUMERIC);
+    }
     ColumnRef value = binding.ids().next(type);
-    Expr piece = typing.call(FUNCTION, typing.cast(start, type), typing.cast(end, type), step);
+    Expr piece = typing.call(FUNCTION, typing.cast(from, type), typing.cast(to, type), step);
     return new BoundQuery(
-        unnest(starts, value, piece, binding), List.of(new OutputColumn(name, value)));
+        unnest(rows, value, piece, binding), List.of(new OutputColumn(name, value)));
+  }
+
+  /** Returns how many values a piece of the first level must have for those to be few enough. */
+  private static long longestPiece(List<Expr> bounds) {
+    double most = bounds.getFirst().type().equals(SqlType.INTEGER) ? 0x1p32 : 0x1p64;
+    if (isInteger(bounds.get(0)) && isInteger(bounds.get(1))) {
+      most = valueOf(bounds.get(1)).subtract(valueOf(bounds.get(0))).abs().doubleValue();
+    }
+    long values = PIECE_ROWS;
+    while (most / (double) values > MAX_PIECES) {
+      values *= PIECES_IN_ONE;
+    }
+    return values;
   }
 
   private static LogicalNode unnest(

@@ -93,7 +93,8 @@ final class AlterBinder {
           table.primaryKey(),
           Stream.concat(table.notNull().stream(), elements.notNull().stream()).toList(),
           false,
-          List.copyOf(defaults));
+          List.copyOf(defaults),
+          table.givenKeyName());
     }
     return ((Relation.Source) relation).widened(columns, List.copyOf(defaults));
   }

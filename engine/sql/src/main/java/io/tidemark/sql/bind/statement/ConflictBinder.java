@@ -82,7 +82,9 @@ final class ConflictBinder {
       }
     } else if (clause.name() != null) {
       String name = clause.name().getText();
-      if (table.primaryKey().isEmpty() || !name.equals(table.name() + "_pkey")) {
+      // The usual name always works, also for a table that has taken another's place.
+      if (table.primaryKey().isEmpty()
+          || !(name.equals(table.keyName()) || name.equals(Relation.keyNameOf(table.name())))) {
         throw Errors.of(
             SqlState.UNDEFINED_OBJECT,
             "constraint \"%s\" for table \"%s\" does not exist",

@@ -1,6 +1,7 @@
 package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogSchema;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewOptions;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -48,11 +50,31 @@ final class DefinitionBinder {
 
   private static final List<String> SYSTEM_SCHEMAS =
       List.of("tidemark", "pg_catalog", "information_schema");
-  private static final String KEY_SUFFIX = "_pkey";
 
   private DefinitionBinder() {}
 
   static Statement bind(DefinitionContext definition, String script, Binding binding) {
+    Statement bound = definition(definition, script, binding);
+    if (bound instanceof Statement.Create create) {
+      refuseCatalogName(create.relation().name(), binding.catalog());
+    } else if (bound instanceof Statement.Rename rename) {
+      refuseCatalogName(rename.newName(), binding.catalog());
+    }
+    return bound;
+  }
+
+  /** Tools name the catalog's tables without their schema, and would read the user's instead. */
+  private static void refuseCatalogName(String name, Catalog catalog) {
+    if (CatalogSchema.find(name).isPresent() && catalog.find(name).isEmpty()) {
+      throw Errors.of(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: \"%s\" would hide a table of pg_catalog",
+          name);
+    }
+  }
+
+  private static Statement definition(
+      DefinitionContext definition, String script, Binding binding) {
     return switch (definition) {
       case CreateSourceContext create ->
           new Statement.Create(source(create, binding), create.ifNotExists() != null, false);
@@ -150,14 +172,31 @@ final class DefinitionBinder {
   private static Relation table(CreateTableContext create, Binding binding) {
     refuseOptions(create.withOptions(), "table");
     TableElements elements = new TableElements(create.tableElements(), binding);
+    String name = userName(create.qualifiedName());
+    String keyName = elements.keyName();
+    if (keyName == null && !elements.primaryKey().isEmpty()) {
+      keyName = freeKeyName(name, binding.catalog());
+    }
     return new Relation.Table(
         UNASSIGNED,
-        userName(create.qualifiedName()),
+        name,
         elements.columns(),
         elements.primaryKey(),
         elements.notNull(),
         false,
-        elements.defaults());
+        elements.defaults(),
+        keyName);
+  }
+
+  /** The usual name may belong to the key of a table that has been renamed. */
+  private static String freeKeyName(String table, Catalog catalog) {
+    Set<String> taken =
+        ClassEntry.allOf(catalog).stream().map(ClassEntry::name).collect(Collectors.toSet());
+    String name = Relation.keyNameOf(table);
+    for (int number = 1; taken.contains(name); number++) {
+      name = Relation.keyNameOf(table) + number;
+    }
+    return name;
   }
 
   static void refuseOptions(@Nullable WithOptionsContext with, String kind) {
@@ -190,8 +229,8 @@ final class DefinitionBinder {
         && name.equals(Names.parts(written).getLast())) {
       return name;
     }
-    if (name.endsWith(KEY_SUFFIX)
-        && ClassEntry.allOf(catalog).stream().anyMatch(entry -> entry.name().equals(name))) {
+    if (ClassEntry.allOf(catalog).stream()
+        .anyMatch(entry -> entry.isPrimaryKey() && entry.name().equals(name))) {
       throw Errors.of(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
           "cannot drop or rename index \"%s\", because it is a primary key",

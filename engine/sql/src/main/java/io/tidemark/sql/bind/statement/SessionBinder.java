@@ -28,6 +28,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.text.TextFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,11 +41,12 @@ final class SessionBinder {
 
   static Statement bind(SessionContext session) {
     return switch (session) {
-      case BeginContext begin -> begin(begin.transactionModes());
+      case BeginContext begin -> new Statement.Begin(modes(begin.transactionModes()));
       case CommitContext _ -> new Statement.Commit();
       case RollbackContext _ -> new Statement.Rollback();
-      case SetModesContext set -> setModes(set.transactionModes(), "", true);
-      case SetDefaultModesContext set -> setModes(set.transactionModes(), "default_", false);
+      case SetModesContext set -> new Statement.SetModes(modes(set.transactionModes()), false);
+      case SetDefaultModesContext set ->
+          new Statement.SetModes(modes(set.transactionModes()), true);
       case SetContext set ->
           new Statement.SetVariable(nameOf(set.variable()), valueOf(set), set.local != null);
       case SetZoneIntervalContext set ->
@@ -65,12 +67,6 @@ final class SessionBinder {
               release.getStart().getText().equals("close") ? "CLOSE CURSOR ALL" : "UNLISTEN");
       default -> throw Errors.unknownRule(session);
     };
-  }
-
-  private static Statement begin(@Nullable TransactionModesContext modes) {
-    boolean readOnly = isReadOnly(modes);
-    boolean stated = modes != null && access(modes).isPresent();
-    return new Statement.Begin(stated ? Boolean.valueOf(readOnly) : null);
   }
 
   /** No variable stands for TIME ZONE. */
@@ -108,22 +104,17 @@ final class SessionBinder {
    * A transaction reads one epoch, which meets every level up to REPEATABLE READ. One that only
    * reads is serializable too, but two that write can each miss the other's change.
    */
-  private static boolean isReadOnly(@Nullable TransactionModesContext modes) {
-    boolean readOnly = modes != null && access(modes).orElse("write").equals("only");
-    if (modes != null && !readOnly && isolation(modes).orElse("").equals("serializable")) {
+  private static Statement.Modes modes(@Nullable TransactionModesContext written) {
+    if (written == null) {
+      return new Statement.Modes(null, null);
+    }
+    Statement.Modes modes =
+        new Statement.Modes(
+            access(written).map("only"::equals).orElse(null), isolation(written).orElse(null));
+    if ("serializable".equals(modes.isolation()) && !Objects.equals(modes.readOnly(), true)) {
       throw SqlException.unsupported("SERIALIZABLE in a transaction that is not READ ONLY");
     }
-    return readOnly;
-  }
-
-  private static Statement setModes(TransactionModesContext modes, String prefix, boolean local) {
-    boolean readOnly = isReadOnly(modes);
-    if (access(modes).isPresent()) {
-      return new Statement.SetVariable(
-          prefix + "transaction_read_only", readOnly ? "on" : "off", local);
-    }
-    return new Statement.SetVariable(
-        prefix + "transaction_isolation", isolation(modes).orElse(null), local);
+    return modes;
   }
 
   private static Optional<String> access(TransactionModesContext modes) {

@@ -14,6 +14,7 @@ import io.tidemark.sql.bind.scalar.Clause;
 import io.tidemark.sql.grammar.SqlParser.ColumnConstraintContext;
 import io.tidemark.sql.grammar.SqlParser.ColumnDefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.ExpressionContext;
+import io.tidemark.sql.grammar.SqlParser.NameContext;
 import io.tidemark.sql.grammar.SqlParser.TableElementContext;
 import io.tidemark.sql.grammar.SqlParser.TableElementsContext;
 import io.tidemark.sql.logical.Exprs;
@@ -31,6 +32,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The columns and constraints of a CREATE TABLE, CREATE SOURCE or ADD COLUMN. */
 final class TableElements {
@@ -40,6 +42,7 @@ final class TableElements {
 
   private final List<ColumnDefault> defaults = new ArrayList<>();
   private final Binding binding;
+  private @Nullable NameContext keyName;
 
   TableElements(TableElementsContext elements, Binding binding) {
     this.binding = binding;
@@ -47,6 +50,7 @@ final class TableElements {
     for (TableElementContext element : elements.tableElement()) {
       if (element.columnDefinition() == null) {
         keys.add(Names.of(element.nameList()));
+        keyName = element.name();
       } else {
         addColumn(element.columnDefinition(), keys);
       }
@@ -89,6 +93,7 @@ final class TableElements {
     for (ColumnConstraintContext constraint : definition.columnConstraint()) {
       if (constraint.primaryKey != null) {
         keys.add(List.of(name));
+        keyName = constraint.name();
       }
       if (constraint.expression() == null) {
         allowsNull.add(constraint.primaryKey == null && constraint.not == null);
@@ -170,6 +175,11 @@ final class TableElements {
 
   List<Integer> primaryKey() {
     return primaryKey;
+  }
+
+  /** Returns the name that CONSTRAINT gives the primary key, if any. */
+  @Nullable String keyName() {
+    return keyName == null ? null : keyName.getText();
   }
 
   /** Includes the primary key. */
