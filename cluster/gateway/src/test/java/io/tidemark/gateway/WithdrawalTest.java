@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.query.write.WaitingPins;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -51,6 +52,16 @@ class WithdrawalTest extends GatewayFixture {
     assertThat(client.query(INSERT)).containsExactly("ERROR 55P03", "ready I");
     assertThat(client.query("SELECT * FROM notes WHERE n = 1")).startsWith("ERROR 55P03");
     assertThat(cluster.writes).isEmpty();
+  }
+
+  @Test
+  void aPinThatWaitsForALargeWriteTellsTheShard() throws Exception {
+    cluster.errors = List.of(ViewError.largeWrites(FakeCluster.NOTES.id(), 1));
+    client.message('Q', "SELECT pin_epoch()").send();
+    until(() -> !cluster.writes.isEmpty());
+    assertThat(cluster.writes.getFirst()).isEqualTo(WaitingPins.request());
+    cluster.errors = List.of();
+    assertThat(client.untilReady()).noneMatch(line -> line.startsWith("ERROR"));
   }
 
   private void send(String sql) throws Exception {

@@ -2,6 +2,8 @@ package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
+import io.tidemark.query.write.WaitingPins;
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SqlText;
@@ -106,8 +108,13 @@ public final class Planning implements AutoCloseable {
       LockTimeouts.check(
           session.variables().current().lockTimeout(), System.nanoTime() - lockedNanos.getAsLong());
     }
+    if (++polls % WaitingPins.REPEAT.dividedBy(TableWaits.POLL) == 0
+        && TableWaits.pinWaitsForWrites(plan(), snapshot())) {
+      // If this fails, the next one may not.
+      var _ =
+          session.services().cluster().write(WaitingPins.request(), new CompletableFuture<>(), Duration.ZERO);
+    }
     startAgain();
-    polls++;
     session.waiter().pause(TableWaits.POLL);
   }
 

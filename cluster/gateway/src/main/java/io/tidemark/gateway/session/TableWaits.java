@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.plan.ViewError;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.plan.Catalog;
@@ -31,12 +32,21 @@ public final class TableWaits {
     if (snapshot.errors().isEmpty()) {
       return false;
     }
-    if (plan.calls().stream().anyMatch(call -> call.kind() == SessionCall.Kind.PIN_EPOCH)) {
+    if (pins(plan)) {
       return snapshot.whyUnfinished().isPresent();
     }
     return snapshot.errors().stream()
         .anyMatch(error ->
             error.isLargeWrite() && feeds(error.view(), relationsOf(plan), snapshot.catalog()));
+  }
+
+  /** Returns whether a statement would pin an epoch if no large write were under way. */
+  static boolean pinWaitsForWrites(Plan plan, Snapshot snapshot) {
+    return pins(plan) && snapshot.errors().stream().anyMatch(ViewError::isLargeWrite);
+  }
+
+  private static boolean pins(Plan plan) {
+    return plan.calls().stream().anyMatch(call -> call.kind() == SessionCall.Kind.PIN_EPOCH);
   }
 
   /** Returns whether a statement adds rows to a table that a view with a lasting backlog reads. */

@@ -21,6 +21,7 @@ public enum RequestKind {
   DISCARD_STAGED(43),
   /** The terms of a commit, which another request follows. */
   ON_TERMS(44),
+  PIN_WAITS(48),
   BACKUP_PAGE(6);
 
   private static final List<RequestKind> ALL = List.of(values());

@@ -72,6 +72,7 @@ public final class ShardReads {
           COMMIT_STAGED,
           AWAIT_STAGED,
           DISCARD_STAGED,
+          PIN_WAITS,
           ON_TERMS ->
           throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a write was sent as a read");
     };

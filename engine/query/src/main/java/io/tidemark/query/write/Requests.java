@@ -1,5 +1,8 @@
 package io.tidemark.query.write;
 
+import io.tidemark.query.wire.WireReader;
+import io.tidemark.query.wire.RequestKind;
+import io.tidemark.query.WriteResult;
 import io.tidemark.query.ShardRequests;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteTarget;
@@ -35,7 +38,11 @@ public final class Requests implements ShardRequests {
   @Override
   public byte[] write(
       byte[] request, @Nullable RelationId build, WriteTarget target, WriteAdmission admission) {
-    return ShardWrites.write(request, build, target, admission).toBytes();
+    WriteResult result =
+        RequestKind.read(new WireReader(request)) == RequestKind.PIN_WAITS
+            ? WaitingPins.note(target)
+            : ShardWrites.write(request, build, target, admission);
+    return result.toBytes();
   }
 
   @Override

@@ -65,6 +65,9 @@ final class StagedWrites {
     StagedWrite write = staging(in.readLong());
     write.tables = in.readInts();
     write.touchedMicros = target.timeMicros();
+    if (givesWay(build)) {
+      return WriteResult.LOCKED;
+    }
     return admission.admits(new WriteAdmission.Demand(Upload.PIECE_ROWS, 0, 0, false))
         ? begin(write, terms, build)
         : WriteResult.BUSY;
@@ -77,6 +80,9 @@ final class StagedWrites {
 
   /** Begins to apply changes that have been checked, but may not fit this epoch. */
   WriteResult applyChecked(List<Resolved> changes, Terms terms, @Nullable RelationId build) {
+    if (givesWay(build)) {
+      return WriteResult.LOCKED;
+    }
     StagedWrite write = open();
     write.tables = changes.stream().mapToInt(each -> each.change().table().id().value()).toArray();
     StagedRun run = new StagedRun(write, target, area);
@@ -86,6 +92,9 @@ final class StagedWrites {
 
   /** Begins a request that truncates or merges more rows than one epoch can. */
   WriteResult applyUnchecked(List<TableWrites> tables, Terms terms, @Nullable RelationId build) {
+    if (givesWay(build)) {
+      return WriteResult.LOCKED;
+    }
     admission.requireDisk();
     if (!admission.admits(new WriteAdmission.Demand(Upload.PIECE_ROWS, 0, 0, false))) {
       return WriteResult.BUSY;
@@ -137,6 +146,11 @@ final class StagedWrites {
       }
       deletions = write.phase == Phase.OVER ? sweep(write, deletions) : deletions;
     }
+  }
+
+  /** A transaction with DDL goes ahead, since it is given up if its writes are late. */
+  private boolean givesWay(@Nullable RelationId build) {
+    return build == null && WaitingPins.exist(target);
   }
 
   private StagedWrite open() {
