@@ -1,4 +1,4 @@
-# H9: lock_timeout was ignored, and a dead gateway's transaction could outlive it
+# H9: waits behind large writes had no bound, and a dead gateway's transaction could outlive it
 
 **Found by.** The review of 14958fd2.
 
@@ -10,9 +10,15 @@ at once counted as the owner of its old transaction, whose timer every large wri
 **Fix.** A statement that waits for an unlocked epoch, a `pin_epoch()` and a commit that the shard turns away as locked all fail
 with `55P03` after `lock_timeout`. `WriteTimers` remembers which process it heard first, and takes any later one for silence.
 
-**Test.** `WithdrawalTest.lockTimeoutEndsTheWaitForALargeWrite`, `WriteCallTest` and
+A pin also waited for as long as large writes overlapped. After a second, its gateway now tells the shard of users' tables, and does so
+again each second. For 3 s after each such word no large write begins there, so the pin waits only for those that are under way.
+
+**Test.** `WithdrawalTest`, `WriteCallTest`, `WaitingPinsTest` and
 `AbandonedWritesTest.aGatewaysNewProcessDoesNotKeepTheOldOnesTransactionAlive`.
 
-**Still open.** Without a timeout, `pin_epoch()` waits for as long as large writes overlap. A fixed bound would make a backup fail
-beside a long load, and holding new loads back would lock unrelated tables. If the leading coordinator changes while the gateway
-restarts, the new leader still takes the new process for the owner.
+**Tried in vain.** On paper: a fixed bound on the wait, which would make a backup fail beside a long load; and gaps between large writes
+whether or not a pin waits, which would make short loads wait for long ones.
+
+**Cost.** While a pin waits, and for up to 3 s more, so do large commits on any table. Small writes and transactions with DDL go on. The
+shard stores one more entry. If the leading coordinator changes while a gateway restarts, the new leader takes the new process for the owner of
+the old one's transaction, which then lasts until 25 s after the last large write.

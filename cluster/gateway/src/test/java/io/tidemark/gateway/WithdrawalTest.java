@@ -2,8 +2,8 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.query.write.WaitingPins;
 import io.tidemark.plan.ViewError;
+import io.tidemark.query.write.WaitingPins;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;

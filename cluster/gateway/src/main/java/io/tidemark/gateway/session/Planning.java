@@ -2,19 +2,19 @@ package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
-import io.tidemark.query.write.WaitingPins;
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.planning.Template;
 import io.tidemark.plan.Catalog;
+import io.tidemark.query.write.WaitingPins;
 import io.tidemark.router.LockTimeouts;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.Zone;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -112,7 +112,10 @@ public final class Planning implements AutoCloseable {
         && TableWaits.pinWaitsForWrites(plan(), snapshot())) {
       // If this fails, the next one may not.
       var _ =
-          session.services().cluster().write(WaitingPins.request(), new CompletableFuture<>(), Duration.ZERO);
+          session
+              .services()
+              .cluster()
+              .write(WaitingPins.request(), new CompletableFuture<>(), Duration.ZERO);
     }
     startAgain();
     session.waiter().pause(TableWaits.POLL);

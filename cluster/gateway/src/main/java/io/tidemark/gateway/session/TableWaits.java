@@ -1,12 +1,12 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.plan.ViewError;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.ViewError;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.RelationId;
 import java.time.Duration;

@@ -17,9 +17,13 @@ import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.router.Snapshot;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import io.tidemark.types.WorkLimit;
 import io.tidemark.types.text.Zone;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,7 +43,23 @@ record Followed(Planned planned, Vector[] parameters) {
       PreparedQuery query,
       List<RelationId> indexes,
       @Nullable Chain linear) {
+    /** All of a gateway's feeds wait meanwhile. */
+    private static final Duration LONGEST_PLANNING = Duration.ofSeconds(2);
+
     static Planned of(String sql, List<SqlType> parameterTypes, Zone zone, Catalog catalog) {
+      try {
+        return CostlyCursor.limit(LONGEST_PLANNING)
+            .over(() -> plan(sql, parameterTypes, zone, catalog));
+      } catch (WorkLimit.Reached _) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the constants of a subscribed query may take at most %d s to compute"
+                .formatted(LONGEST_PLANNING.toSeconds()));
+      }
+    }
+
+    private static Planned plan(
+        String sql, List<SqlType> parameterTypes, Zone zone, Catalog catalog) {
       Statement.Query bound =
           (Statement.Query)
               ParsedStatement.parseAll(sql)
