@@ -164,41 +164,11 @@ public final class ReservingDisk implements Disk {
     }
   }
 
-  private record ReservingFile(File file, Ballast ballast) implements File {
-    @Override
-    public long size() {
-      return file.size();
-    }
-
+  private record ReservingFile(File file, Ballast ballast) implements ForwardingFile {
     /** A failed append has consumed what it wrote, so the second try goes on from there. */
     @Override
     public void append(ByteBuffer bytes) {
       ballast.run(() -> file.append(bytes));
-    }
-
-    @Override
-    public void read(long position, ByteBuffer into) {
-      file.read(position, into);
-    }
-
-    @Override
-    public void expectReads(Supplier<long[]> ranges) {
-      file.expectReads(ranges);
-    }
-
-    @Override
-    public void truncate(long size) {
-      file.truncate(size);
-    }
-
-    @Override
-    public void sync() {
-      file.sync();
-    }
-
-    @Override
-    public void close() {
-      file.close();
     }
   }
 }

@@ -52,6 +52,27 @@ class FullDiskTest extends StoreStory {
   }
 
   @Test
+  void rowsThatOnlyTheLogHoldsAreFreedWithWhatIsLeftOfTheReserve() {
+    TestNode small = new TestNode(simulation, "b", ROOMY);
+    small.machine.disk().setCapacity(2 * RESERVE_BYTES - 1);
+    small.machine.keepDiskReserve(RESERVE_BYTES);
+    small.machine.restart();
+    Shard shard = small.store.create(0);
+    Rows.putAll(shard, PRICES, Rows.keys(200), _ -> "x".repeat(1000));
+    shard.seal(new Stamp(1, 1));
+    assertThat(small.sync()).isTrue();
+    small.machine.disk().setCapacity(small.machine.disk().usedBytes() + RESERVE_BYTES / 8);
+
+    for (int epoch = 2; epoch < 6; epoch++) {
+      Stamp stamp = shard.seal(new Stamp(1, epoch)).stamp();
+      assertThat(small.sync()).isTrue();
+      small.store.retain(new Retention(stamp, epoch, new long[0], PRICES::equals));
+      settle();
+    }
+    assertThat(small.machine.disk().usedBytes()).isLessThan(20_000);
+  }
+
+  @Test
   void anEvictionThatDoesNotFitIsPutOff() {
     for (int epoch = 0; epoch < 8; epoch++) {
       assertThat(grow(500)).isTrue();

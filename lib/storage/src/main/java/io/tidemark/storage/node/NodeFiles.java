@@ -98,15 +98,15 @@ final class NodeFiles {
   }
 
   /**
-   * Tells whether a new segment fits. Checkpoints free the log, so they may take most of the
-   * reserve, and all of it for a moment if they replace larger files.
+   * Tells whether a new segment fits. Checkpoints free the log, so they may take half of the
+   * reserve, nearly all if they are tiny, and all of it for a moment if they replace larger files.
    */
   boolean hasRoomFor(long segmentBytes, long replacedBytes) {
-    long keptBytes = segmentBytes <= replacedBytes ? 0 : folder.reservedBytes() / 8;
+    long reservedBytes = folder.reservedBytes();
+    boolean isTiny = segmentBytes <= TINY_SEGMENT_BYTES;
+    long keptBytes = segmentBytes <= replacedBytes ? 0 : reservedBytes / (isTiny ? 64 : 4);
     return segmentBytes + keptBytes <= folder.freeBytes()
-        || (segmentBytes <= TINY_SEGMENT_BYTES
-            && folder.admitsCommits(folder.reservedBytes() / 4)
-            && folder.reservedBytes() > 0);
+        || (isTiny && reservedBytes > 0 && folder.admitsCommits(reservedBytes / 4));
   }
 
   @Nullable StorageFailure failure() {

@@ -1,6 +1,7 @@
 package io.tidemark.storage.node;
 
 import io.tidemark.runtime.Disk;
+import io.tidemark.runtime.ForwardingFile;
 import io.tidemark.storage.NoRoom;
 import java.nio.ByteBuffer;
 
@@ -10,37 +11,13 @@ import java.nio.ByteBuffer;
  *
  * @param replacedBytes the size of the files that may go once it is durable
  */
-record RoomCheckedFile(Disk.File file, NodeFiles files, long replacedBytes) implements Disk.File {
+record RoomCheckedFile(Disk.File file, NodeFiles files, long replacedBytes)
+    implements ForwardingFile {
   @Override
   public void append(ByteBuffer bytes) {
     if (!files.hasRoomFor(bytes.remaining(), replacedBytes - file.size())) {
       throw new NoRoom("the disk has no room for a segment");
     }
     file.append(bytes);
-  }
-
-  @Override
-  public long size() {
-    return file.size();
-  }
-
-  @Override
-  public void read(long position, ByteBuffer into) {
-    file.read(position, into);
-  }
-
-  @Override
-  public void truncate(long size) {
-    file.truncate(size);
-  }
-
-  @Override
-  public void sync() {
-    file.sync();
-  }
-
-  @Override
-  public void close() {
-    file.close();
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.storage.node;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.Retention;
+import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.TableDirectory;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.file.Base;
@@ -14,7 +15,6 @@ import io.tidemark.storage.shard.ShardState;
 import io.tidemark.storage.shard.Size;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.Stamp;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -178,17 +178,28 @@ final class StoredReplica {
    */
   synchronized long relogTail(LogReader log) {
     List<EpochState> recent = state.recentEpochs();
-    List<LogRecord.Append> records = new ArrayList<>();
+    long bytes = 0;
     for (EpochState epoch : recent.subList(1, recent.size())) {
       LogRecord.Append record = log.find(epoch.logPosition, id, epoch.stamp());
       if (record == null) {
         return 0;
       }
-      records.add(record);
+      bytes += record.changes().length;
+    }
+    if (!files.hasRoomFor(bytes, 0)) {
+      return 0;
     }
     long start = files.log.end();
-    for (int i = 0; i < records.size(); i++) {
-      recent.get(i + 1).logPosition = files.append(records.get(i).after(recent.get(i).logPosition));
+    // One at a time: while the horizon waits at a pin, they can be more than the heap holds.
+    for (int i = 1; i < recent.size(); i++) {
+      EpochState epoch = recent.get(i);
+      LogRecord.Append record = log.find(epoch.logPosition, id, epoch.stamp());
+      if (record == null) {
+        throw new StorageFailure(
+            "the log's record of %s is damaged".formatted(epoch.stamp()), null);
+      }
+      epoch.logPosition = files.append(record.after(recent.get(i - 1).logPosition));
+      files.log.write();
     }
     return files.log.end() - start;
   }
