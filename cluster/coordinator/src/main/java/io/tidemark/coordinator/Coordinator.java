@@ -407,8 +407,8 @@ public final class Coordinator {
               Codec.encode(reporter.report(state, leader, register().voters(), strangers)));
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, report));
     } else if (leader != null
-        && command instanceof Command.Pin pin
-        && PinLimits.refusal(pin, state.history(), workers) instanceof Outcome.Failed refusal) {
+        && command instanceof Command.Pin
+        && PinLimits.refusal(workers) instanceof Outcome.Failed refusal) {
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, refusal));
     } else if (leader != null && receipts.isNew(id)) {
       leader.submit(new CommitLogRecord.Submitted(gateway, id, command));

@@ -113,7 +113,11 @@ final class FakeCluster implements Cluster {
   }
 
   @Override
-  public CompletableFuture<Void> pin(Snapshot snapshot) {
+  public CompletableFuture<Void> pin(Snapshot snapshot, int mostEpochs) {
+    if (pins.size() >= mostEpochs) {
+      return CompletableFuture.failedFuture(
+          new SqlException(SqlState.INSUFFICIENT_RESOURCES, "too many pins"));
+    }
     pins.put(snapshot.epoch(), snapshot);
     pinCount.incrementAndGet();
     return pinOutcome.thenRunAsync(() -> {});

@@ -79,6 +79,14 @@ class ReserveTest extends GatewayFixture {
   }
 
   @Test
+  void readersLeavePins() throws IOException {
+    WireClient reader = reader();
+    while (!reader.query("SELECT pin_epoch()").contains("ERROR 53000")) {}
+
+    assertThat(client.query("SELECT pin_epoch()")).doesNotContain("ERROR 53000");
+  }
+
+  @Test
   void theNamesOfStatementsCount() throws IOException {
     assertThat(client.parse("a".repeat(200_000), "SELECT 1").sync()).doesNotContain("ERROR 53000");
     List<String> answers = new ArrayList<>();

@@ -17,8 +17,15 @@ public sealed interface Command {
    */
   record Cancel(long sequence) implements Command {}
 
-  /** Pins an epoch. The result is that epoch. */
-  record Pin(long epoch) implements Command {}
+  /**
+   * Pins an epoch. The result is that epoch.
+   *
+   * @param mostEpochs how many may be pinned afterwards. Earlier releases logged 0, for any number.
+   */
+  record Pin(long epoch, int mostEpochs) implements Command {
+    /** Every worker keeps versions for each pinned epoch, and looks at each one as it collects. */
+    public static final int MAX_EPOCHS = 128;
+  }
 
   /** Gives a pin back. The result is the first epoch announced without it, or 0 if it had none. */
   record Release(long epoch) implements Command {}

@@ -3,6 +3,7 @@ package io.tidemark.router;
 import io.tidemark.plan.SessionOrder;
 import io.tidemark.plan.SessionRow;
 import io.tidemark.plan.Statement;
+import io.tidemark.protocol.Command;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -75,8 +76,16 @@ public interface Cluster {
   /** Returns a pinned epoch. */
   CompletableFuture<Snapshot> pinned(long epoch);
 
-  /** Pins the snapshot's epoch in the commit log for at least ten minutes. */
-  CompletableFuture<Void> pin(Snapshot snapshot);
+  /**
+   * Pins the snapshot's epoch in the commit log for at least ten minutes, unless that would make
+   * over so many pinned epochs.
+   */
+  CompletableFuture<Void> pin(Snapshot snapshot, int mostEpochs);
+
+  /** Pins it as an administrator may. */
+  default CompletableFuture<Void> pin(Snapshot snapshot) {
+    return pin(snapshot, Command.Pin.MAX_EPOCHS);
+  }
 
   /** Gives a pin back, and returns whether there was one. */
   CompletableFuture<Boolean> release(long epoch);

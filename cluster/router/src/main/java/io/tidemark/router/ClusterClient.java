@@ -165,10 +165,10 @@ public final class ClusterClient implements Cluster {
   }
 
   @Override
-  public CompletableFuture<Void> pin(Snapshot snapshot) {
+  public CompletableFuture<Void> pin(Snapshot snapshot, int mostEpochs) {
     Snapshot.Hold hold = snapshot.hold();
     return commands
-        .run(new Command.Pin(snapshot.epoch()), Long.class, Outcomes.NO_LEADER)
+        .run(new Command.Pin(snapshot.epoch(), mostEpochs), Long.class, Outcomes.NO_LEADER)
         .whenComplete((_, _) -> hold.close())
         .thenAccept(_ -> {});
   }

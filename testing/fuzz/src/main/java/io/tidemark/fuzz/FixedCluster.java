@@ -117,7 +117,7 @@ final class FixedCluster implements Cluster, Snapshot {
   }
 
   @Override
-  public CompletableFuture<Void> pin(Snapshot snapshot) {
+  public CompletableFuture<Void> pin(Snapshot snapshot, int mostEpochs) {
     return CompletableFuture.allOf();
   }
 

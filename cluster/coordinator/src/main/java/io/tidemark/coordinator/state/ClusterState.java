@@ -283,8 +283,8 @@ public final class ClusterState {
           cancel(request, sequence, replies);
           yield done(sequence);
         }
-        case Command.Pin(long epoch) -> {
-          history.pin(epoch);
+        case Command.Pin(long epoch, int mostEpochs) -> {
+          history.pin(epoch, mostEpochs);
           yield done(epoch);
         }
         case Command.Release(long epoch) ->

@@ -220,12 +220,18 @@ public final class ReadableEpochs {
     catalogs.headMap(commit.epoch().catalogVersion()).keySet().retainAll(versions);
   }
 
-  void pin(long epoch) {
+  void pin(long epoch, int mostEpochs) {
     if (!epochs.containsKey(epoch)) {
       throw new SqlException(
           SqlState.SNAPSHOT_TOO_OLD, "epoch %d is no longer kept".formatted(epoch));
     }
     Pin earlier = pins.get(epoch);
+    if (earlier == null && mostEpochs > 0 && pins.size() >= mostEpochs) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "%d epochs are pinned, which is this user's limit; tidemark.pins lists them"
+              .formatted(pins.size()));
+    }
     pins.put(epoch, new Pin(epoch, earlier == null ? 1 : earlier.count() + 1, ++pinSerial, 0));
   }
 

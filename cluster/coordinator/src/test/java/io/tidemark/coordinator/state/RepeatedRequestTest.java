@@ -40,10 +40,10 @@ class RepeatedRequestTest {
 
   @Test
   void aVeryLateRepeatIsIgnoredThoughItsReceiptIsGone() {
-    submit(new RequestId(ANN, 1, 1), new Command.Pin(EPOCH));
+    submit(new RequestId(ANN, 1, 1), new Command.Pin(EPOCH, Command.Pin.MAX_EPOCHS));
     submit(new RequestId(ANN, 2, 2), new Command.Release(EPOCH));
 
-    submit(new RequestId(ANN, 1, 1), new Command.Pin(EPOCH));
+    submit(new RequestId(ANN, 1, 1), new Command.Pin(EPOCH, Command.Pin.MAX_EPOCHS));
 
     assertThat(state.history().pinnedEpochs()).isEmpty();
   }
@@ -52,14 +52,14 @@ class RepeatedRequestTest {
   void aRequestThatItsCancelHasOvertakenNeverRuns() {
     submit(new RequestId(ANN, 2, 1), new Command.Cancel(1));
 
-    submit(new RequestId(ANN, 1, 1), new Command.Pin(EPOCH));
+    submit(new RequestId(ANN, 1, 1), new Command.Pin(EPOCH, Command.Pin.MAX_EPOCHS));
 
     assertThat(state.history().pinnedEpochs()).isEmpty();
   }
 
   @Test
   void lookUpsOfAPinTakeNoRoomWhileAnEarlierRequestIsOpen() {
-    submit(new RequestId(ANN, 2, 1), new Command.Pin(EPOCH));
+    submit(new RequestId(ANN, 2, 1), new Command.Pin(EPOCH, Command.Pin.MAX_EPOCHS));
     int bytes = state.snapshot().length;
 
     for (long sequence : new long[] {3, 3, 4}) {
@@ -76,8 +76,8 @@ class RepeatedRequestTest {
   }
 
   private void bothPin() {
-    submit(new RequestId(ANN, 1, 1), new Command.Pin(EPOCH));
-    submit(new RequestId(BOB, 1, 1), new Command.Pin(EPOCH));
+    submit(new RequestId(ANN, 1, 1), new Command.Pin(EPOCH, Command.Pin.MAX_EPOCHS));
+    submit(new RequestId(BOB, 1, 1), new Command.Pin(EPOCH, Command.Pin.MAX_EPOCHS));
   }
 
   private void submit(RequestId id, Command command) {

@@ -51,7 +51,7 @@ class SnapshotTest {
   private void pinAfter(LoggedDdl.Text... statements) {
     log.define(statements);
     log.commitEpoch();
-    log.submit(new Command.Pin(log.state.history().latest().epoch()));
+    log.submit(new Command.Pin(log.state.history().latest().epoch(), Command.Pin.MAX_EPOCHS));
   }
 
   private List<Catalog> pinnedCatalogs() {

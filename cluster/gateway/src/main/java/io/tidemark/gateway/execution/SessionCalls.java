@@ -198,7 +198,7 @@ final class SessionCalls {
     }
     planning.holdEpoch();
     return Pending.afterUndoable(
-        cluster.pin(epoch),
+        session.services().pin(epoch),
         () -> {
           var _ = cluster.release(epoch.epoch());
         },

@@ -72,7 +72,7 @@ public record Subscribing(
     Cluster cluster = session.services().cluster();
     Subscription subscription =
         new Subscription(
-            cluster,
+            session.services()::pin,
             request,
             pinEvery(statement),
             stalenessCheck(settings.maxStaleness()),

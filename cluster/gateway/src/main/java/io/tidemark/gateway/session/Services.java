@@ -6,7 +6,9 @@ import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.plan.Principal;
 import io.tidemark.plan.Relation;
+import io.tidemark.protocol.Command;
 import io.tidemark.router.Cluster;
+import io.tidemark.router.Snapshot;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -26,6 +28,11 @@ public record Services(
     Subscriptions subscriptions,
     Executor background,
     Function<Relation.Source, CompletableFuture<?>> validateSource) {
+  /** Pins an epoch, within this user's share of the pins. */
+  public CompletableFuture<Void> pin(Snapshot epoch) {
+    return cluster.pin(epoch, capacity.shareOf(Command.Pin.MAX_EPOCHS));
+  }
+
   /** Returns these as one user's session has them. */
   public Services forUser(Principal user) {
     return new Services(

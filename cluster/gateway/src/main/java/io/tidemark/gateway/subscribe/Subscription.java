@@ -6,7 +6,6 @@ import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.plan.Catalog;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.Step;
-import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
@@ -18,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One client's stream of changes. It belongs to the client's event loop. */
@@ -25,7 +25,7 @@ public final class Subscription implements AutoCloseable {
   private static final Duration STALENESS_CHECKS = Duration.ofMillis(250);
 
   private final Mailbox mailbox = new Mailbox();
-  private final Cluster cluster;
+  private final Function<Snapshot, CompletableFuture<Void>> pin;
   private final SubscriptionRequest request;
   private final @Nullable Duration pinEvery;
   private final @Nullable BiConsumer<List<RelationId>, Snapshot> checkStaleness;
@@ -47,12 +47,12 @@ public final class Subscription implements AutoCloseable {
    * @param checkRights throws if the client may not see the epochs of a catalog
    */
   public Subscription(
-      Cluster cluster,
+      Function<Snapshot, CompletableFuture<Void>> pin,
       SubscriptionRequest request,
       @Nullable Duration pinEvery,
       @Nullable BiConsumer<List<RelationId>, Snapshot> checkStaleness,
       Consumer<Catalog> checkRights) {
-    this.cluster = cluster;
+    this.pin = pin;
     this.request = request;
     this.pinEvery = pinEvery;
     this.checkStaleness = checkStaleness;
@@ -149,7 +149,7 @@ public final class Subscription implements AutoCloseable {
     if (pinEvery != null
         && System.nanoTime() - pinDueNanos >= 0
         && epoch.whyUnfinished().isEmpty()) {
-      pinning = cluster.pin(epoch);
+      pinning = pin.apply(epoch);
     }
     chunksSent = 0;
     scanned = false;
