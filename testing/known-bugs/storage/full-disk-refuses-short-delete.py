@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""On a nearly full disk, a DELETE of 60 rows must work, as the error says ("a DELETE of up to 16,000 rows still work").
+"""On a nearly full disk, a DELETE of 60 rows must work, however wide they are.
 
 Needs the right to mount a tmpfs.
 One node on 160 MiB gets rows of 96 kB until it refuses them with 53000. Then: DELETE 60 of them.
-Wrong: the DELETE gets that same error. CONTROL=1 deletes 2 rows.
+Wrong: the DELETE gets 53000 too. CONTROL=1 deletes 2 rows.
 """
 import os, subprocess, time
 from rig import Session, Short, SqlError, bar, until

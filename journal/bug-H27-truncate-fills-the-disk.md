@@ -1,0 +1,16 @@
+# H27: TRUNCATE filled the disk while it was taken back
+
+**Found by** a tester of the operator's tools, as a sibling of H25.
+
+**How it showed.** A `TRUNCATE` of 120 MB on a disk of 300 MiB got `40003`, and nothing committed afterwards.
+
+**Cause.** It stored every row for an undo, gave up at half of the free space, and then needed all of the other half to write the
+rows again.
+
+**Fix.** A write that has only truncations left, and has stored no step, cannot fail. If half of the disk was free at its start,
+it keeps no rows and is never taken back. Any other truncation gives up at a third of the free space.
+
+**Test.** `StagedWritesTest`: `aTruncateOnItsOwnKeepsNoRowsForTakingItBack` and
+`aTruncateThatMayHaveToBeTakenBackLeavesMoreRoomThanItHasUsed`.
+
+**Cost.** A truncation that may be taken back is refused sooner.
