@@ -220,6 +220,27 @@ class SuspensionTest {
     assertThat(shop.insert("t", "1").commit().read("v")).containsExactly("600,32");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"LEFT", "INNER"})
+  void aReplacementThatMendsTheLeftAggregateKeepsTheRightOne(String kind) {
+    String view =
+        "MATERIALIZED VIEW v AS SELECT k, x::bigint, c FROM PATHS %s JOIN (SELECT k, avg(n) x FROM orders GROUP BY k) r USING (k)"
+            .formatted(kind);
+    Engine shop = overflowing("CREATE " + view, true);
+    shop.insert("orders", "NULL,5", "2,7", "3,9").insert("t", "2");
+    for (String rows : List.of("f.k <> 0", "f.k > 0")) {
+      shop.replace(
+          "CREATE OR REPLACE "
+              + view.replace("PATHS", PATHS.replace("GROUP", "WHERE " + rows + " GROUP")));
+      IntStream.range(0, 20).forEach(_ -> shop.step());
+      assertThat(((Relation.View) shop.switchToBuilds().relation("v")).backfills())
+          .doesNotContain(shop.relation("orders").id());
+      assertThat(shop.commit().read("v")).containsExactly("1,600,1", "2,7,1");
+    }
+    shop.delete("t", "1").insert("t", "3", "3").insert("orders", "2,9");
+    assertThat(shop.commit().read("v")).containsExactly("2,8,1", "3,9,32");
+  }
+
   @Test
   void aNewFormulaKeepsAHeldJoinButTheSameTextBuildsItAgain() {
     String view =

@@ -480,7 +480,8 @@ public final class EpochDriver {
     proposedNanos = clock.nanos();
     cadence.committed(proposedNanos - epoch.closedNanos, timings());
     if ((!next.builds().isEmpty() && hasDiskRoom(epoch))
-        || next.errors().stream().anyMatch(ViewError::passes)
+        || ViewError.withSuspensions(next.errors(), epoch.planned.catalog()).stream()
+            .anyMatch(ViewError::passes)
         || epoch.results.stream()
             .anyMatch(result -> result.changedRows() || result.mostEvents() > 0)) {
       cadence.stir();

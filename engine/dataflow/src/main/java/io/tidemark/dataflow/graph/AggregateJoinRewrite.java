@@ -97,7 +97,8 @@ final class AggregateJoinRewrite {
   /** Does the same for a view that perhaps skips the rows that fail. */
   static Optional<Rel> apply(Rel.Join join, boolean skips) {
     // A full join keeps both sides' NULL keys as separate rows, which one group cannot.
-    if (join.condition() != null || (join.kind() == Rel.JoinKind.FULL && !join.nullsMatch())) {
+    if (join.condition() != null
+        || (join.kind() == Rel.JoinKind.FULL && !join.nullsMatch() && !hasSeveredLeft(join))) {
       return Optional.empty();
     }
     Side left = Side.of(join.left(), join.leftKeys()).orElse(null);
@@ -109,6 +110,25 @@ final class AggregateJoinRewrite {
       return Optional.empty();
     }
     return Optional.of(new AggregateJoinRewrite(join, left.keyTypes()).merge(left, right, skips));
+  }
+
+  static boolean hasSeveredLeft(Rel.Join join) {
+    return Side.of(join.left(), join.leftKeys())
+        .filter(left -> SeveredRows.are(left.aggregate().input()))
+        .isPresent();
+  }
+
+  /** Returns a join with the same merged aggregate, whose right side has no formulas. */
+  static Rel.Join withBareRight(Rel.Join join) {
+    Side right = Side.of(join.right(), join.rightKeys()).orElseThrow();
+    return new Rel.Join(
+        join.kind(),
+        join.left(),
+        right.aggregate(),
+        join.leftKeys(),
+        right.keyOrder(),
+        join.nullsMatch(),
+        null);
   }
 
   /** Returns a join with the same merged aggregate, whose left side has no formulas. */

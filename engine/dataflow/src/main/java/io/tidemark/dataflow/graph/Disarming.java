@@ -163,6 +163,28 @@ record Disarming(Set<RelationId> named, Predicate<Rel> retracts) {
         null);
   }
 
+  /**
+   * Returns the right's rows that have a key, from a join of two aggregates whose left gets no
+   * more.
+   */
+  Rel withoutLeftRows(Rel.Join join) {
+    Rel both =
+        new Rel.Join(
+            Rel.JoinKind.FULL,
+            severed(join.left()),
+            join.right(),
+            join.leftKeys(),
+            join.rightKeys(),
+            false,
+            null);
+    List<Expr> right =
+        ExprTrees.columnsOf(both.types()).subList(join.left().types().size(), both.types().size());
+    return new Rel.Project(
+        new Rel.Filter(
+            both, ExprTrees.predicate("is not null", right.get(join.rightKeys().getFirst()))),
+        right);
+  }
+
   private boolean isHarmless(Rel unused) {
     return named.containsAll(Rels.scanned(unused))
         && Rels.expressions(unused).stream().noneMatch(Leniency::canFail);

@@ -120,10 +120,13 @@ record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> ea
 
   private boolean inputsAlike(NodeInput fresh, NodeInput old, boolean strictly) {
     // Severed rows stand for whatever else the old node has got.
-    boolean severed = SeveredRows.are(fresh.edges().getLast());
-    int common = fresh.edges().size() - (severed ? 1 : 0);
-    return (severed ? old.edges().size() > common : old.edges().size() == common)
-        && alike(fresh.edges().subList(0, common), old.edges().subList(0, common), strictly)
+    boolean backwards = SeveredRows.are(fresh.edges().getFirst());
+    List<Edge> edges = backwards ? fresh.edges().reversed() : fresh.edges();
+    List<Edge> oldEdges = backwards ? old.edges().reversed() : old.edges();
+    boolean severed = SeveredRows.are(edges.getLast());
+    int common = edges.size() - (severed ? 1 : 0);
+    return (severed ? oldEdges.size() > common : oldEdges.size() == common)
+        && alike(edges.subList(0, common), oldEdges.subList(0, common), strictly)
         && (!strictly || (fresh.key().equals(old.key()) && fresh.traits().equals(old.traits())));
   }
 

@@ -191,6 +191,8 @@ public final class StateReuse {
     if (stopped.hasPartlySoundNodes()) {
       fits.addAll(PlanFitter.withLeftSides(view.plan(), old.plan(), disarming));
     }
+    RightSides.fit(view.plan(), old.plan(), catalog.suspended().containsKey(old.id()), disarming)
+        .ifPresent(fits::add);
     for (PlanFitter.Fit fit : fits) {
       for (int layout :
           IntStream.of(view.layoutVersion(), old.layoutVersion()).distinct().toArray()) {
