@@ -8,7 +8,7 @@ row. A record time far ahead owned a key across partitions for good.
 **Cause.** Envelopes were known only by their fields' names. A row could not be unknown. Any time was believed.
 
 **Fix.** An event with at most half of the columns is rejected if an object in an unknown field has more of them, and at least two.
-A rejected upsert [fails its key's row](bug-K24-unknown-values-left-rows-stale.md). A stored time that is over an hour ahead is
+A rejected upsert [fails its key's row](bug-K24-unknown-values-left-rows-stale.md). A stored time that is over a year ahead is
 forgotten when a record of the present comes, since that was certainly written after the other was read.
 
 **Test.** `EnvelopeTest`, `wrapper-unknown-sharing-a-name.case`, `UnknownValuesTest` and
@@ -16,7 +16,10 @@ forgotten when a record of the present comes, since that was certainly written a
 
 **Tried in vain.** Searching every event that lacks a column would reject sound ones with a nested field of that name. Sending every
 sparse event to the slow reader took the fast one from sources that read paths, which `PathsTest` noticed. Capping times by a clock
-would order two false times by when they are read.
+would order two false times by when they are read. A tester of these fixes showed two regressions. Doubting times from an hour ahead
+let old records win under a slow clock. The rule for envelopes changed what existing sources count, so only new ones have it.
 
 **Cost.** A sound event that is sparse and has such an object is rejected until that field is a column. An envelope with only one
-column inside still passes for a row, and between two old records a false time still decides: nothing in the events tells.
+column inside still passes for a row.
+
+**What is left.** A false time still decides if it is under a year ahead, or is not read in an earlier epoch than its rival.

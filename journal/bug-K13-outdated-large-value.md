@@ -11,14 +11,17 @@ left the value out, and got the one from before.
 changed. A reader notes where compaction has left a hole, up to the log's end at that time, and each epoch commits these
 `LogHoles`. Within one, a row from before it gives no values. Each hole keeps its own time, since the log may have been cleaned
 again. That time is later than all that was read before, and a row whose time is after the update's counts as older, since a
-producer's clock may have gone back. Only a partition's very first fetch is exempt. A gap from retention that a source resumes past is a hole without an end.
+producer's clock may have gone back. The gaps in what a partition held when reading began hide only the values of other partitions. A gap from retention that a source resumes past is a hole without an end.
 A value that cannot be given is [unknown](bug-K24-unknown-values-left-rows-stale.md).
 
 **Test.** `unchanged-value-after-rejection.case`, `UpsertSourceTest.aValueIsNotTakenFromBeforeAHoleInTheLog`, `UnknownValuesTest` and `HoleFinderTest`.
 
-**Tried in vain.** The first fix rejected such updates whole, which left stock stale. It also ignored holes during a source's first
-read, merged a hole into an earlier one, did not apply holes to rejected records, and took record times to rise. A tester of the
-connectors showed the last two.
+**Tried in vain.** The first fix rejected such updates whole, which left stock stale. It also
+merged a hole into an earlier one, did not apply holes to rejected records, and took record times to rise. A tester of the
+connectors showed the last two. Counting every gap after the first fetch made most large values of a compacted topic unknown in its
+first view, as a tester of these fixes showed, so that was undone.
 
-**Cost.** After a hole, values are also unknown whose key lost nothing, since Kafka does not say what it removed or when. That
-includes the first read of a compacted topic that takes many fetches. A record whose key is nowhere readable cannot mark any row.
+**Cost.** After a hole, values are also unknown whose key lost nothing, since Kafka does not say what it removed or when.
+A record whose key is nowhere readable cannot mark any row.
+
+**What is left.** A cleaning that overtakes the first read leaves gaps that look like older ones.

@@ -16,3 +16,6 @@ new rule belongs on that list.
 
 **Cost.** The replacement is also refused if such an event was rightly rejected at the time, since nothing records that.
 `history = 'discard'` waives the check.
+
+**What is left.** A tester of these fixes showed the other side: before the audit's start, a replay can accept an event that the source
+had rejected. There was no time to try a fix. It needs the view's own tally of rejections to be stored.

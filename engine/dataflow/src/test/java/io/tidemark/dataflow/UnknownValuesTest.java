@@ -3,6 +3,7 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.plan.LogHoles;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -102,7 +103,7 @@ class UnknownValuesTest {
 
   @Test
   void aValueThatComesLateFromAnotherPartitionCompletesTheRow() {
-    send("1,4,NULL,1,30,0,f,\\x04,f,0");
+    send("1,4,NULL,1,30,0,f,\\x04,f," + Long.MIN_VALUE);
     assertThat(engine.read("total")).containsExactly("4");
     assertThat(send("1,5,old,0,10,0,f").read("copy")).containsExactly("1,4,old");
   }
@@ -129,6 +130,18 @@ class UnknownValuesTest {
       }
       assertThat(engine.lookUp("copy", "" + key))
           .containsExactly(key + "," + values[0] + "," + values[1]);
+    }
+  }
+
+  @Test
+  void aHoleFromBeforeTheFirstReadHidesOnlyTheValuesOfOtherPartitions() {
+    String update = ",f,\\x04,f," + LogHoles.Hole.BEFORE_READING;
+    send("1,5,old,0,10,0,f", "2,5,old,0,10,1,f");
+    send("1,4,NULL,0,30,5" + update, "2,4,NULL,1,30,5" + update, "3,4,NULL,1,30,6" + update);
+    send("3,5,old,0,20,6,f");
+    assertThat(engine.lookUp("items", "1")).containsExactly("1,4,old");
+    for (String key : List.of("2", "3")) {
+      assertThatThrownBy(() -> engine.lookUp("items", key)).hasMessageContaining("\"body\"");
     }
   }
 

@@ -52,6 +52,9 @@ class UpsertSourceTest {
     assertThat(send("a,2,1,50,0,f").read("prices")).containsExactly("a,1");
     assertThat(send("a,3,1," + now + ",1,f").read("prices")).containsExactly("a,3");
     assertThat(send("a,4,0," + (now - 1) + ",1,f").read("total")).containsExactly("1,3");
+
+    send("b,1,1," + (now + Duration.ofHours(2).toMillis()) + ",2,f");
+    assertThat(send("b,2,0," + now + ",2,f").lookUp("prices", "b")).containsExactly("b,1");
   }
 
   @Test
@@ -115,7 +118,7 @@ class UpsertSourceTest {
 
   @Test
   void aValueThatIsLeftOutComesFromTheKeysLastRecordInAnyPartition() {
-    String withoutPrice = ",NULL,1,30,0,f,\\x02,f,0";
+    String withoutPrice = ",NULL,1,30,0,f,\\x02,f," + Long.MIN_VALUE;
     send("a,1,0,10,0,f", "b,1,0,10,1,f");
     send("a" + withoutPrice, "a,2,0,20,2,f", "b" + withoutPrice);
     assertThat(send("b,2,0,20,3,f").read("prices")).containsExactly("a,2", "b,2");

@@ -30,6 +30,11 @@ public record LogHoles(List<Hole> holes, boolean compacted, long latestMillis) {
    * @param wholeSinceMillis later than the times of the records before it
    */
   public record Hole(int partition, long from, long to, long wholeSinceMillis) {
+    /**
+     * The time of a hole from before the first read, which rows of its own partition never precede.
+     */
+    public static final long BEFORE_READING = Long.MIN_VALUE + 1;
+
     private static final long UNDATED = Long.MAX_VALUE;
 
     /** Returns the hole before an offset, whose time the next fetch will tell. */
@@ -37,16 +42,27 @@ public record LogHoles(List<Hole> holes, boolean compacted, long latestMillis) {
       return new Hole(partition, offset, Long.MAX_VALUE, UNDATED);
     }
 
+    /** Returns what only marks the part of a partition that is there when reading begins. */
+    public static Hole ofFirstRead(int partition, long offset, long logEnd) {
+      return new Hole(partition, offset, logEnd, Long.MIN_VALUE);
+    }
+
+    public boolean isOfFirstRead() {
+      return wholeSinceMillis <= BEFORE_READING && to != Long.MAX_VALUE;
+    }
+
     public boolean isUndated() {
       return wholeSinceMillis == UNDATED;
     }
 
     private boolean makesNeedless(Hole other, long position) {
-      if (partition != other.partition || isUndated()) {
+      if (partition != other.partition
+          || isUndated()
+          || (other.isOfFirstRead() && !isOfFirstRead())) {
         return false;
       }
       return other.isUndated()
-          ? from >= other.from && to == other.to
+          ? from >= other.from && to == other.to && wholeSinceMillis > BEFORE_READING
           : from <= Math.max(other.from, position)
               && to >= other.to
               && wholeSinceMillis >= other.wholeSinceMillis;

@@ -13,13 +13,12 @@ import java.util.List;
 public final class Rejections {
   // Parts of reasons. A schema can leave the registry, and the other rules came after 0.2.0.
   public static final String UNKNOWN_SCHEMA = "is not in the registry";
-  public static final String HOLDS_ROW = "than at the top level";
   public static final String TOO_LARGE = "it is too deep or too large";
   public static final String LARGE_SCHEMA = "the event's \"schema\" has over 1 MiB";
   public static final String UNKNOWN_UNIT = "which is not known)";
 
   private static final List<String> NEW_REASONS =
-      List.of(UNKNOWN_SCHEMA, HOLDS_ROW, TOO_LARGE, LARGE_SCHEMA, UNKNOWN_UNIT);
+      List.of(UNKNOWN_SCHEMA, TOO_LARGE, LARGE_SCHEMA, UNKNOWN_UNIT);
 
   private static final int MAX_REASON_CHARS = 1024;
   private static final int MAX_PAYLOAD_CHARS = 8192;

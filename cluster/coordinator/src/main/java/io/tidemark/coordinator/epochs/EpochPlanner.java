@@ -184,6 +184,8 @@ final class EpochPlanner {
     boolean reading =
         !builds.holds(source, stamp.epoch())
             && isReadable(catalog, source)
+            // A replay's audit could not tell which of the rejections meanwhile it has met itself.
+            && (replays.isEmpty() || !RejectionLists.isMissing(committed))
             && (live || !builders.isEmpty());
     return new EpochPlan.Feed(
         source,
@@ -203,12 +205,21 @@ final class EpochPlanner {
   static @Nullable LogHoles knownHoles(Relation.Source source, @Nullable SourceProgress committed) {
     if (!Upserts.feed(source)) {
       return null;
-    } else if (committed == null) {
-      return LogHoles.NONE;
+    }
+    LogHoles skipped =
+        new LogHoles(
+            source.gaps().gaps().stream()
+                .map(gap ->
+                    new LogHoles.Hole(
+                        gap.partition(), gap.to(), Long.MAX_VALUE, LogHoles.Hole.BEFORE_READING))
+                .toList());
+    if (committed == null) {
+      return skipped;
     }
     long[] offsets = committed.offsets();
     long[] starts = source.gaps().past(offsets);
     return requireNonNullElse(committed.holes(), LogHoles.NONE)
+        .plus(skipped)
         .plus(
             new LogHoles(
                 IntStream.range(0, offsets.length)

@@ -165,7 +165,7 @@ public final class JsonDecoder {
 
   /** Returns why the event that was scanned last is only an envelope, or else null. */
   private @Nullable String heldRow(byte[] bytes, int from, int end) {
-    if ((texts.signs & Wrappers.FOREIGN) == 0) {
+    if ((texts.signs & Wrappers.FOREIGN) == 0 || !values.knowsAnyEnvelope()) {
       return null;
     }
     int found = 0;

@@ -31,13 +31,15 @@ import org.jspecify.annotations.Nullable;
  * @param jsonInStrings whether a string for a json or a jsonb holds its text, as Debezium's does
  * @param added the names of the columns that came by ADD COLUMN
  * @param decimalsAreText whether Debezium is said to send decimals as text, and not in base64
+ * @param knowsAnyEnvelope whether an event may be rejected for the columns in an unknown field
  */
 public record ValueParser(
     @Nullable TimeUnit timestampUnit,
     Map<String, String> defaults,
     boolean jsonInStrings,
     Set<String> added,
-    boolean decimalsAreText) {
+    boolean decimalsAreText,
+    boolean knowsAnyEnvelope) {
   public static final ValueParser DEFAULT = new ValueParser(null);
 
   /** The limits keep arithmetic on a number cheap. */
@@ -49,7 +51,7 @@ public record ValueParser(
   private static final int NANO_DIGITS = 3;
 
   public ValueParser(@Nullable TimeUnit timestampUnit) {
-    this(timestampUnit, Map.of(), false, Set.of(), false);
+    this(timestampUnit, Map.of(), false, Set.of(), false, true);
   }
 
   /** Returns whether {@link #parse} takes a value's JSON for this type, with a string's quotes. */

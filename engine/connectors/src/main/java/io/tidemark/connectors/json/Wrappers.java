@@ -2,7 +2,6 @@ package io.tidemark.connectors.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.plan.Rejections;
 import io.tidemark.types.Column;
 import java.io.ByteArrayInputStream;
 import java.io.InputStreamReader;
@@ -138,9 +137,9 @@ final class Wrappers {
         if (names.find(name).column() < 0
             && mostColumnsWithin(value.bytes, value.from, value.end) > Math.max(1, columnsFound)) {
           throw new UnreadableEvent(
-              ("the event has more columns inside its field %s %s, where they"
+              ("the event has more columns inside its field %s than at the top level, where they"
                       + " are read: if it is a row all the same, add that field as a column")
-                  .formatted(quoted(name), Rejections.HOLDS_ROW));
+                  .formatted(quoted(name)));
         }
       });
       return null;

@@ -33,7 +33,7 @@ final class HoleFinder {
    * Looks through the batches that a fetch from an offset has brought.
    *
    * @param first whether nothing was read from the partition before. What is gone by then has taken
-   *     its key's earlier records with it.
+   *     its key's earlier records in that partition with it.
    */
   synchronized void search(
       int partition,
@@ -45,7 +45,7 @@ final class HoleFinder {
     if (fetched.all().isEmpty()) {
       return;
     }
-    boolean hasGap = !first && fetched.hasGapFrom(offset);
+    boolean hasGap = fetched.hasGapFrom(offset);
     all = hasGap ? all.plus(LogHoles.COMPACTED) : all;
     if (!watching) {
       return;
@@ -59,11 +59,25 @@ final class HoleFinder {
         add(partition, hole.from(), hole.to(), millis);
       }
     }
+    if (first) {
+      add(LogHoles.Hole.ofFirstRead(partition, offset, logEnd));
+    }
+    long firstReadEnd =
+        all.in(partition).holes().stream()
+            .filter(LogHoles.Hole::isOfFirstRead)
+            .mapToLong(LogHoles.Hole::to)
+            .max()
+            .orElse(0);
     long from = offset;
     for (DefaultRecordBatch batch : hasGap ? fetched.all() : List.<DefaultRecordBatch>of()) {
       millis = Math.max(millis, batch.maxTimestamp());
       if (FetchedBatches.hasGap(batch, from)) {
-        add(partition, from, logEnd, millis);
+        if (from < firstReadEnd) {
+          add(new LogHoles.Hole(partition, from, firstReadEnd, LogHoles.Hole.BEFORE_READING));
+        }
+        if (fetched.hasGapFrom(Math.max(from, firstReadEnd))) {
+          add(partition, Math.max(from, firstReadEnd), logEnd, millis);
+        }
         break;
       }
       from = Math.max(from, batch.nextOffset());
@@ -83,6 +97,10 @@ final class HoleFinder {
   }
 
   private void add(int partition, long from, long to, long nextMillis) {
-    all = all.plus(new LogHoles(List.of(new LogHoles.Hole(partition, from, to, nextMillis + 1))));
+    add(new LogHoles.Hole(partition, from, to, nextMillis + 1));
+  }
+
+  private void add(LogHoles.Hole hole) {
+    all = all.plus(new LogHoles(List.of(hole)));
   }
 }

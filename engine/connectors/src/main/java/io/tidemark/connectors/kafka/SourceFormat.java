@@ -92,16 +92,24 @@ final class SourceFormat {
             .skip(columns.size() - source.addedValues().size())
             .map(Column::name)
             .collect(Collectors.toSet());
+    String keyVersion = options.choice("key_version", "1", "2", "3");
     boolean decimalsAreText =
         debezium && options.choice("decimal_handling_mode", "unknown", "string").equals("string");
-    parser = new ValueParser(timestampUnit(options), defaults, debezium, added, decimalsAreText);
+    parser =
+        new ValueParser(
+            timestampUnit(options),
+            defaults,
+            debezium,
+            added,
+            decimalsAreText,
+            // A source of an earlier release goes on reading the events that it has always read.
+            keyVersion.equals("3"));
     keyColumnType =
         parts.keySet().stream()
             .filter(column -> parts.get(column) == RecordColumns.Part.KEY)
             .map(column -> columns.get(column).type())
             .findAny()
             .orElse(null);
-    String keyVersion = options.choice("key_version", "1", "2", "3");
     firstKeyVersion = keyVersion.equals("1");
     keysHaveLengths = !keyVersion.equals("3");
     boolean avroKeys =

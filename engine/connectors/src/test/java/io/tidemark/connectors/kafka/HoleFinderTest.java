@@ -46,12 +46,25 @@ class HoleFinderTest {
   void aHoleIsLaterThanAllThatWasReadBeforeIt() {
     HoleFinder earlier = new HoleFinder();
     earlier.watch(LogHoles.NONE, new long[1]);
-    earlier.search(0, 400, fetched(400), 401, 5000, true);
+    earlier.search(0, 400, fetched(400), 401, 5000, false);
     finder.watch(earlier.all(), new long[1]);
 
     // The times have since gone back.
     fetch(5, 20, 7);
     assertThat(finder.all().wholeSinceMillis(0, 7)).isEqualTo(4001);
+  }
+
+  @Test
+  void theGapsOfAFirstReadLieBeforeAllRowsOfTheirPartition() {
+    finder.watch(LogHoles.NONE, new long[1]);
+    finder.search(0, 0, fetched(0, 1), 10, 5000, true);
+    assertThat(finder.all().wholeSinceMillis(0, 1)).isEqualTo(Long.MIN_VALUE);
+    fetch(2, 10, 4);
+    finder.watch(LogHoles.NONE, new long[] {5});
+    fetch(5, 20, 7);
+    assertThat(finder.all().wholeSinceMillis(0, 7)).isEqualTo(LogHoles.Hole.BEFORE_READING);
+    fetch(8, 20, 8, 9, 12);
+    assertThat(finder.all().wholeSinceMillis(0, 12)).isEqualTo(121);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tidemark.dataflow.lane;
 import io.tidemark.dataflow.layout.Flaw;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.EventNotes;
+import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.Placeholders;
 import io.tidemark.plan.Rejections;
 import io.tidemark.plan.Relation;
@@ -163,7 +164,12 @@ final class PartialUpdates {
         return;
       }
       leftOut.stream().filter(column -> !isKnown(column, step.row)).forEach(doubts.outdated::set);
-      if (step.partition != owner) {
+      if (step.partition != owner
+          && field(columns, Upserts.WHOLE_SINCE_MILLIS, step.row) != Long.MIN_VALUE) {
+        // The key's last record may have been in the hole, so no other partition can stand in.
+        doubts.outdated.or(leftOut);
+        doubts.borrowed.clear();
+      } else if (step.partition != owner) {
         Doubts.Lender lender = new Doubts.Lender(owner, millis);
         leftOut.stream().forEach(column -> doubts.borrowed.putIfAbsent(column, lender));
       }
@@ -227,9 +233,9 @@ final class PartialUpdates {
     /** A time that lies after the record's own says nothing about which side of a hole it is on. */
     private boolean mayPrecedeHole(long earlierMillis, int row) {
       long wholeSince = field(columns, Upserts.WHOLE_SINCE_MILLIS, row);
-      return earlierMillis < wholeSince
-          || (wholeSince != Long.MIN_VALUE
-              && earlierMillis > field(columns, Upserts.TIME_MILLIS, row));
+      return wholeSince > LogHoles.Hole.BEFORE_READING
+          && (earlierMillis < wholeSince
+              || earlierMillis > field(columns, Upserts.TIME_MILLIS, row));
     }
 
     private void reportIncomplete(int row) {

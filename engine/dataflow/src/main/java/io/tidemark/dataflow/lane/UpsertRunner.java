@@ -40,6 +40,9 @@ final class UpsertRunner implements NodeRunner {
   /** How far a record's time may lie from the epoch's, and still be of the present. */
   private static final long PRESENT_MILLIS = Duration.ofHours(1).toMillis();
 
+  /** A time this far ahead is false. A nearer one may be right, and this node's clock slow. */
+  private static final long FALSE_MILLIS = Duration.ofDays(365).toMillis();
+
   private final OperatorNode.Upserting node;
   private final PartialUpdates partialUpdates;
   private final RowReader reader;
@@ -144,7 +147,7 @@ final class UpsertRunner implements NodeRunner {
   private void forgetFalseTimes(Batch batch, Vector[] stored, long nowMillis) {
     long[] storedMillis = ((LongVector) stored[width + Upserts.TIME_MILLIS]).values;
     for (int row = 0; row < batch.size(); row++) {
-      if (storedMillis[numbers[row]] > nowMillis + PRESENT_MILLIS
+      if (storedMillis[numbers[row]] > nowMillis + FALSE_MILLIS
           && Math.abs(field(batch.columns(), Upserts.TIME_MILLIS, row) - nowMillis)
               <= PRESENT_MILLIS) {
         storedMillis[numbers[row]] = Long.MIN_VALUE;
