@@ -14,10 +14,11 @@ clusters apart.
 
 **Tried in vain.** At first only the worker was refused. Its gateway still got a lease and announcements, so `tidemark.nodes` showed the node as up.
 
-**A sibling.** Another tester of the operator's tools showed that a stray which had already run under this release was taken for proof of an old
-log, and stopped the healthy cluster. In a cluster that 0.1.0 created, a worker with no place and another history now counts as a stranger
-(`OldDisksTest.aWorkerWithAnotherHistoryAndNoPlaceStopsNoClusterThatCannotTellItsOwn`). Such a cluster's old disks are therefore noticed only
-through workers that its log knows.
+**A sibling, tried in vain.** Another tester of the operator's tools showed that a stray which has already run under this release is taken
+for proof of an old log, and stops the healthy cluster. I had a worker with no place and another history count as a stranger there. A tester
+of that fix showed that this brought [L4](bug-L4-sole-coordinator-old-disk.md) back: the workers that joined after a coordinator's old copy was taken look just the same,
+so it served 1 of 21 rows. The fix is undone. If the copy predates the upgrade, nothing on any disk tells the two cases apart, and stopping is
+the lesser harm. A node with the stray's name on an empty folder ends the wait.
 
 **What is left.** A folder of 0.1.0 whose node has a namesake in the other cluster is noticed only if it knows of a commit that this one
 lacks. Nothing else in it differs.

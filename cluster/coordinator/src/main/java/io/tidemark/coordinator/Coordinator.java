@@ -112,7 +112,7 @@ public final class Coordinator {
     witness = new EpochWitness(network, platform.clock());
     announcer = new Announcer(network, witness, gateways);
     reporter = new ClusterReporter(platform, workers, gateways);
-    historyCheck = new HistoryCheck(platform, machine, workers, formation.workers());
+    historyCheck = new HistoryCheck(network.self(), machine, workers, formation.workers());
     origins = new Origins(network.self(), platform.disk());
     tickedNanos = platform.clock().nanos();
     obstacleSinceNanos = tickedNanos;

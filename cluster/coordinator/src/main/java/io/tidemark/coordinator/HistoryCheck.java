@@ -5,11 +5,9 @@ import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.protocol.KnownHistory;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardPlacement;
-import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,13 +22,11 @@ final class HistoryCheck {
   private final String machine;
   private final WorkerHeartbeats workers;
   private final int startingWorkers;
-  private final BooleanSupplier knowsItsCluster;
   private boolean vouchedFor;
 
   /** Takes the number of workers that this node's options say the cluster has. */
-  HistoryCheck(Platform platform, String machine, WorkerHeartbeats workers, int startingWorkers) {
-    self = platform.network().self();
-    knowsItsCluster = platform::knowsItsCluster;
+  HistoryCheck(NodeId self, String machine, WorkerHeartbeats workers, int startingWorkers) {
+    this.self = self;
     this.machine = machine;
     this.workers = workers;
     this.startingWorkers = startingWorkers;
@@ -80,15 +76,13 @@ final class HistoryCheck {
   /**
    * Returns whether a worker has replicas, and neither its folder nor the placement shows them to
    * be this cluster's. The folders of release 0.1.0 do not say which of two clusters with one id
-   * they belong to, so there another history means another cluster.
+   * they belong to.
    */
   boolean isStranger(ClusterState state, NodeId worker) {
     return state.placement().version() > 0
         && !state.placement().addresses().containsKey(worker)
         && knows(worker, known -> known.generation() > 0)
-        && (workers.status(worker).anonymous()
-            || (!knowsItsCluster.getAsBoolean()
-                && knows(worker, known -> !state.placement().follows(known))));
+        && workers.status(worker).anonymous();
   }
 
   /** Returns whether this worker has just shown that it belongs among those ahead, or no more. */
