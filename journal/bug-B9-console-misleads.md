@@ -13,3 +13,7 @@ hid `BEGIN`, and the lost update was "Done".
 **Test.** `ConsoleTest`, in a browser. It has a failing view, but no suspended one.
 
 **Cost.** The overview also needs the right to `tidemark.failures`.
+
+**Siblings.** A tester of this fix found two more ways in which a failed run had committed. The driver commits by itself after 255 statements,
+so a run of over 250 is refused. It also hangs up on a result that is too large, so that error now says that changes may have taken effect
+(`ConsoleTest.aRunThatFailsHasNoEffectOrSaysThatItMay`).

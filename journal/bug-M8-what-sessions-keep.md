@@ -13,3 +13,7 @@ for the plan cache. The console keeps 250,000 values of a run. Suspended portals
 
 **Test.** `ReserveTest.theNamesOfStatementsCount` and `aPortalCountsWhatItsParametersTake`, and `ConsoleTest.aRunOfManyNullsIsCutShort`. The
 subscriptions' plans have `SubscriptionPlansTest`.
+
+**Siblings.** A tester of this fix killed a node with 3,800 short prepared statements over a wide table, whose plans were not counted. A plan
+is now charged by its size, once for all sessions that keep it (`ReserveTest.aPlanThatIsFarLargerThanItsTextCountsOnceForAllWhoKeepIt`). A
+console run of 60,000 empty results did the same, and is now [refused](bug-B9-console-misleads.md).

@@ -97,6 +97,24 @@ class ReserveTest extends GatewayFixture {
   }
 
   @Test
+  void aPlanThatIsFarLargerThanItsTextCountsOnceForAllWhoKeepIt() throws IOException {
+    String wide =
+        "SELECT " + "*, ".repeat(20) + "* FROM (SELECT " + "*, ".repeat(10) + "* FROM notes) AS ";
+    for (int i = 0; i < 30; i++) {
+      assertThat(client.parse("same" + i, wide + "t").sync()).doesNotContain("ERROR 53000");
+    }
+    client.query("DEALLOCATE ALL");
+    List<String> answers = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      answers.addAll(client.parse("own" + i, wide + "t" + i).sync());
+    }
+    assertThat(answers).contains("ERROR 53000");
+
+    client.query("DEALLOCATE ALL");
+    assertThat(client.parse("again", wide + "u").sync()).doesNotContain("ERROR 53000");
+  }
+
+  @Test
   void aPortalCountsWhatItsParametersTake() throws IOException {
     client.query("BEGIN");
     client.parse("s", "SELECT cardinality($1::text[])").sync();

@@ -120,32 +120,34 @@ class OldDisksTest {
   }
 
   @Test
-void workersThatJoinedAfterTheCopyStopAnOldLogThatCannotTellItsCluster() {
-  Payments three = new Payments(Shape.small(4).withCoordinators(1));
-  assertThat(three.administer(NodeVerb.REMOVE_NODES, 3)).isCompleted();
-  three.simulation.runFor(Duration.ofSeconds(5));
-  three.node(3).kill();
-  three.kill(0, 1, 2);
-  IntStream.range(0, 4).forEach(n -> three.node(n).forgetCluster());
-  List<SimulatedDisk.Image> old = IntStream.range(0, 3).mapToObj(n -> three.disk(n).copy()).toList();
-  three.start(0, 1, 2);
-  assertThat(three.count(0)).contains(0);
-  assertThat(three.administer(NodeVerb.ADD_NODES, 3)).isCompleted();
-  if (!three.node(3).isRunning()) {
-    three.start(3);
+  void workersThatJoinedAfterTheCopyStopAnOldLogThatCannotTellItsCluster() {
+    Payments three = new Payments(Shape.small(4).withCoordinators(1));
+    assertThat(three.administer(NodeVerb.REMOVE_NODES, 3)).isCompleted();
+    three.simulation.runFor(Duration.ofSeconds(5));
+    three.node(3).kill();
+    three.kill(0, 1, 2);
+    IntStream.range(0, 4).forEach(n -> three.node(n).forgetCluster());
+    List<SimulatedDisk.Image> old =
+        IntStream.range(0, 3).mapToObj(n -> three.disk(n).copy()).toList();
+    three.start(0, 1, 2);
+    assertThat(three.count(0)).contains(0);
+    assertThat(three.administer(NodeVerb.ADD_NODES, 3)).isCompleted();
+    if (!three.node(3).isRunning()) {
+      three.start(3);
+    }
+    three.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(three.pay(0, 5)).isTrue();
+    three.kill(0, 1, 2);
+    IntStream.range(0, 3).forEach(n -> three.disk(n).restore(old.get(n)));
+
+    three.start(0, 1, 2);
+    three.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(three.count(0)).isEmpty();
   }
-  three.simulation.runFor(Duration.ofSeconds(10));
-  assertThat(three.pay(0, 5)).isTrue();
-  three.kill(0, 1, 2);
-  IntStream.range(0, 3).forEach(n -> three.disk(n).restore(old.get(n)));
 
-  three.start(0, 1, 2);
-  three.simulation.runFor(Duration.ofSeconds(2));
-
-  assertThat(three.count(0)).isEmpty();
-}
-
-@Test void aRemovedWorkerWhoseFolderNamesItsClusterButNoGenerationJoinsAgain() {
+  @Test
+  void aRemovedWorkerWhoseFolderNamesItsClusterButNoGenerationJoinsAgain() {
     Payments four = new Payments(Shape.small(4));
     assertThat(four.administer(NodeVerb.REMOVE_NODES, 3)).isCompleted();
     four.simulation.runFor(Duration.ofSeconds(5));

@@ -43,6 +43,8 @@ public record Plan(
     boolean usesShards,
     List<Relation> named,
     Grants grants) {
+  private static final long BYTES_PER_NODE = 300;
+
   private Plan(
       Statement statement,
       List<SqlType> parameterTypes,
@@ -178,6 +180,30 @@ public record Plan(
       case Statement.SetVariable _, Statement.SetModes _, Statement.Show _ -> true;
       case Statement.Deallocate _, Statement.DiscardAll _, Statement.Nothing _ -> true;
     };
+  }
+
+  /** Estimates the heap that it takes beyond its text, as by a {@code *} or through a view. */
+  long bytes() {
+    return switch (statement) {
+      case Statement.Query select -> bytesOf(select.plan());
+      case Statement.CopyOut copy -> bytesOf(copy.query().plan());
+      case Statement.Subscribe subscribe -> bytesOf(subscribe.query().plan());
+      default ->
+          named.stream().mapToLong(relation -> BYTES_PER_NODE * relation.columns().size()).sum();
+    };
+  }
+
+  private static long bytesOf(Rel plan) {
+    return BYTES_PER_NODE
+        * (columnsIn(plan) + Rels.expressions(plan).stream().mapToLong(Plan::nodesOf).sum());
+  }
+
+  private static long columnsIn(Rel plan) {
+    return plan.types().size() + plan.inputs().stream().mapToLong(Plan::columnsIn).sum();
+  }
+
+  private static long nodesOf(Expr value) {
+    return 1 + value.children().stream().mapToLong(Plan::nodesOf).sum();
   }
 
   /** Returns whether it is a query that reads few rows, and asks nothing of its session. */

@@ -16,6 +16,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One parsed statement and its latest plans. Sessions of one event loop share it. */
@@ -34,6 +35,10 @@ public final class Template {
   private @Nullable Version previous;
   private @Nullable CompletableFuture<Plan> lastPlan;
 
+  private int keepers;
+  private long planBytes = -1;
+  private Runnable refund = () -> {};
+
   Template(ParsedStatement parsed, List<SqlType> declaredTypes, Executor planners) {
     this.parsed = parsed;
     this.declaredTypes = declaredTypes;
@@ -44,6 +49,24 @@ public final class Template {
   /** Returns the plan if the statement needs no catalog. */
   public @Nullable CompletableFuture<Plan> localPlan() {
     return localPlan;
+  }
+
+  /**
+   * Counts a prepared statement that keeps this and its plans, and returns what undoes that.
+   *
+   * @param charge is given their bytes once for all keepers, and returns what refunds them
+   */
+  public Runnable keep(Plan plan, LongFunction<Runnable> charge) {
+    if (keepers == 0) {
+      planBytes = planBytes < 0 ? plan.bytes() : planBytes;
+      refund = charge.apply(planBytes);
+    }
+    keepers++;
+    return () -> {
+      if (--keepers == 0) {
+        refund.run();
+      }
+    };
   }
 
   /** Returns false if its latest plan touches no stored rows. */

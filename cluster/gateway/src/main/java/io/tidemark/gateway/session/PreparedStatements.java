@@ -1,10 +1,12 @@
 package io.tidemark.gateway.session;
 
 import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A session's prepared statements by name. The unnamed one has the empty name. */
@@ -16,13 +18,15 @@ public final class PreparedStatements implements AutoCloseable {
 
   private static final int BYTES_PER_PARAMETER = 16;
 
-  private record Entry(Prepared statement, long bytes) {}
+  private record Entry(Prepared statement, long bytes, Runnable release) {}
 
   private final Map<String, Entry> byName = new HashMap<>();
+  private final Capacity capacity;
   private final Capacity.Account memory;
   private int closings;
 
   PreparedStatements(Capacity capacity) {
+    this.capacity = capacity;
     memory = capacity.newAccount();
   }
 
@@ -49,8 +53,35 @@ public final class PreparedStatements implements AutoCloseable {
     }
   }
 
+  /** Adds a statement as the other form does, and counts the plan that it keeps too. */
+  public void put(String name, Prepared statement, Plan plan) {
+    Runnable release =
+        statement
+            .text()
+            .statements()
+            .resultNow()
+            .getFirst()
+            .keep(
+                plan,
+                bytes -> {
+                  Capacity.Account shared = capacity.newAccount();
+                  shared.set(bytes);
+                  return shared::clear;
+                });
+    try {
+      put(name, statement, release);
+    } catch (SqlException e) {
+      release.run();
+      throw e;
+    }
+  }
+
   /** Adds a statement under a name that {@link #makeRoomFor} has freed. */
   public void put(String name, Prepared statement) {
+    put(name, statement, () -> {});
+  }
+
+  private void put(String name, Prepared statement, Runnable release) {
     String sql = statement.text().sql();
     boolean shared = PlanCache.keeps(sql) && byName.size() < SHARED_STATEMENTS;
     long bytes =
@@ -58,13 +89,14 @@ public final class PreparedStatements implements AutoCloseable {
             + (long) Character.BYTES * name.length()
             + (long) BYTES_PER_PARAMETER * statement.parameterTypes().size();
     memory.add(bytes);
-    byName.put(name, new Entry(statement, bytes));
+    byName.put(name, new Entry(statement, bytes, release));
   }
 
   public void close(String name) {
     Entry entry = byName.remove(name);
     if (entry != null) {
       memory.add(-entry.bytes);
+      entry.release.run();
       closings += name.isEmpty() ? 0 : 1;
     }
   }
@@ -87,7 +119,7 @@ public final class PreparedStatements implements AutoCloseable {
 
   @Override
   public void close() {
-    memory.clear();
+    List.copyOf(byName.keySet()).forEach(this::close);
   }
 
   private static SqlException missing(String name) {

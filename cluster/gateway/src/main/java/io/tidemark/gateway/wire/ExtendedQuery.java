@@ -184,7 +184,12 @@ final class ExtendedQuery {
         return false;
       }
       session.textDone();
-      session.statements().put(name, prepared());
+      Prepared statement = prepared();
+      if (planning.statementCount() == 0) {
+        session.statements().put(name, statement);
+      } else {
+        session.statements().put(name, statement, planning.plan());
+      }
       client.out().signal(MessageWriter.Signal.PARSE_COMPLETE);
       close();
       return true;

@@ -47,14 +47,18 @@ final class Results extends ResultHandlerBase {
               | QueryExecutor.QUERY_SUPPRESS_BEGIN
               | QueryExecutor.QUERY_NO_BINARY_TRANSFER);
     } catch (SQLException e) {
-      throw handler.hasCommitted
-          ? new SQLException(
-              e.getMessage()
-                  + " The run had passed a COMMIT, and what came before that has taken effect.",
-              e.getSQLState(),
-              e)
-          : e;
+      throw new SQLException(e.getMessage() + handler.effectOf(e), e.getSQLState(), e);
     }
+  }
+
+  private String effectOf(SQLException failure) {
+    // The driver hangs up on a result that is too large, when the gateway may have gone on already.
+    if (String.valueOf(failure.getSQLState()).startsWith("08")) {
+      return " Changes may have taken effect, so check before you run it again.";
+    }
+    return hasCommitted
+        ? " The run had passed a COMMIT, and what came before that has taken effect."
+        : "";
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tidemark.server.http;
 import io.tidemark.sql.syntax.Lexer;
 import io.tidemark.types.SqlException;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Locale;
 import org.postgresql.core.NativeQuery;
 import org.postgresql.core.Parser;
@@ -12,6 +13,9 @@ import org.postgresql.core.Parser;
  * so a transaction or a setting that is meant for the next run would be dropped in silence.
  */
 final class WholeScript {
+
+  /** After a few more, the driver would commit in the middle of the run. */
+  private static final int MAX_STATEMENTS = 250;
 
   private static final String WHY = " Each run is a session of its own, so nothing was run.";
 
@@ -33,7 +37,14 @@ final class WholeScript {
   static void check(String script) throws SQLException {
     boolean inBlock = false;
     String last = "";
-    for (NativeQuery statement : Parser.parseJdbcSql(script, true, false, true, false, false)) {
+    List<NativeQuery> statements = Parser.parseJdbcSql(script, true, false, true, false, false);
+    if (statements.size() > MAX_STATEMENTS) {
+      throw new SQLException(
+          "A run can have at most %d statements, so nothing was run. Use psql for longer scripts."
+              .formatted(MAX_STATEMENTS),
+          "54000");
+    }
+    for (NativeQuery statement : statements) {
       String word = firstWord(statement.nativeSql);
       last = word.isEmpty() ? last : word;
       switch (word) {

@@ -187,22 +187,20 @@ class ConsoleTest {
     String script =
         "SELECT %s NULL FROM generate_series(1, 1000);".formatted("NULL,".repeat(199)).repeat(3);
 
-    String answer =
-        Commands.run(
-                "curl",
-                "-sS",
-                "--noproxy",
-                "*",
-                "--cacert",
-                cluster.certificate().toString(),
-                "-u",
-                "tidemark:" + cluster.password(),
-                "--data-binary",
-                script,
-                url(0, "/sql"))
-            .checkedOutput();
+    String answer = post(script);
 
     assertThat(answer).contains("\"more\":false", "\"more\":true").hasSizeLessThan(1_500_000);
+  }
+
+  @Test
+  void aRunThatFailsHasNoEffectOrSaysThatItMay() throws SQLException {
+    administer("CREATE TABLE lines (n INTEGER)");
+    String insert = "INSERT INTO lines VALUES (1);";
+
+    assertThat(post(insert.repeat(300) + "INSERT INTO lines VALUES ('x')")).contains("54000");
+    assertThat(post(insert.repeat(249) + "INSERT INTO lines VALUES ('x')")).contains("22P02");
+    assertThat(post("SELECT count(*) FROM lines")).contains("[[\"0\"]]");
+    assertThat(post(insert + "SELECT repeat('x', 5000000)")).contains("may have taken effect");
   }
 
   @Test
@@ -329,6 +327,22 @@ class ConsoleTest {
         socket.close();
       }
     }
+  }
+
+  private static String post(String script) {
+    return Commands.run(
+            "curl",
+            "-sS",
+            "--noproxy",
+            "*",
+            "--cacert",
+            cluster.certificate().toString(),
+            "-u",
+            "tidemark:" + cluster.password(),
+            "--data-binary",
+            script,
+            url(0, "/sql"))
+        .checkedOutput();
   }
 
   private static String url(int node, String path) {
