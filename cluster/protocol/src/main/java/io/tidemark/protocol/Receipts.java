@@ -23,8 +23,11 @@ public record Receipts(long settledBelow, SortedMap<Long, Outcome> outcomes) {
   public Receipts with(RequestId id, Outcome outcome) {
     long floor = Math.max(settledBelow, id.settledBelow());
     TreeMap<Long, Outcome> kept = new TreeMap<>(outcomes);
-    kept.put(id.sequence(), outcome);
-    kept.headMap(floor).clear();
+    if (id.sequence() >= settledBelow || outcomes.containsKey(id.sequence())) {
+      kept.put(id.sequence(), outcome);
+    }
+    // An older id knows nothing of the requests that have begun since.
+    kept.headMap(id.settledBelow()).keySet().retainAll(id.underWay());
     return new Receipts(floor, kept);
   }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.router;
 
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.List;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.runtime.Clock;
@@ -30,6 +33,7 @@ final class Requester {
     final CompletableFuture<byte[]> result;
     long heardNanos;
     long sentNanos;
+    boolean underWay;
 
     Open(
         Consumer<RequestId> send,
@@ -66,6 +70,7 @@ final class Requester {
     }
     request.heardNanos = clock.nanos();
     if (outcome instanceof Outcome.Pending) {
+      request.underWay = true;
       return null;
     }
     open.remove(id.sequence());
@@ -93,6 +98,16 @@ final class Requester {
 
   private void send(long number, Open request) {
     request.sentNanos = clock.nanos();
-    request.send.accept(new RequestId(client, number, open.firstKey()));
+    // A build may take hours, and the receipts of all later requests must not wait for its end.
+    List<Long> underWay = new ArrayList<>();
+    long settledBelow = number;
+    for (Map.Entry<Long, Open> earlier : open.headMap(number).entrySet()) {
+      if (!earlier.getValue().underWay) {
+        settledBelow = earlier.getKey();
+        break;
+      }
+      underWay.add(earlier.getKey());
+    }
+    request.send.accept(new RequestId(client, number, settledBelow, List.copyOf(underWay)));
   }
 }
