@@ -1,13 +1,13 @@
 package io.tidemark.router;
 
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.List;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Platform;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;

@@ -387,7 +387,9 @@ public final class ClusterState {
   }
 
   private void cancel(CommitLogRecord.Submitted request, long sequence, List<Reply> replies) {
-    RequestId target = new RequestId(request.id().client(), sequence, request.id().settledBelow(), request.id().underWay());
+    RequestId target =
+        new RequestId(
+            request.id().client(), sequence, request.id().settledBelow(), request.id().underWay());
     Outcome.Failed cancelled =
         new Outcome.Failed(
             SqlState.QUERY_CANCELED, "the statement was cancelled and had no effect");
