@@ -22,7 +22,7 @@ def check(rig):
     cluster = rig.cluster().up("--nodes", 1)
     sql, kafka, node = cluster.session(), rig.producer(), cluster.nodes[0]["pid"]
     rig.cleanups.append(lambda: os.kill(node, signal.SIGCONT))
-    kafka.create("products", configs={"cleanup.policy": "compact", "min.cleanable.dirty.ratio": 0.01, "segment.ms": 3_600_000})
+    kafka.create("products", configs={"cleanup.policy": "compact", "min.cleanable.dirty.ratio": 0.01, "segment.ms": 1_800_000})
     kafka.append("products", batch([change("c", 1, "old")]))
     others = batch([change("c", number, os.urandom(50).hex()) for number in range(2, 5002)])
     for _ in range(120):
@@ -35,8 +35,8 @@ def check(rig):
         raise OSError("the source does not read")
     os.kill(node, signal.SIGSTOP)
 
-    # A record two hours later closes the segment, so that it can be cleaned.
-    kafka.append("products", batch([change("c", 2, "later")], millis=int(time.time() * 1000) + 7_200_000))
+    # A record 50 minutes later closes the segment, so that it can be cleaned.
+    kafka.append("products", batch([change("c", 2, "later")], millis=int(time.time() * 1000) + 3_000_000))
     if not until(lambda: not kafka.holds("products", 0), 90, pause=0.7):
         raise OSError("the broker did not compact the topic")
     os.kill(node, signal.SIGCONT)

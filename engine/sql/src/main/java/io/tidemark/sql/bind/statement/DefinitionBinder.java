@@ -29,7 +29,6 @@ import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import io.tidemark.types.SqlType;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -123,11 +122,8 @@ final class DefinitionBinder {
     TableElements elements = new TableElements(create.tableElements(), binding);
     elements.fitToSource();
     Map<String, String> options = new LinkedHashMap<>(Options.of(create.withOptions()));
-    if (options.containsKey("key_column")
-        || ("avro".equals(options.get("format")) && !elements.primaryKey().isEmpty())
-        || elements.primaryKey().stream()
-            .anyMatch(column -> elements.columns().get(column).type().equals(SqlType.BYTEA))) {
-      // A stored source that lacks this option has rows whose keys were read by version 1.
+    if ("kafka".equals(options.get("connector"))) {
+      // A stored source that lacks this option reads keys and envelopes as version 1 did.
       options.putIfAbsent("key_version", "3");
     }
     return new Relation.Source(
