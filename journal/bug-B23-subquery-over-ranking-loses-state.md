@@ -14,4 +14,4 @@ A view of 0.2.0 still needs history if its ranking breaks ties by another column
 spoilt such a view, and the planner cannot know that it has no ties. As in 0.2.0, a ranking in a `WITH` query that is used twice
 needs history after `ADD COLUMN`.
 
-**Test.** `KeptRankingsTest`.
+**Test.** `KeptRankingsTest`. What is left shows in `shared-ranking-needs-history-after-add-column.py`.

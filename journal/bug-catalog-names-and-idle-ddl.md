@@ -10,6 +10,6 @@ DEFAULT NULL::timestamp` stored nulls.
 only a literal default was checked.
 
 **Fix.** All new names are checked, and a relation that already has such a name can be dropped or renamed. The catalog's views
-name their schema. The other three statements are refused.
+name their schema. A table `pg_class` still hid the catalog's from tools that leave the schema out, so such names are refused too. The other three statements are refused.
 
 **Test.** `names-and-idle-ddl.case`.

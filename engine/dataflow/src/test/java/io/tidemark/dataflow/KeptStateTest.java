@@ -308,6 +308,23 @@ class KeptStateTest {
     assertThat(engine.read("v")).containsExactly("2,2,10");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"f", "t"})
+  void aConditionOnTotalsBesideASubqueryCanBeLoosened(String inner) {
+    String query =
+        """
+        v AS SELECT g.k, g.c, l.n FROM (SELECT k, count(*) AS c FROM e GROUP BY k) g,
+        LATERAL (SELECT sum(10 / (x.k - g.k)) AS n FROM %s x WHERE x.k > g.k) l WHERE g.c > %d\
+        """;
+    create(query.formatted(inner, 1));
+    engine.insert("e", "1,1", "2,1", "2,1").insert("f", "3,0,0").insert("t", "3,0").commit();
+
+    replace(query.formatted(inner, 0));
+
+    assertThat(replayed("v")).isEmpty();
+    assertThat(engine.read("v")).containsExactly("1,1,5", "2,2,10");
+  }
+
   @Test
   void aFilterThatOnlyGainsIsTrueKeepsItsState() {
     create("v AS SELECT k, sum(q) FILTER (WHERE q > 0 AND k > 0) FROM e GROUP BY k");

@@ -1,5 +1,6 @@
 package io.tidemark.sql.logical;
 
+import java.util.function.Predicate;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
@@ -23,7 +24,10 @@ public final class Domains {
       return join;
     }
     Set<ColumnRef> outer = LogicalNodes.columns(join.left());
-    return mayFail(join.right(), outer)
+    // What a subquery has counted of events must outlast a change of the conditions. If those
+    // filter events themselves, such a change needs history anyway.
+    boolean countsEvents = anyOwn(join.right(), outer, Domains::isEvents);
+    return anyOwn(join.right(), outer, Domains::mayFail) && (!countsEvents || passesEvents(join.left()))
         ? new LogicalNode.Join(
             join.kind(),
             join.left(),
@@ -38,10 +42,25 @@ public final class Domains {
         && !Collections.disjoint(LogicalNodes.columns(keys.input()), outer);
   }
 
-  private static boolean mayFail(LogicalNode node, Set<ColumnRef> outer) {
+  /** Tests the operators of a subquery, without those of its domain. */
+  private static boolean anyOwn(LogicalNode node, Set<ColumnRef> outer, Predicate<LogicalNode> test) {
     return !isDomain(node, outer)
-        && (LogicalNodes.expressions(node).anyMatch(Failures::arePossible)
-            || LogicalNodes.inputs(node).stream().anyMatch(input -> mayFail(input, outer)));
+        && (test.test(node)
+            || LogicalNodes.inputs(node).stream().anyMatch(input -> anyOwn(input, outer, test)));
+  }
+
+  private static boolean mayFail(LogicalNode node) {
+    return LogicalNodes.expressions(node).anyMatch(Failures::arePossible);
+  }
+
+  private static boolean isEvents(LogicalNode node) {
+    return node instanceof LogicalNode.Scan scan && scan.events();
+  }
+
+  private static boolean passesEvents(LogicalNode node) {
+    return node instanceof LogicalNode.Extend || node instanceof LogicalNode.Filter
+        ? passesEvents(LogicalNodes.inputs(node).getFirst())
+        : isEvents(node);
   }
 
   private static LogicalNode narrowed(

@@ -18,8 +18,16 @@ import org.jspecify.annotations.Nullable;
  * that no input supplies is a correlation. The two inputs of a join never share an id.
  */
 public sealed interface LogicalNode {
-  /** All columns of a relation. */
-  record Scan(RelationId relation, List<ColumnRef> columns) implements LogicalNode {}
+  /**
+   * All columns of a relation.
+   *
+   * @param events whether its rows are not stored, so that to read them again needs history
+   */
+  record Scan(RelationId relation, List<ColumnRef> columns, boolean events) implements LogicalNode {
+    public Scan(RelationId relation, List<ColumnRef> columns) {
+      this(relation, columns, false);
+    }
+  }
 
   /** Rows of expressions. */
   record Values(List<List<Expr>> rows, List<ColumnRef> columns) implements LogicalNode {}

@@ -39,7 +39,7 @@ final class Lowering {
 
   private static PlanLayout atLeast(LogicalNode node, Set<ColumnRef> needed) {
     return switch (node) {
-      case LogicalNode.Scan(var relation, var columns) ->
+      case LogicalNode.Scan(var relation, var columns, _) ->
           new PlanLayout(new Rel.Scan(relation, Exprs.types(columns)), List.copyOf(columns));
       case LogicalNode.Values(var rows, var columns) ->
           new PlanLayout(new Rel.Values(rows, Exprs.types(columns)), List.copyOf(columns));

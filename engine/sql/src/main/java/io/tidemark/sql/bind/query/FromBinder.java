@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.query;
 
+import io.tidemark.plan.Upserts;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Expr;
@@ -223,7 +224,7 @@ final class FromBinder {
     return new Bound(
         relation.equals(SkippedRows.OF_ALL_VIEWS)
             ? SkippedRowsUnion.of(columns, binding)
-            : new LogicalNode.Scan(relation.id(), columns),
+            : new LogicalNode.Scan(relation.id(), columns, relation instanceof Relation.Source && !Upserts.feed(relation)),
         namespace(name, alias, visible, primaryKey));
   }
 
