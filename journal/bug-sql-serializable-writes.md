@@ -10,4 +10,4 @@ While messages were skipped after an error, the second simple query was answered
 **Fix.** The session keeps the level, and refuses any change that leaves this or the next transaction serializable and writable. A session that skips
 is not at rest.
 
-**Test.** `sql-modes-of-transactions.case`. `ProtocolTest.skipsSimpleQueriesToo` covers the skipping, but passed without the fix too. That fix was checked on a real node.
+**Test.** `sql-modes-of-transactions.case`, `ProtocolTest`.

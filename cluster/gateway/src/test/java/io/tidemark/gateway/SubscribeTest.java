@@ -9,6 +9,8 @@ import io.tidemark.plan.Transactions;
 import io.tidemark.plan.ViewError;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -113,6 +115,14 @@ class SubscribeTest extends GatewayFixture {
     cluster.epoch.incrementAndGet();
     untilCommit(client);
     assertThat(cluster.pinCount).hasValue(0);
+  }
+
+  @Test
+  void aPinThatALimitRefusesEndsTheStream() throws Exception {
+    cluster.pinOutcome =
+        CompletableFuture.failedFuture(
+            new SqlException(SqlState.INSUFFICIENT_RESOURCES, "too many epochs are pinned"));
+    assertThat(client.query("SUBSCRIBE numbers PIN EVERY '1s'").toString()).contains("53000");
   }
 
   @Test

@@ -324,6 +324,16 @@ class SuspensionTest {
   }
 
   @Test
+  void aViewThatLooksUpTheGroupsOfASuspendedOneStopsNoOther() {
+    engine
+        .create("CREATE MATERIALIZED VIEW counts AS SELECT k, count(*) AS c FROM e GROUP BY k")
+        .create("CREATE MATERIALIZED VIEW joined AS SELECT n, c FROM orders JOIN counts ON k = n")
+        .commit();
+    engine.adopt(engine.catalog().suspending(view("counts").id(), "it is broken"));
+    assertThat(engine.insert("orders", "50").commit().read("above")).containsExactly("1050,2");
+  }
+
+  @Test
   void aViewThatIsStoppedAsAWholeKeepsNothing() {
     suspend();
     engine.adopt(engine.catalog().suspending(view("v").id(), "it is broken"));

@@ -159,6 +159,13 @@ public final class Subscription implements AutoCloseable {
   /** An epoch that could not be pinned, as after a long backlog, leaves that to the next. */
   private boolean endPinning(CompletableFuture<Void> outcome) {
     pinning = null;
+    if (outcome.isCompletedExceptionally()) {
+      SqlException refusal = ClientFutures.forClient(outcome.exceptionNow());
+      if (refusal.state() == SqlState.INSUFFICIENT_RESOURCES) {
+        // Its client would otherwise learn only on resuming that its last pin has lapsed.
+        throw refusal;
+      }
+    }
     if (!outcome.isCompletedExceptionally()) {
       pinDueNanos = System.nanoTime() + requireNonNull(pinEvery).toNanos();
     }

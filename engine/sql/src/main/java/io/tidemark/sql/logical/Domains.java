@@ -1,6 +1,5 @@
 package io.tidemark.sql.logical;
 
-import java.util.function.Predicate;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Keeps a correlated subquery from failing for outer rows that do not need it. It is computed for
@@ -27,7 +27,8 @@ public final class Domains {
     // What a subquery has counted of events must outlast a change of the conditions. If those
     // filter events themselves, such a change needs history anyway.
     boolean countsEvents = anyOwn(join.right(), outer, Domains::isEvents);
-    return anyOwn(join.right(), outer, Domains::mayFail) && (!countsEvents || passesEvents(join.left()))
+    return anyOwn(join.right(), outer, Domains::mayFail)
+            && (!countsEvents || passesEvents(join.left()))
         ? new LogicalNode.Join(
             join.kind(),
             join.left(),
@@ -43,7 +44,8 @@ public final class Domains {
   }
 
   /** Tests the operators of a subquery, without those of its domain. */
-  private static boolean anyOwn(LogicalNode node, Set<ColumnRef> outer, Predicate<LogicalNode> test) {
+  private static boolean anyOwn(
+      LogicalNode node, Set<ColumnRef> outer, Predicate<LogicalNode> test) {
     return !isDomain(node, outer)
         && (test.test(node)
             || LogicalNodes.inputs(node).stream().anyMatch(input -> anyOwn(input, outer, test)));
@@ -58,7 +60,7 @@ public final class Domains {
   }
 
   private static boolean passesEvents(LogicalNode node) {
-    return node instanceof LogicalNode.Extend || node instanceof LogicalNode.Filter
+    return (node instanceof LogicalNode.Extend || node instanceof LogicalNode.Filter)
         ? passesEvents(LogicalNodes.inputs(node).getFirst())
         : isEvents(node);
   }

@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.query;
 
-import io.tidemark.plan.Upserts;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Expr;
@@ -8,6 +7,7 @@ import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.Upserts;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
@@ -224,7 +224,10 @@ final class FromBinder {
     return new Bound(
         relation.equals(SkippedRows.OF_ALL_VIEWS)
             ? SkippedRowsUnion.of(columns, binding)
-            : new LogicalNode.Scan(relation.id(), columns, relation instanceof Relation.Source && !Upserts.feed(relation)),
+            : new LogicalNode.Scan(
+                relation.id(),
+                columns,
+                relation instanceof Relation.Source && !Upserts.feed(relation)),
         namespace(name, alias, visible, primaryKey));
   }
 
