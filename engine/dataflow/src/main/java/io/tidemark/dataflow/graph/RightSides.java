@@ -48,15 +48,17 @@ record RightSides(List<Rel.Join> merged, Disarming disarming) {
     Rel.Join join = asMerged(rel).orElse(null);
     for (Rel.Join old : join == null ? List.<Rel.Join>of() : merged) {
       Derivation found = Derivation.of(requireNonNull(join).right(), old.right()).orElse(null);
-      // Nothing may be left over that could fail for a row or a column that the query drops.
-      if (found != null
-          && found.conditions().isEmpty()
-          && (found.columnsRead().cardinality() == old.right().types().size()
-              || Rels.expressions(old.right()).stream().noneMatch(Leniency::canFail))) {
+      if (found != null && failsAlike(found, old.right())) {
         return Rels.withInputs(
             rel, List.of(rewritten(join.left()), found.over(disarming.withoutLeftRows(old))));
       }
     }
     return Rels.withInputs(rel, rel.inputs().stream().map(this::rewritten).toList());
+  }
+
+  /** Nothing may be left over that could fail for a row or a column that the query drops. */
+  private static boolean failsAlike(Derivation found, Rel old) {
+    return (found.conditions().isEmpty() && found.columnsRead().cardinality() == old.types().size())
+        || Rels.expressions(old).stream().noneMatch(Leniency::canFail);
   }
 }

@@ -200,6 +200,12 @@ public final class StateReuse {
         try {
           // The failures of rows that the view hides would be counted for good.
           SortedMap<Integer, Integer> kept = keep(candidate, fit.hidesRows() && !skips);
+          // The rows that the query now leaves out may be just those that a held operator has
+          // failed on.
+          if (fit.hidesRows()
+              && kept.values().stream().anyMatch(node -> catalog.holds(old.id(), node + 1))) {
+            continue;
+          }
           Relation.View successor = kept.isEmpty() ? view : successor(candidate, kept);
           long replays = replaysOf(successor);
           if (replays < leastReplays && !storesAnew(successor, kept)) {
