@@ -11,12 +11,14 @@
 sides for any kind of join. A replacement that changes the right side keeps the aggregate with that side severed, and builds the
 right one anew beside it. That now also works for a left side with formulas, and for several such joins.
 
-Not fixed: a replacement that changes the left side needs the right side's history. Only the last input of a kept aggregate can be
-severed, and the right side has not kept its rows with a NULL key. No attempt was made in code at that part.
+A replacement that changes the left side keeps the right one in the same way (`RightSides`), for a join that drops NULL keys, as the
+merged aggregate has done. If the left side's failure is one that cannot be held, both still stop, which is part of what is left of L7.
 
-**Test.** `SuspensionTest`: `rowsThatHaveComeAndGoneNeverReachAHeldJoin`, `aReplacementKeepsTheAggregatesThatAreJoinedWithStoppedOnes` and
+**Test.** `HotKeyTest`, and in `SuspensionTest`: `aReplacementThatMendsTheLeftAggregateKeepsTheRightOne`,
+`rowsThatHaveComeAndGoneNeverReachAHeldJoin`, `aReplacementKeepsTheAggregatesThatAreJoinedWithStoppedOnes` and
 `anAggregateThatIsJoinedOnItsKeyWithAStoppedOneKeepsItsTotals`.
 
 **Tried in vain.** The first fix offered the planner the left side with its formulas, from which the aggregate's own columns do not follow.
+Once a replacement could keep a held join, it did so also for a query without the hot key, by moving that condition above the join.
 
 **Cost.** After such a replacement the view has a real join, and keeps the right side's old values unused.
