@@ -21,5 +21,9 @@ the old versions in segments missed those that gather in the log while the horiz
 **Left.** A replica on more than about 47% of the disk cannot be merged whole. Its updates end in `53000` until rows are deleted
 or the disk grows. Merging in parts needs another format. Very many small UPDATEs can still use up the reserve.
 
+A tester of the cluster's fixes showed that the same holds for a dropped table: its rows go only in that merge. Rewriting single
+segments would not help, since the oldest also has more live rows than the free space. Punching holes into it would, but restarts
+and transfers would then have to skip them. Neither was tried in code.
+
 **Cost.** Near that size a replica is rewritten after each eighth of it has changed. Under pins, writes and sources stop earlier,
 by the size of the largest replica. Larger UPDATEs on a full disk are refused.
