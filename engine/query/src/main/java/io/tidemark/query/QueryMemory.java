@@ -60,6 +60,10 @@ public final class QueryMemory {
     return new QueryMemory(queryLimitBytes, Long.MAX_VALUE);
   }
 
+  public long queryLimitBytes() {
+    return queryLimitBytes;
+  }
+
   public long usedBytes() {
     return usedBytes.get();
   }

@@ -100,6 +100,16 @@ class LongStringsTest {
         .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 
+  @Test
+  void aSetIsMeasuredBeforeItCanHaveOutgrownTheLimit() {
+    client.memory = new QueryMemory(40 * MEGABYTE, 100 * MEGABYTE);
+    String count = "SELECT count(DISTINCT md5(g::text)) FROM generate_series(1, %d) g";
+
+    assertThat(client.query(count.formatted(100_000))).containsExactly("100000");
+    assertThat(Client.failureOf(() -> client.query(count.formatted(210_000))))
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+
   private void assertSmallBatches(String query, int expectedRows) {
     int rows = 0;
     try (Cursor cursor = client.open(client.prepare(query))) {

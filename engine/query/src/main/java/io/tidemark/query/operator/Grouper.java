@@ -116,14 +116,15 @@ public final class Grouper implements RowSource {
     } else {
       groups.add(rows);
     }
-    if (role != Role.PARTIAL) {
+    // A page bounds the number of groups, but not the length of the values that it computes.
+    if (role != Role.PARTIAL || !lists.isEmpty()) {
       account(rows);
     }
   }
 
   /**
    * Texts, lists and DISTINCT sets have no fixed size, so they are measured whenever they may have
-   * doubled.
+   * doubled, or passed the limit.
    */
   private void account(Batch rows) {
     for (AggregateCall list : lists) {
@@ -133,7 +134,9 @@ public final class Grouper implements RowSource {
     for (Vector column : rows.columns()) {
       unmeasuredBytes += column instanceof BytesVector strings ? strings.used : column.size;
     }
-    if (unmeasuredBytes > Math.max(MIN_UNMEASURED_BYTES, encodedBytes)) {
+    int expansion = hasSets ? SET_EXPANSION : 2;
+    long roomBytes = execution.memory().queryLimitBytes() / expansion - encodedBytes;
+    if (unmeasuredBytes > Math.max(MIN_UNMEASURED_BYTES, Math.min(encodedBytes, roomBytes))) {
       byte[] encoded = groups.takePartial();
       groups.merge(encoded);
       encodedBytes = encoded.length;
@@ -142,7 +145,7 @@ public final class Grouper implements RowSource {
     memory.set(
         groups.groupCount() * BYTES_PER_GROUP_COLUMN * (2 + plan.calls().size())
             + listItems * BYTES_PER_LIST_ITEM
-            + encodedBytes * (hasSets ? SET_EXPANSION : 2));
+            + encodedBytes * expansion);
   }
 
   private static int keptRows(AggregateCall call, Batch rows) {
