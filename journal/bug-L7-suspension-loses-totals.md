@@ -19,6 +19,8 @@ filters could put work off, so an aggregate or an upsert source that made much o
 Not fixed: a top N of up to 1,000 rows keeps its candidates in one value and emits its output at once, so 100 MB of them still
 suspend it. It must keep step with the table that it reads again, and so cannot be held either. It is rebuilt from that table, but a
 join of its rows with events then needs their history. The same goes for an operator that fails while it is held, on the way into it.
+Seed 11 of `CostlyInputTest` still fails on four CPUs: its ranking now takes in all rows, but another view waited 16 s while they were
+deleted, where the test allows 10. The cause was not traced.
 
 **Test.** `SuspensionTest`, `SlowedViewsTest`, `ViewFailuresTest`, `RandomViewsTest.viewsThatAreSlowedAtAnyTimeCatchUp` and
 `FailingViewsTest`. `CostlyInputTest` has 40,000 costly rows again. It accepts a suspension only for a count beyond 2⁶³, and then resumes the view.
