@@ -38,4 +38,6 @@ so it seems down between any two resting heartbeats, and its clock never ran out
 **Left.** A worker that hears the coordinators but no other worker is not replaced. A replica that changes faster than its link
 can carry never catches up.
 
-**Cost.** Admitting a far replica delays commits once by its distance. The messages between nodes have changed.
+**Cost.** Admitting a far replica delays commits once by its distance. From then on every commit waits for it, as for any replica in
+sync. A tester measured a median lag of 1.2 s and at most 2.3 s with one worker 350 ms away, where 0.2.0 left that worker out and
+had 0.06 s. The messages between nodes have changed.
