@@ -10,7 +10,10 @@
 **Fix.** `InputOrder` makes the order of an operator's input into keys of that operator, if the operator's own order is the start of it. A
 sort that a view drops leaves a note for that. In a query, rows that arrive in order anyway get no keys, so a bare `LIMIT` still stops early.
 
-**Test.** `sql-order-of-sorted-subqueries.case`, `limit-over-sorted-subquery.case`, `KeptRankingsTest`.
+A tester of this fix found that rows did not always arrive in order. A left join, and so a correlated subquery, gave the rows without a match last.
+It now gives them in their place. An inner or semi join may swap its sides, so a sort below one becomes keys too. A constant key counts as none.
+
+**Test.** `sql-order-through-joins.case`, `sql-order-of-sorted-subqueries.case`, `limit-over-sorted-subquery.case`, `KeptRankingsTest`.
 
 **Tried in vain.** Breaking ties by all columns caused [Q30](bug-Q30-collections-lose-their-pairing.md),
 [Q31](bug-Q31-subquery-changes-a-limit.md) and [B23](bug-B23-subquery-over-ranking-loses-state.md). So a view's ranking that has an order of its

@@ -91,7 +91,35 @@ final class JoinProbe {
         matchedRight.set(rightRows[i]);
       }
     }
+    if (kind == Rel.JoinKind.LEFT || kind == Rel.JoinKind.FULL) {
+      count =
+          withUnmatched(count, candidate == JoinTable.NONE ? Math.min(row + 1, left.size()) : row);
+    }
     return output.pair(left, leftRows, right, rightRows, emitsPairs ? count : 0);
+  }
+
+  /**
+   * Puts the rows before {@code end} that have no match among the pairs, so that the left's order
+   * holds for a LIMIT or a window above. Returns the new count.
+   */
+  private int withUnmatched(int pairs, int end) {
+    int count = pairs + end - matchedLeft.get(0, end).cardinality();
+    leftRows = Scratch.atLeast(leftRows, count);
+    rightRows = Scratch.atLeast(rightRows, count);
+    int pair = pairs - 1;
+    int alone = matchedLeft.previousClearBit(end - 1);
+    for (int at = count - 1; alone >= 0; at--) {
+      if (pair >= 0 && leftRows[pair] > alone) {
+        leftRows[at] = leftRows[pair];
+        rightRows[at] = rightRows[pair--];
+      } else {
+        leftRows[at] = alone;
+        rightRows[at] = JoinTable.NONE;
+        alone = matchedLeft.previousClearBit(alone - 1);
+      }
+    }
+    matchedLeft.set(0, end);
+    return count;
   }
 
   /** Returns the left rows that go out alone, once all their pairs have been tried. */
@@ -125,12 +153,15 @@ final class JoinProbe {
   private int collect(Batch left, Batch right) {
     int count = 0;
     long bytes = 0;
-    while (count < RowSource.BATCH_ROWS && bytes < RowSource.BATCH_BYTES) {
+    int alone = 0;
+    while (count + alone < RowSource.BATCH_ROWS && bytes < RowSource.BATCH_BYTES) {
       if (candidate == JoinTable.NONE || (!emitsPairs && matchedLeft.get(row))) {
         if (++row == left.size()) {
           break;
         }
         candidate = hasNullKey(left) ? JoinTable.NONE : table.first(keys, row);
+        // An outer join gives such a row together with the pairs.
+        alone += candidate == JoinTable.NONE && emitsPairs && kind != Rel.JoinKind.INNER ? 1 : 0;
         continue;
       }
       leftRows = Scratch.atLeast(leftRows, count + 1);

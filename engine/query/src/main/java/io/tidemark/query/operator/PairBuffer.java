@@ -28,7 +28,8 @@ final class PairBuffer {
   }
 
   /**
-   * Returns {@code count} pairs, valid until the next call. A side without a batch is all NULLs.
+   * Returns {@code count} pairs, valid until the next call. A side without a batch is all NULLs,
+   * and so is a negative row.
    */
   Batch pair(
       @Nullable Batch lefts, int[] leftRows, @Nullable Batch rights, int[] rightRows, int count) {
@@ -56,7 +57,11 @@ final class PairBuffer {
       buffer.fillWithNulls(count);
     } else {
       buffer.clear();
-      buffer.gather(source, rows, count);
+      if (Arrays.stream(rows, 0, count).anyMatch(row -> row < 0)) {
+        buffer.gatherOrNull(source, rows, count);
+      } else {
+        buffer.gather(source, rows, count);
+      }
     }
     return buffer.batch();
   }

@@ -96,6 +96,23 @@ public final class RowBuffer {
     size++;
   }
 
+  /** As {@link #gather}, where a negative row stands for one of NULLs. */
+  void gatherOrNull(Batch source, int[] rows, int count) {
+    for (int i = 0; i < count; i++) {
+      if (rows[i] >= 0) {
+        add(source, rows[i], source.weight(rows[i]));
+        continue;
+      }
+      for (int column : needed) {
+        columns[column].addNull();
+      }
+      if (weighted) {
+        setWeight(size, 1);
+      }
+      size++;
+    }
+  }
+
   /** Makes the contents this many rows of NULLs. */
   void fillWithNulls(int count) {
     clear();

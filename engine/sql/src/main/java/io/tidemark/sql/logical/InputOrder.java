@@ -150,12 +150,17 @@ public final class InputOrder {
   }
 
   private boolean arrivesInOrder(LogicalNode input) {
-    return !inView && !hasNote(input) && LogicalNodes.correlations(input).isEmpty();
+    return !inView && !losesOrder(input) && LogicalNodes.correlations(input).isEmpty();
   }
 
-  private static boolean hasNote(LogicalNode node) {
+  /** An inner or a semi join may stream either side past the other. */
+  private static boolean losesOrder(LogicalNode node) {
     return node instanceof LogicalNode.Ordered
-        || LogicalNodes.inputs(node).stream().anyMatch(InputOrder::hasNote);
+        || (node instanceof LogicalNode.Join join
+            && (join.kind() == Rel.JoinKind.SEMI
+                || (join.kind() == Rel.JoinKind.INNER && !LogicalNodes.isOneRow(join.right())))
+            && !KNOWN.given(join.left(), Reach.SORTS).order().isEmpty())
+        || LogicalNodes.inputs(node).stream().anyMatch(InputOrder::losesOrder);
   }
 
   /** As in PostgreSQL, rows keep their order if an operator's own is the start of it. */
@@ -164,7 +169,10 @@ public final class InputOrder {
     if (Collections.disjoint(read, LogicalNodes.columns(input))) {
       return unchanged;
     }
-    List<Order> own = deciding(order, partition);
+    List<Order> own =
+        deciding(order, partition).stream()
+            .filter(key -> !isConstant(key.column(), input))
+            .toList();
     Reach reach = Reach.ALL;
     if (inView && !(own.isEmpty() && partition.isEmpty())) {
       reach = own.isEmpty() ? Reach.POSITIONS : Reach.SORTS;
@@ -174,6 +182,12 @@ public final class InputOrder {
     return given.size() > own.size() && given.subList(0, own.size()).equals(own)
         ? new Rows(rows.node(), joined(order, given.subList(own.size(), given.size())))
         : unchanged;
+  }
+
+  private static boolean isConstant(ColumnRef column, LogicalNode rows) {
+    return rows instanceof LogicalNode.Extend(var input, var definitions)
+        && (Exprs.isConstant(definitions.getOrDefault(column, column))
+            || isConstant(column, input));
   }
 
   private static List<Order> deciding(List<Order> order, List<ColumnRef> partition) {
