@@ -13,6 +13,7 @@ import io.tidemark.query.write.Upload;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
@@ -316,6 +317,16 @@ class StagedWritesTest {
     assertHolds("keyed", "0|null");
   }
 
+  @Test
+  void aLoadWhoseTransactionRecoveryHasGivenUpHasNoEffectAndIsToldOfNoConflict() {
+    byte[] request = client.request(upload(), LOAD.formatted("keyed", 1, 60_000));
+    RelationId lostBuild = new RelationId(database.catalog().nextId());
+
+    assertThat(failureOf(() -> finish(send(request, lostBuild))))
+        .isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+    assertHolds("keyed", "0|null");
+  }
+
   private void assertHolds(String table, String countAndSum) {
     assertThat(client.query("SELECT count(*), sum(n) FROM " + table)).containsExactly(countAndSum);
     assertThat(client.query("SELECT * FROM " + table + "_sum")).containsExactly(countAndSum);
@@ -361,15 +372,19 @@ class StagedWritesTest {
     return result;
   }
 
-  /** Runs an epoch that has one request. */
   private WriteResult send(byte[] request) {
+    return send(request, null);
+  }
+
+  /** Runs an epoch that has one request, which belongs to a build if its transaction has DDL. */
+  private WriteResult send(byte[] request, RelationId build) {
     AtomicReference<Object> outcome = new AtomicReference<>();
     database.runEpoch(
         notes,
         timeMicros,
         target -> {
           try {
-            outcome.set(database.requests.write(request, null, target, new FewRows()));
+            outcome.set(database.requests.write(request, build, target, new FewRows()));
           } catch (SqlException e) {
             outcome.set(e);
           }

@@ -20,6 +20,7 @@ import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.Usage;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlState;
 import io.tidemark.types.WorkLimit;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -104,6 +105,19 @@ class WriteSequencerTest implements ShardRequests {
 
     assertThat(runs).isZero();
     assertThat(answers).hasSize(2).hasOnlyElementsOfType(Outcome.Failed.class);
+  }
+
+  @Test
+  void aTransactionThatRecoveryHasGivenUpDoesNotRunAndIsToldOfNoConflict() {
+    run(1, new Write(ID, new byte[] {1}, new RelationId(Catalog.FIRST_USER_ID), Long.MAX_VALUE));
+    commit(1);
+
+    assertThat(runs).isZero();
+    assertThat(answers)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Outcome.Failed.class,
+            failed -> assertThat(failed.state()).isEqualTo(SqlState.CANNOT_CONNECT_NOW));
   }
 
   private void anotherLeaderTakesOver() {
