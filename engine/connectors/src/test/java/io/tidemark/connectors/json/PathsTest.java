@@ -23,6 +23,9 @@ import org.junit.jupiter.api.Test;
 
 /** A path that the decoder fills has the value that its document would have given. */
 class PathsTest {
+  private static final int SHAPES = 100;
+  private static final int RUNS = 10;
+  private static final BitSet WANTED = BitSet.valueOf(new long[] {0b011});
   private static final List<Column> COLUMNS =
       List.of(
           new Column("id", SqlType.BIGINT),
@@ -41,20 +44,41 @@ class PathsTest {
               .split(";", -1));
 
   private final Random random = new Random(1);
+  private final JsonDecoder documents = new JsonDecoder(COLUMNS, WANTED);
+  private int total;
   private int filled;
   private boolean damages;
 
   @Test
   void pathsAgreeWithDocumentsAndTheSameEventsAreRejected() {
-    BitSet wanted = BitSet.valueOf(new long[] {0b011});
-    JsonDecoder documents = new JsonDecoder(COLUMNS, wanted);
-    int total = 0;
-    for (int shape = 0; shape < 30; shape++) {
-      JsonDecoder paths =
-          new JsonDecoder(
-              COLUMNS, new WantedColumns(wanted, PATHS), List.of(), ValueParser.DEFAULT);
-      for (int run = 0; run < 10; run++) {
+    for (int shape = 0; shape < SHAPES; shape++) {
+      JsonDecoder paths = decoderOfPaths();
+      for (int run = 0; run < RUNS; run++) {
         damages = run > 0;
+        assertAgreesOnSomeEvents(paths, shape);
+      }
+    }
+    assertThat(filled).as("events whose documents were not built").isGreaterThan(total / 4);
+  }
+
+  /** The model for a shape is then mostly a damaged event, so few events take the fast path. */
+  @Test
+  void soDoTheyWhenOneDecoderLearnsShapeAfterShapeFromDamagedEvents() {
+    damages = true;
+    JsonDecoder paths = decoderOfPaths();
+    for (int shape = 0; shape < SHAPES; shape++) {
+      for (int run = 0; run < RUNS; run++) {
+        assertAgreesOnSomeEvents(paths, shape);
+      }
+    }
+    assertThat(filled).as("events whose documents were not built").isPositive();
+  }
+
+  private static JsonDecoder decoderOfPaths() {
+    return new JsonDecoder(COLUMNS, new WantedColumns(WANTED, PATHS), List.of(), ValueParser.DEFAULT);
+  }
+
+  private void assertAgreesOnSomeEvents(JsonDecoder paths, int shape) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         Events events = new Events();
         List<String> expected = new ArrayList<>();
@@ -73,9 +97,6 @@ class PathsTest {
         paths.addAll(events.in(bytes.toByteArray()), (event, why) -> rejected.add(event + why));
         assertThat(rejected).isEqualTo(expected);
         assertThat(valuesOf(paths)).isEqualTo(valuesOf(documents));
-      }
-    }
-    assertThat(filled).as("events whose documents were not built").isGreaterThan(total / 4);
   }
 
   /** The order depends on the shape alone. Now and then a field is missing, doubled or odd. */
