@@ -90,17 +90,6 @@ final class Clients {
     simulation.afterEveryStep(this::auditNewEpoch);
   }
 
-  /** Starts only the producers, a writer and a reader, for tests that run long. */
-  void startFew() {
-    every(
-        20, () -> bank.logs.values().forEach(log -> log.append(simulation.random(), wallMillis())));
-    withSession(1500, this::readLatest);
-    withSession(
-        300,
-        session ->
-            referee.incrementSent(session.write("UPDATE counter SET n = n + 1 WHERE id = $1", 1)));
-  }
-
   void stop() {
     stopped = true;
   }

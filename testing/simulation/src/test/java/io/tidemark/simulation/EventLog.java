@@ -46,6 +46,10 @@ final class EventLog {
     }
   }
 
+  int partitionCount() {
+    return partitions.size();
+  }
+
   void addPartition() {
     partitions.add(new TreeMap<>());
     ends.add(0L);

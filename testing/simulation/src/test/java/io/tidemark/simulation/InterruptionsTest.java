@@ -1,6 +1,7 @@
 package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tidemark.fakes.SimulatedNetwork.Envelope;
 import io.tidemark.fakes.SimulatedNode;
@@ -10,6 +11,7 @@ import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.ToWorker;
+import io.tidemark.router.Snapshot;
 import io.tidemark.runtime.Channel;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
@@ -21,12 +23,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * How long commits pause, in simulated time, when one thing happens to six busy nodes, and what the
- * cluster changes because of it. Every answer is checked all the while.
+ * cluster changes because of it. Every answer is checked all the while. The tests run side by side,
+ * but not beside those of other classes.
  */
 @Tag("slow")
 class InterruptionsTest {
@@ -39,6 +43,7 @@ class InterruptionsTest {
   private final Referee referee = new Referee(bank);
   private final SimulatedCluster cluster =
       new SimulatedCluster(simulation, new SimulatedCluster.Shape(6, SHARDS, 96, 1), bank.logs);
+  private final Clients clients = new Clients(simulation, cluster, bank, referee, () -> false);
 
   /** Every placement since the cluster was calm. */
   private final List<Placement> placements = new ArrayList<>(List.of(Placement.NONE));
@@ -56,14 +61,15 @@ class InterruptionsTest {
     simulation.runFor(Duration.ofSeconds(2));
     Bank.SCHEMA.forEach(sql -> await(session().define(sql)));
     await(session().write("INSERT INTO counter VALUES ($1, 0)", 1));
-    await(session().latest());
-    new Clients(simulation, cluster, bank, referee, () -> false).startFew();
+    Snapshot ready = await(session().latest());
+    clients.start(ready.epoch());
     simulation.runFor(Duration.ofSeconds(11));
     placements.subList(0, placements.size() - 1).clear();
     longestGap = Duration.ZERO;
   }
 
   @Test
+  @Execution(CONCURRENT)
   void aRollingRestartGoesUnnoticedAndOnlyANewLeaderStartsAGeneration() {
     int leadersStopped = 0;
     for (SimulatedNode node : simulation.nodes()) {
@@ -78,6 +84,7 @@ class InterruptionsTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void halvingAndDoublingStayWithinOneGeneration() {
     List<NodeId> half = List.of(node(3).id(), node(4).id(), node(5).id());
 
@@ -88,14 +95,18 @@ class InterruptionsTest {
 
     assertThat(longestGap()).isLessThan(UNNOTICED);
     assertThat(generations()).isZero();
-    String decided =
-        "SELECT name, sum(value) FROM tidemark.decisions WHERE name IN ('behind', 'partitions') GROUP BY name";
-    assertThat(await(session().query(decided, await(session().latest()))))
-        .containsExactly("behind 0", "partitions 7");
+    assertThat(decided("behind")).isZero();
+    // The clients add partitions, and the newest may be yet to be found.
+    long read = number("SELECT count(*) FROM tidemark.source_offsets");
+    assertThat(decided("partitions")).isBetween(read, partitions());
+    clients.stop();
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(decided("partitions")).isEqualTo(partitions());
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
+  @Execution(CONCURRENT)
   void aKillCostsUnderASecondAndTheReturnNothing(boolean ofLeader) {
     SimulatedNode victim = victim(ofLeader);
 
@@ -121,6 +132,7 @@ class InterruptionsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
+  @Execution(CONCURRENT)
   void aPauseCostsUnderTwoSeconds(boolean ofLeader) {
     SimulatedNode victim = victim(ofLeader);
 
@@ -133,6 +145,7 @@ class InterruptionsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
+  @Execution(CONCURRENT)
   void aNodeThatHearsNothingCostsUnderTwoSeconds(boolean ofLeader) {
     SimulatedNode victim = victim(ofLeader);
 
@@ -142,6 +155,7 @@ class InterruptionsTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void aWorkerWhoseRowsAreLostCostsUnderTwoSeconds() {
     SimulatedNode victim = victim(false);
 
@@ -156,6 +170,7 @@ class InterruptionsTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void whileCommitsWaitForReplicasNoHealthyNodeIsBlamed() {
     List<NodeId> cutOff = List.of(node(4).id(), node(5).id());
 
@@ -166,6 +181,7 @@ class InterruptionsTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void aDiskThatHangsIsLeftOutWithoutARollback() {
     SimulatedNode victim = victim(false);
 
@@ -180,6 +196,7 @@ class InterruptionsTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void afterAPowerCutNoReplicaMovesBecauseItsWorkerIsSlowToLoad() {
     simulation.nodes().forEach(SimulatedNode::crash);
     List.of(node(4), node(5))
@@ -193,6 +210,7 @@ class InterruptionsTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void afterAPowerCutTheFirstToLoadWaitForTheLast() {
     simulation.nodes().forEach(SimulatedNode::crash);
     node(5).slowLoops(name -> name.equals("copy"), Duration.ofSeconds(4));
@@ -202,6 +220,18 @@ class InterruptionsTest {
     awaitEvenLeads();
 
     assertThat(placements).allMatch(placement -> placement.members().size() == 6);
+  }
+
+  private long decided(String name) {
+    return number("SELECT sum(value) FROM tidemark.decisions WHERE name = '%s'".formatted(name));
+  }
+
+  private long number(String query) {
+    return Long.parseLong(await(session().query(query, await(session().latest()))).getFirst());
+  }
+
+  private long partitions() {
+    return bank.logs.values().stream().mapToLong(EventLog::partitionCount).sum();
   }
 
   private void assertRecoversFromSilenceOf(SimulatedNode victim) {
