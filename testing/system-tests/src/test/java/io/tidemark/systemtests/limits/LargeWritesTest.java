@@ -29,7 +29,7 @@ class LargeWritesTest extends SmallClusterTest {
       small.run("CREATE INDEX ON items (%s)".formatted(column));
     }
     small.run("CREATE MATERIALIZED VIEW counted AS SELECT count(*) AS n FROM items");
-    int rows = Integer.getInteger("indexedRows", 150_000);
+    int rows = Integer.getInteger("indexedRows", 600_000);
     assertThat(seenDuring("SELECT n FROM counted", () -> copyItems(0, rows)))
         .isSubsetOf("0", Integer.toString(rows));
     assertThat(small.run("SELECT count(*) FROM items WHERE a = 7")).isEqualTo("" + rows / 1000);
@@ -64,8 +64,8 @@ class LargeWritesTest extends SmallClusterTest {
   void aSmallInsertIsPacedByWhatItsViewsMakeOfIt() throws Exception {
     small.run("CREATE TABLE ratings (id int, stars int)");
     small.run("CREATE MATERIALIZED VIEW bars AS SELECT id, repeat('*', stars) AS bar FROM ratings");
-    small.run("INSERT INTO ratings SELECT n, 8000 FROM generate_series(1, 8000) n");
-    assertThat(small.run("SELECT sum(length(bar)) FROM bars")).isEqualTo("64000000");
+    small.run("INSERT INTO ratings SELECT n, 8000 FROM generate_series(1, 100000) n");
+    assertThat(small.run("SELECT sum(length(bar)) FROM bars")).isEqualTo("800000000");
     small.run(
         "INSERT INTO ratings SELECT n, CASE n WHEN 1 THEN 3 ELSE 15000000 END FROM generate_series(1, 6) n");
     small.assertFails("SELECT count(bar) FROM bars", "54000", "requested length too large");
@@ -99,10 +99,10 @@ class LargeWritesTest extends SmallClusterTest {
               .formatted(part * 100_000));
     }
     small.run("INSERT INTO notes VALUES (0, 'JUNK7')");
-    long before = Long.parseLong(small.run("SELECT n FROM bystander"));
-    assertThat(small.run("DELETE FROM notes WHERE note ~* '(spam|junk)[0-9]+'")).isEqualTo("1");
+    assertEpochsGoOnDuring(
+        "DELETE FROM notes WHERE repeat(note, CASE WHEN id > 100000 THEN 40 ELSE 1 END) ~* '(spam|junk)[0-9]+'");
 
-    assertThat(Long.parseLong(small.run("SELECT n FROM bystander"))).isGreaterThan(before + 2);
+    assertThat(small.run("DELETE FROM notes WHERE note ~* '(spam|junk)[0-9]+'")).isEqualTo("1");
     assertThat(small.run("SELECT count(*) FROM notes")).isEqualTo("400000");
     small.run("DROP TABLE notes");
   }
@@ -148,6 +148,28 @@ class LargeWritesTest extends SmallClusterTest {
       assertThat(rival.get()).isEqualTo("1400");
     }
     assertThat(small.run("SELECT sum(n) FROM bag")).isEqualTo("2800");
+  }
+
+  /**
+   * Cancels a statement as soon as the bystander has made five changes beside it. It must run for
+   * far longer than those take.
+   */
+  private static void assertEpochsGoOnDuring(String statement) throws Exception {
+    try (Connection own = small.cluster.connect(0)) {
+      String pid = Bystander.run(own, "SELECT pg_backend_pid()");
+      FutureTask<?> running = new FutureTask<>(() -> Bystander.assertFails(own, statement, "57014", "cancel"), null);
+      Thread.ofPlatform().start(running);
+      while (!running.isDone()
+          && !small.run("SELECT state FROM pg_stat_activity WHERE pid = " + pid).equals("active")) {
+        Thread.sleep(20);
+      }
+      long before = Long.parseLong(small.run("SELECT n FROM bystander"));
+      while (!running.isDone() && Long.parseLong(small.run("SELECT n FROM bystander")) < before + 5) {
+        Thread.sleep(20);
+      }
+      small.run("SELECT pg_cancel_backend(%s)".formatted(pid));
+      running.get();
+    }
   }
 
   /** Returns all that a query answers, through another gateway, while a write runs. */
