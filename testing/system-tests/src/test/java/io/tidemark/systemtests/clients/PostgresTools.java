@@ -9,11 +9,15 @@ final class PostgresTools {
   private PostgresTools() {}
 
   static Commands.Result run(String program, int port, String... arguments) {
+    return Commands.run(call(program, port, arguments));
+  }
+
+  static ProcessBuilder call(String program, int port, String... arguments) {
     ProcessBuilder call = new ProcessBuilder(PostgresServer.program(program));
     call.command().addAll(List.of("-h", "127.0.0.1", "-p", "" + port, "-U", "tidemark"));
     call.command().addAll(List.of(arguments));
     call.environment().put("PGDATABASE", "tidemark");
-    return Commands.run(call);
+    return call;
   }
 
   /** Returns the bare rows of a query string that must succeed. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.LocalCluster;
+import java.io.BufferedReader;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -122,19 +124,26 @@ class SubscriptionsTest {
   }
 
   @Test
-  void psqlPrintsTheStream() {
+  void psqlPrintsTheStreamAsItComesUntilItsTimeIsUp() throws IOException {
     psql("CREATE TABLE fixed (n int, word text); INSERT INTO fixed VALUES (7, 'seven')");
-    Commands.Result result =
-        PostgresTools.run(
-            "psql",
-            cluster.sqlPort(0),
-            "-Xq",
-            "-c",
-            "SET statement_timeout = '3s'",
-            "-c",
-            "SUBSCRIBE fixed");
-    assertThat(result.output().replaceAll("(?m)^\\d+", "E"))
-        .startsWith("tm_epoch\ttm_change\tn\tword\nE\tinsert\t7\tseven\nE\tcommit\t\\N\t\\N\n");
+    ProcessBuilder call = subscriptionInPsql("100s");
+    // Into a pipe, psql would hold its lines back.
+    call.command().addAll(0, List.of("stdbuf", "-oL"));
+    Process psql = call.redirectErrorStream(true).start();
+    try (BufferedReader output = psql.inputReader()) {
+      assertThat(output.lines().limit(3).map(line -> line.replaceAll("^\\d+", "E")))
+          .containsExactly("tm_epoch\ttm_change\tn\tword", "E\tinsert\t7\tseven", "E\tcommit\t\\N\t\\N");
+      assertThat(psql.isAlive()).isTrue();
+    } finally {
+      psql.destroy();
+    }
+
+    assertThat(Commands.run(subscriptionInPsql("1s")).errors()).contains("statement timeout");
+  }
+
+  private static ProcessBuilder subscriptionInPsql(String timeout) {
+    return PostgresTools.call(
+        "psql", cluster.sqlPort(0), "-Xq", "-c", "SET statement_timeout = '%s'".formatted(timeout), "-c", "SUBSCRIBE fixed");
   }
 
   private static void assertEnds(Subscriber subscriber, String state) {

@@ -1,7 +1,5 @@
 package io.tidemark.systemtests.sources;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
@@ -11,6 +9,7 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -57,8 +56,12 @@ class CutOffWorkerTest {
       }
       site.await("SELECT n FROM total", "252");
       site.run("SET max_staleness = '2s'");
-      site.await("SELECT n FROM total", "252");
-      assertThat(site.query(LEADER)).isNotEqualTo(leader);
+      // Either may show first, so they share one wait.
+      String otherLeaders =
+          "SELECT count(*) FROM tidemark.nodes WHERE is_leader AND name <> '%s'".formatted(leader);
+      KafkaCluster.await(
+          () -> List.of(site.query("SELECT n FROM total"), site.query(otherLeaders)),
+          List.of("252", "1"));
     }
   }
 

@@ -89,7 +89,7 @@ class KafkaLogTest {
   @Test
   void aDeleteThatIsCompactedAwayInAPauseStopsTheSource() throws Exception {
     readTwoKeys("paused", 100);
-    site.run("ALTER SOURCE paused PAUSE");
+    pause("paused");
     await(() -> site.source("state", "paused"), "paused");
     Thread.sleep(1000);
     put("paused", "a", null);
@@ -114,7 +114,7 @@ class KafkaLogTest {
     site.run("SET max_staleness = '1s'");
     site.await("SELECT k FROM grown_rows", "a,b");
     site.run("RESET max_staleness");
-    site.run("ALTER SOURCE grown PAUSE");
+    pause("grown");
     site.admin
         .createPartitions(Map.of("grown", NewPartitions.increaseTo(2, List.of(List.of(1)))))
         .all()
@@ -139,7 +139,7 @@ class KafkaLogTest {
   @Test
   void soDoesOneWhoseTopicKeepsDeletesForLongerAgain() throws Exception {
     readTwoKeys("raised", 100);
-    site.run("ALTER SOURCE raised PAUSE");
+    pause("raised");
     put("raised", "a", null);
     compactUntilGone("raised", "a");
     keepDeletes("raised");
@@ -174,7 +174,7 @@ class KafkaLogTest {
   @Test
   void aPausedSourceGoesOnPastCompactionInOneStatement() throws Exception {
     readTwoKeys("waived", 0);
-    site.run("ALTER SOURCE waived PAUSE");
+    pause("waived");
     await(() -> site.source("state", "waived"), "paused");
     Thread.sleep(1000);
     put("waived", "a", null);
@@ -198,7 +198,7 @@ class KafkaLogTest {
   @Test
   void compactionInAPauseIsHarmlessWhileDeletesAreKept() throws Exception {
     readTwoKeys("kept", 3_600_000);
-    site.run("ALTER SOURCE kept PAUSE");
+    pause("kept");
     Thread.sleep(1000);
     put("kept", "b", 3);
     put("kept", "b", null);
@@ -248,7 +248,7 @@ class KafkaLogTest {
     move("moved", 2);
     put("moved", "b", 3);
     site.await("SELECT k, n FROM moved_rows", "a|1,b|3");
-    site.run("ALTER SOURCE moved PAUSE");
+    pause("moved");
     move("moved", 1);
     put("moved", "b", 4);
     await(
@@ -348,6 +348,16 @@ class KafkaLogTest {
       assertThat(ends).hasSize(2);
       assertThat(Integer.parseInt(ends[1]) - Integer.parseInt(ends[0])).isLessThan(seconds / 3);
     } while (Integer.parseInt(ends[0]) < seconds);
+  }
+
+  /**
+   * Returns once no worker fetches any more, however slow it is. A table's row commits only after
+   * all workers have run an epoch that knows the table, and so the pause.
+   */
+  private static void pause(String source) throws Exception {
+    site.run("ALTER SOURCE %s PAUSE".formatted(source));
+    site.run("CREATE TABLE after_%s (n int)".formatted(source));
+    site.run("INSERT INTO after_%s VALUES (1)".formatted(source));
   }
 
   private static void readTwoKeys(String name, int deleteRetentionMillis) throws Exception {
