@@ -51,24 +51,35 @@ final class WatchedFiles extends FileSystemProvider {
 
   /** Returns the same path in this file system. */
   Path watch(Path path) {
-    return (Path) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Path.class}, new WatchedPath(path));
+    return (Path)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {Path.class}, new WatchedPath(path));
   }
 
   private static Path bare(Path path) {
-    return Proxy.isProxyClass(path.getClass()) ? ((WatchedPath) Proxy.getInvocationHandler(path)).path : path;
+    return Proxy.isProxyClass(path.getClass())
+        ? ((WatchedPath) Proxy.getInvocationHandler(path)).path
+        : path;
   }
 
   @Override
-  public FileChannel newFileChannel(Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes) throws IOException {
+  public FileChannel newFileChannel(
+      Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes)
+      throws IOException {
     Path file = bare(path);
     if (!Files.exists(file)) {
       watcher.naming(file);
     }
-    return new WatchedChannel(real.newFileChannel(file, options, attributes), options.contains(StandardOpenOption.SYNC), () -> watcher.synced(file));
+    return new WatchedChannel(
+        real.newFileChannel(file, options, attributes),
+        options.contains(StandardOpenOption.SYNC),
+        () -> watcher.synced(file));
   }
 
   @Override
-  public SeekableByteChannel newByteChannel(Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes) throws IOException {
+  public SeekableByteChannel newByteChannel(
+      Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes)
+      throws IOException {
     return newFileChannel(path, options, attributes);
   }
 
@@ -79,12 +90,15 @@ final class WatchedFiles extends FileSystemProvider {
   }
 
   @Override
-  public DirectoryStream<Path> newDirectoryStream(Path folder, DirectoryStream.Filter<? super Path> filter) throws IOException {
+  public DirectoryStream<Path> newDirectoryStream(
+      Path folder, DirectoryStream.Filter<? super Path> filter) throws IOException {
     DirectoryStream<Path> entries = real.newDirectoryStream(bare(folder), filter);
     return new DirectoryStream<>() {
       @Override
       public Iterator<Path> iterator() {
-        return StreamSupport.stream(entries.spliterator(), false).map(entry -> watch(entry)).iterator();
+        return StreamSupport.stream(entries.spliterator(), false)
+            .map(entry -> watch(entry))
+            .iterator();
       }
 
       @Override
@@ -110,12 +124,14 @@ final class WatchedFiles extends FileSystemProvider {
   }
 
   @Override
-  public <V extends FileAttributeView> V getFileAttributeView(Path path, Class<V> type, LinkOption... options) {
+  public <V extends FileAttributeView> V getFileAttributeView(
+      Path path, Class<V> type, LinkOption... options) {
     return real.getFileAttributeView(bare(path), type, options);
   }
 
   @Override
-  public <A extends BasicFileAttributes> A readAttributes(Path path, Class<A> type, LinkOption... options) throws IOException {
+  public <A extends BasicFileAttributes> A readAttributes(
+      Path path, Class<A> type, LinkOption... options) throws IOException {
     return real.readAttributes(bare(path), type, options);
   }
 
@@ -177,11 +193,17 @@ final class WatchedFiles extends FileSystemProvider {
     }
 
     @Override
-    public Object invoke(Object proxy, Method method, Object[] arguments) throws ReflectiveOperationException {
+    public Object invoke(Object proxy, Method method, Object[] arguments)
+        throws ReflectiveOperationException {
       if (method.getName().equals("getFileSystem")) {
         return system;
       }
-      Object[] plain = arguments == null ? null : Arrays.stream(arguments).map(each -> each instanceof Path other ? bare(other) : each).toArray();
+      Object[] plain =
+          arguments == null
+              ? null
+              : Arrays.stream(arguments)
+                  .map(each -> each instanceof Path other ? bare(other) : each)
+                  .toArray();
       Object result = method.invoke(path, plain);
       return result instanceof Path other ? watch(other) : result;
     }

@@ -15,7 +15,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** After a power cut, a backup that was reported as done, or that looks complete, is whole. */
 class BackupFolderTest {
   private static final String MANIFEST = "backups/monday/manifest.gz";
-  private static final String[] SHARDS = {"backups/monday/shard-00000.gz", "backups/monday/shard-00001.gz"};
+  private static final String[] SHARDS = {
+    "backups/monday/shard-00000.gz", "backups/monday/shard-00001.gz"
+  };
 
   private PowerCutFiles files;
 
@@ -27,7 +29,9 @@ class BackupFolderTest {
     for (int shard = 0; shard < SHARDS.length; shard++) {
       folder.<RuntimeException>writeShard(7, shard, sink -> sink.add(new byte[] {1}));
     }
-    folder.writeManifest(new BackupFolder.Manifest(7, new RestorePoint(SHARDS.length, CommittedEpoch.ORIGIN, Catalog.EMPTY)));
+    folder.writeManifest(
+        new BackupFolder.Manifest(
+            7, new RestorePoint(SHARDS.length, CommittedEpoch.ORIGIN, Catalog.EMPTY)));
   }
 
   @Test

@@ -75,28 +75,29 @@ class PathsTest {
   }
 
   private static JsonDecoder decoderOfPaths() {
-    return new JsonDecoder(COLUMNS, new WantedColumns(WANTED, PATHS), List.of(), ValueParser.DEFAULT);
+    return new JsonDecoder(
+        COLUMNS, new WantedColumns(WANTED, PATHS), List.of(), ValueParser.DEFAULT);
   }
 
   private void assertAgreesOnSomeEvents(JsonDecoder paths, int shape) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        Events events = new Events();
-        List<String> expected = new ArrayList<>();
-        while (!events.isFull()) {
-          String text = object(new Random(shape), "id doc unread other");
-          byte[] event = text.replace('\'', '"').getBytes(UTF_8);
-          int number = events.add(bytes.size(), bytes.size() + event.length);
-          bytes.writeBytes(event);
-          String reason = documents.add(event, 0, event.length);
-          if (reason != null) {
-            expected.add(number + reason);
-          }
-          total++;
-        }
-        List<String> rejected = new ArrayList<>();
-        paths.addAll(events.in(bytes.toByteArray()), (event, why) -> rejected.add(event + why));
-        assertThat(rejected).isEqualTo(expected);
-        assertThat(valuesOf(paths)).isEqualTo(valuesOf(documents));
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Events events = new Events();
+    List<String> expected = new ArrayList<>();
+    while (!events.isFull()) {
+      String text = object(new Random(shape), "id doc unread other");
+      byte[] event = text.replace('\'', '"').getBytes(UTF_8);
+      int number = events.add(bytes.size(), bytes.size() + event.length);
+      bytes.writeBytes(event);
+      String reason = documents.add(event, 0, event.length);
+      if (reason != null) {
+        expected.add(number + reason);
+      }
+      total++;
+    }
+    List<String> rejected = new ArrayList<>();
+    paths.addAll(events.in(bytes.toByteArray()), (event, why) -> rejected.add(event + why));
+    assertThat(rejected).isEqualTo(expected);
+    assertThat(valuesOf(paths)).isEqualTo(valuesOf(documents));
   }
 
   /** The order depends on the shape alone. Now and then a field is missing, doubled or odd. */

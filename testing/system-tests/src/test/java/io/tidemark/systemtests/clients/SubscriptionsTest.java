@@ -132,7 +132,8 @@ class SubscriptionsTest {
     Process psql = call.redirectErrorStream(true).start();
     try (BufferedReader output = psql.inputReader()) {
       assertThat(output.lines().limit(3).map(line -> line.replaceAll("^\\d+", "E")))
-          .containsExactly("tm_epoch\ttm_change\tn\tword", "E\tinsert\t7\tseven", "E\tcommit\t\\N\t\\N");
+          .containsExactly(
+              "tm_epoch\ttm_change\tn\tword", "E\tinsert\t7\tseven", "E\tcommit\t\\N\t\\N");
       assertThat(psql.isAlive()).isTrue();
     } finally {
       psql.destroy();
@@ -143,7 +144,13 @@ class SubscriptionsTest {
 
   private static ProcessBuilder subscriptionInPsql(String timeout) {
     return PostgresTools.call(
-        "psql", cluster.sqlPort(0), "-Xq", "-c", "SET statement_timeout = '%s'".formatted(timeout), "-c", "SUBSCRIBE fixed");
+        "psql",
+        cluster.sqlPort(0),
+        "-Xq",
+        "-c",
+        "SET statement_timeout = '%s'".formatted(timeout),
+        "-c",
+        "SUBSCRIBE fixed");
   }
 
   private static void assertEnds(Subscriber subscriber, String state) {

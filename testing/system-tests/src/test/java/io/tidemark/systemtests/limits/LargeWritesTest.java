@@ -157,14 +157,16 @@ class LargeWritesTest extends SmallClusterTest {
   private static void assertEpochsGoOnDuring(String statement) throws Exception {
     try (Connection own = small.cluster.connect(0)) {
       String pid = Bystander.run(own, "SELECT pg_backend_pid()");
-      FutureTask<?> running = new FutureTask<>(() -> Bystander.assertFails(own, statement, "57014", "cancel"), null);
+      FutureTask<?> running =
+          new FutureTask<>(() -> Bystander.assertFails(own, statement, "57014", "cancel"), null);
       Thread.ofPlatform().start(running);
       while (!running.isDone()
           && !small.run("SELECT state FROM pg_stat_activity WHERE pid = " + pid).equals("active")) {
         Thread.sleep(20);
       }
       long before = Long.parseLong(small.run("SELECT n FROM bystander"));
-      while (!running.isDone() && Long.parseLong(small.run("SELECT n FROM bystander")) < before + 5) {
+      while (!running.isDone()
+          && Long.parseLong(small.run("SELECT n FROM bystander")) < before + 5) {
         Thread.sleep(20);
       }
       small.run("SELECT pg_cancel_backend(%s)".formatted(pid));

@@ -35,8 +35,8 @@ import org.postgresql.PGConnection;
 /**
  * Inputs that make one view do a great deal of work. No node may die, and a view over another
  * source must go on committing. The property {@code memory} sets the nodes' size, and {@code
- * percent} the inputs', except the hop's. The longest wait of that other view is printed, since a busy machine bounds
- * no time.
+ * percent} the inputs', except the hop's. The longest wait of that other view is printed, since a
+ * busy machine bounds no time.
  */
 @Timeout(400)
 class BurstLimitsTest {

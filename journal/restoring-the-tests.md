@@ -1,0 +1,58 @@
+# Restoring the tests
+
+**Problem.** Several tests had been made smaller or had lost checks, six fixes had no test, and some tests depended on the wall clock.
+
+**Today.** The tests below are back at their full strength, with two exceptions. None of them found a wrong answer or lost data.
+
+## Restored
+
+The times before are from a full run on 32 CPUs. Those after are single runs on three CPUs of a busy machine, so they are not like for like.
+
+| Test | What is back | Before | After |
+| --- | --- | --- | --- |
+| `LargeWritesTest` | 600,000 rows into five indexes, and 100,000 rows that a view turns into 800 MB. The latter takes 88 s alone. | 39 s | 209 s |
+| `BurstLimitsTest` | The full size of all inputs but the hop's. The expiry waits for 55 s. | 47 s | about 190 s |
+| `InterruptionsTest` | Pins, DDL, replacements, new partitions and the audit of every epoch. | 55 s | 173 s |
+| `PathsTest` | 100 shapes, and one decoder that meets them all in damaged events. | 1.3 s | 8.8 s |
+
+The cases of `InterruptionsTest` now run side by side, so on a large machine the class takes as long as its rolling restart. It expected
+seven partitions. Now the workers must read at least those that have offsets, and exactly those of the logs once the clients stop.
+
+## Not restored
+
+- **The hop of `BurstLimitsTest`** stays at 20,000 events. With 200,000 it ran out of its minute on three CPUs that a simulation shared.
+  Alone on them it gave the right answer in 51 s. `-DhopEvents=200000` runs it.
+- **The fast path's share in `PathsTest`.** With one decoder and only damaged runs, all values agree, but 1,493 of 128,000 events take the
+  fast path, where the test once asked for a quarter. A clean first run for each shape raised that only to 10,732. The learner takes the
+  longest event that it missed as its model, and that is probably a damaged one. This costs only speed. A quarter is still required of a new
+  decoder for each shape.
+
+## New
+
+Each was seen to fail with its fix undone.
+
+| Fix | Test |
+| --- | --- |
+| 6d430aec: a transaction that recovery has given up gets `57P03` | `WriteSequencerTest` and `StagedWritesTest`, one for each place |
+| [The parent of a folder that another process made, `cluster.json`, and credentials](fsync.md) | `PowerCutTest` |
+| [A backup's manifest after its shards, and the backup's own folder](fsync.md) | `BackupFolderTest` |
+
+The last two give the real code paths of a file system that passes everything on and notes each sync. From those notes `PowerCutFiles`
+works out what the manual guarantees after a power cut.
+
+## Chance failures
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| `LargeWritesTest` | A `DELETE` could end before another view had changed three times. | A far longer one is cancelled after five changes, and must still be running then. |
+| `CutOffWorkerTest` | The leader was read once, right after the view was fresh. An error also passed for another leader. | Both are awaited together, within the same limit, and there must be exactly one other leader. |
+| `SubscriptionsTest` | A timeout of 3 s ended psql, whether or not its rows had come. | The lines are read while psql runs. The timeout has a check of its own. |
+| `KafkaLogTest` | After `PAUSE` it slept for a second or not at all, so a slow worker could still fetch. | It also waits for a write that every worker commits after the pause. |
+
+These causes come from reading the tests. None of the failures was seen to happen.
+
+These remain as they were:
+
+- The idle transaction of `SessionsTest`. Its timer runs on the connection's own loop and not during a statement, and I found no race.
+- The count above the average in `BurstLimitsTest`. A machine that stalls may answer `57P03`, but to allow that would remove what it checks.
+- `FaultsUnderLoadTest`, and `KafkaLimitsTest` with the users of `Bystander`. Time limits are what they check.
