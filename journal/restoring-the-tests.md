@@ -11,7 +11,7 @@ The times before are from a full run on 32 CPUs. Those after are single runs on 
 | Test | What is back | Before | After |
 | --- | --- | --- | --- |
 | `LargeWritesTest` | 600,000 rows into five indexes, and 100,000 rows that a view turns into 800 MB. The latter takes 88 s alone. | 39 s | 209 s |
-| `BurstLimitsTest` | The full size of all inputs but the hop's. The expiry waits for 55 s. | 47 s | about 190 s |
+| `BurstLimitsTest` | The full size of all inputs but the hop's. The expiry waits for 55 s. | 47 s | 157 s |
 | `InterruptionsTest` | Pins, DDL, replacements, new partitions and the audit of every epoch. | 55 s | 173 s |
 | `PathsTest` | 100 shapes, and one decoder that meets them all in damaged events. | 1.3 s | 8.8 s |
 
@@ -49,7 +49,8 @@ works out what the manual guarantees after a power cut.
 | `SubscriptionsTest` | A timeout of 3 s ended psql, whether or not its rows had come. | The lines are read while psql runs. The timeout has a check of its own. |
 | `KafkaLogTest` | After `PAUSE` it slept for a second or not at all, so a slow worker could still fetch. | It also waits for a write that every worker commits after the pause. |
 
-These causes come from reading the tests. None of the failures was seen to happen.
+These causes come from reading the tests. None of the failures was seen to happen. The new check of the `DELETE` fails once both the limit
+on rows and the limit on time are taken from a scan inside an epoch. With only the first gone, the second still moves the scan out.
 
 These remain as they were:
 
