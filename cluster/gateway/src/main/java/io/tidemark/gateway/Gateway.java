@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import java.lang.management.ManagementFactory;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -105,7 +106,7 @@ public final class Gateway implements AutoCloseable {
       List<Integer> cpus = Affinity.part(limits.cpus(), states.size(), threads);
       loop.execute(() -> Affinity.confineTo(cpus));
       Admission admission =
-          new Admission(System::nanoTime, cluster::pressure, limits.cpusWhileBehind() / threads);
+          new Admission(System::nanoTime, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime, cluster::pressure, limits.cpusWhileBehind() / threads);
       LongStatementQueue turns = new LongStatementQueue(loop, cluster::pressure);
       Services services =
           new Services(

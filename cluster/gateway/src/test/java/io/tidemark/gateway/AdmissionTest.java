@@ -1,5 +1,7 @@
 package io.tidemark.gateway;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.admission.Admission;
@@ -22,7 +24,9 @@ class AdmissionTest {
 
   private final FakeCluster cluster = new FakeCluster();
   private long nanos;
-  private final Admission admission = new Admission(() -> nanos, cluster::pressure, 0.5);
+private long cpuNanos;
+private long socketNanos;
+  private final Admission admission = new Admission(() -> nanos, () -> cpuNanos, cluster::pressure, 0.5);
   private final List<Cluster.Confirmation> arriving = new ArrayList<>();
   private long answerNanos = 20 * MICRO;
   private boolean clientsAskAgain;
@@ -74,8 +78,20 @@ class AdmissionTest {
     assertThat(refused).isZero();
   }
 
-  @Test
-  void strainedWorkersGetNothingNewAndWhatWaitsTooLongIsRefused() {
+  @ParameterizedTest
+@ValueSource(ints = {10, 1000})
+void theBudgetAlsoCoversWhatTheLoopSpendsOnSockets(int clients) {
+  socketNanos = 60 * MICRO;
+  clientsAskAgain = true;
+  cluster.pressure = Pressure.BEHIND;
+  arrive(clients);
+
+  runFor(5 * SECOND);
+
+  assertThat(cpuNanos).isBetween(2400 * MILLI, 2600 * MILLI);
+}
+
+@Test void strainedWorkersGetNothingNewAndWhatWaitsTooLongIsRefused() {
     cluster.pressure = Pressure.STRAINED;
     arrive(10);
     runFor(SECOND / 2);
@@ -105,7 +121,9 @@ class AdmissionTest {
 
   private void runFor(long durationNanos) {
     for (long endNanos = nanos + durationNanos; nanos < endNanos; ) {
-      admission.add(List.copyOf(arriving), cluster.newest());
+      nanos += socketNanos * arriving.size();
+cpuNanos += socketNanos * arriving.size();
+admission.add(List.copyOf(arriving), cluster.newest());
       arriving.clear();
       long restNanos = admission.serve();
       nanos += restNanos == Admission.EMPTY ? MICRO : restNanos;
@@ -127,6 +145,7 @@ class AdmissionTest {
 
     private void end(long costNanos) {
       nanos += costNanos;
+cpuNanos += costNanos;
       if (clientsAskAgain) {
         arriving.add(this);
       }
