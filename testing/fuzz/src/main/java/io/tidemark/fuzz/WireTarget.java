@@ -101,7 +101,7 @@ final class WireTarget {
             return new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
           }
         };
-    Capacity capacity = new Capacity(MEMORY_BYTES, 2);
+    Capacity capacity = new Capacity(MEMORY_BYTES, 2).forUser(() -> true);
     channel
         .pipeline()
         .addLast(
