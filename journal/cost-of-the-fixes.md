@@ -18,4 +18,17 @@ bin/tidemark bench marrowgate --rate 1500000 --engine-cores 8 --connections 4800
 All six kept up, and all their answers were right. The new build's medians are worse: by 6% in CPU time, 26% in freshness and 34% in latency.
 Its two worse runs are also the two in which the host was short of CPU, and its quiet run equals the release. So these runs neither show a cost nor rule one out.
 
-Writes, replacements, failover and restarts were not measured. Each [bug's page](bugs.md) names the cost that is known from its design.
+Recovery ran in the same way, with two kills in each run:
+
+```sh
+bin/tidemark bench failover --fault KILL --rate 100000 --keys 1000000 --warmup 10 --seconds 65 --every 20 --samples 0
+```
+
+| Build | Commits stalled, ms |
+| --- | --- |
+| 0.2.0 | 550, 523; 575, 573; 538, 616 |
+| 514f74fe | 634, 904; 503, 635; 638, 625 |
+
+That is about 70 ms more by the median. [A spike of queries](bug-B2-spike-makes-tables-stale.md) has its own runs.
+
+Later commits, writes, replacements and restarts were not measured. Each [bug's page](bugs.md) names the cost that is known from its design.

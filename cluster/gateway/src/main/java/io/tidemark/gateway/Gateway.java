@@ -1,6 +1,5 @@
 package io.tidemark.gateway;
 
-import java.lang.management.ManagementFactory;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -38,6 +37,7 @@ import io.tidemark.runtime.Affinity;
 import io.tidemark.runtime.Linux;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
@@ -106,7 +106,11 @@ public final class Gateway implements AutoCloseable {
       List<Integer> cpus = Affinity.part(limits.cpus(), states.size(), threads);
       loop.execute(() -> Affinity.confineTo(cpus));
       Admission admission =
-          new Admission(System::nanoTime, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime, cluster::pressure, limits.cpusWhileBehind() / threads);
+          new Admission(
+              System::nanoTime,
+              ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
+              cluster::pressure,
+              limits.cpusWhileBehind() / threads);
       LongStatementQueue turns = new LongStatementQueue(loop, cluster::pressure);
       Services services =
           new Services(

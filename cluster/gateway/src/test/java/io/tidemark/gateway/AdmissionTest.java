@@ -1,7 +1,5 @@
 package io.tidemark.gateway;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.admission.Admission;
@@ -15,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The queue of new statements, on a clock that only their work and the loop's rests advance. */
 class AdmissionTest {
@@ -24,9 +24,10 @@ class AdmissionTest {
 
   private final FakeCluster cluster = new FakeCluster();
   private long nanos;
-private long cpuNanos;
-private long socketNanos;
-  private final Admission admission = new Admission(() -> nanos, () -> cpuNanos, cluster::pressure, 0.5);
+  private long cpuNanos;
+  private long socketNanos;
+  private final Admission admission =
+      new Admission(() -> nanos, () -> cpuNanos, cluster::pressure, 0.5);
   private final List<Cluster.Confirmation> arriving = new ArrayList<>();
   private long answerNanos = 20 * MICRO;
   private boolean clientsAskAgain;
@@ -79,19 +80,20 @@ private long socketNanos;
   }
 
   @ParameterizedTest
-@ValueSource(ints = {10, 1000})
-void theBudgetAlsoCoversWhatTheLoopSpendsOnSockets(int clients) {
-  socketNanos = 60 * MICRO;
-  clientsAskAgain = true;
-  cluster.pressure = Pressure.BEHIND;
-  arrive(clients);
+  @ValueSource(ints = {10, 1000})
+  void theBudgetAlsoCoversWhatTheLoopSpendsOnSockets(int clients) {
+    socketNanos = 60 * MICRO;
+    clientsAskAgain = true;
+    cluster.pressure = Pressure.BEHIND;
+    arrive(clients);
 
-  runFor(5 * SECOND);
+    runFor(5 * SECOND);
 
-  assertThat(cpuNanos).isBetween(2400 * MILLI, 2600 * MILLI);
-}
+    assertThat(cpuNanos).isBetween(2400 * MILLI, 2600 * MILLI);
+  }
 
-@Test void strainedWorkersGetNothingNewAndWhatWaitsTooLongIsRefused() {
+  @Test
+  void strainedWorkersGetNothingNewAndWhatWaitsTooLongIsRefused() {
     cluster.pressure = Pressure.STRAINED;
     arrive(10);
     runFor(SECOND / 2);
@@ -122,8 +124,8 @@ void theBudgetAlsoCoversWhatTheLoopSpendsOnSockets(int clients) {
   private void runFor(long durationNanos) {
     for (long endNanos = nanos + durationNanos; nanos < endNanos; ) {
       nanos += socketNanos * arriving.size();
-cpuNanos += socketNanos * arriving.size();
-admission.add(List.copyOf(arriving), cluster.newest());
+      cpuNanos += socketNanos * arriving.size();
+      admission.add(List.copyOf(arriving), cluster.newest());
       arriving.clear();
       long restNanos = admission.serve();
       nanos += restNanos == Admission.EMPTY ? MICRO : restNanos;
@@ -145,7 +147,7 @@ admission.add(List.copyOf(arriving), cluster.newest());
 
     private void end(long costNanos) {
       nanos += costNanos;
-cpuNanos += costNanos;
+      cpuNanos += costNanos;
       if (clientsAskAgain) {
         arriving.add(this);
       }

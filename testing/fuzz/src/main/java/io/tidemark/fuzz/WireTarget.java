@@ -138,7 +138,8 @@ final class WireTarget {
     LongStatementQueue turns = new LongStatementQueue(loop, CLUSTER::pressure);
     return new Services(
         CLUSTER,
-        new QueryBatcher(CLUSTER, loop, new Admission(System::nanoTime, System::nanoTime, CLUSTER::pressure, 1)),
+        new QueryBatcher(
+            CLUSTER, loop, new Admission(System::nanoTime, System::nanoTime, CLUSTER::pressure, 1)),
         new PlanCache(loop),
         turns,
         capacity,

@@ -37,10 +37,12 @@ public final class Admission {
   /** After this long, the loop sends its answers and looks at its sockets again. */
   private static final long SLICE_NANOS = 1_000_000;
 
-  /** Both the burst that is free and the most that can be owed, so that a spike is soon forgotten. */
-private static final long SLACK_NANOS = Duration.ofMillis(50).toNanos();
+  /**
+   * Both the burst that is free and the most that can be owed, so that a spike is soon forgotten.
+   */
+  private static final long SLACK_NANOS = Duration.ofMillis(50).toNanos();
 
-private static final long MAX_REST_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long MAX_REST_NANOS = Duration.ofMillis(20).toNanos();
   private static final long STRAINED_REST_NANOS = Duration.ofMillis(2).toNanos();
 
   /** Statements that were confirmed together. */
@@ -48,25 +50,26 @@ private static final long MAX_REST_NANOS = Duration.ofMillis(20).toNanos();
 
   private final LongSupplier clock;
   private final LongSupplier cpuClock;
-private final Supplier<Pressure> pressure;
+  private final Supplier<Pressure> pressure;
   private final double cpuBudget;
   private final Queue<Group> waiting = new ArrayDeque<>();
   private @Nullable Snapshot confirmed;
   private Snapshot.@Nullable Hold hold;
 
-/** The CPU time that has been counted, or -1 while ingest is not behind. */
-private long countedCpuNanos = -1;
+  /** The CPU time that has been counted, or -1 while ingest is not behind. */
+  private long countedCpuNanos = -1;
 
-/** Until when the budget has been used up. */
-private long paidUntilNanos;
+  /** Until when the budget has been used up. */
+  private long paidUntilNanos;
 
   /**
- * Makes the queue of a loop that may use {@code cpuBudget} of a CPU while ingest is behind.
- *
- * @param cpuClock all the CPU time that the loop has used, most of which goes to its sockets
- */
-public Admission(LongSupplier clock, LongSupplier cpuClock, Supplier<Pressure> pressure, double cpuBudget) {
-this.cpuClock = cpuClock;
+   * Makes the queue of a loop that may use {@code cpuBudget} of a CPU while ingest is behind.
+   *
+   * @param cpuClock all the CPU time that the loop has used, most of which goes to its sockets
+   */
+  public Admission(
+      LongSupplier clock, LongSupplier cpuClock, Supplier<Pressure> pressure, double cpuBudget) {
+    this.cpuClock = cpuClock;
     this.clock = clock;
     this.pressure = pressure;
     this.cpuBudget = Math.min(1, cpuBudget);
@@ -91,7 +94,7 @@ this.cpuClock = cpuClock;
     Pressure now = pressure.get();
     long startNanos = clock.getAsLong();
     long nanos = startNanos;
-long owedNanos = owed(now, startNanos);
+    long owedNanos = owed(now, startNanos);
     for (Group group = waiting.peek(); group != null; group = waiting.peek()) {
       if (!group.statements.hasNext()) {
         waiting.remove();
@@ -101,8 +104,8 @@ long owedNanos = owed(now, startNanos);
         group.statements.next().failed(REFUSAL);
       } else if (now == Pressure.STRAINED) {
         return STRAINED_REST_NANOS;
-} else if (owedNanos > 0) {
-return Math.min(owedNanos, MAX_REST_NANOS);
+      } else if (owedNanos > 0) {
+        return Math.min(owedNanos, MAX_REST_NANOS);
       } else {
         group.statements.next().confirmed(requireNonNull(confirmed));
       }
@@ -113,19 +116,22 @@ return Math.min(owedNanos, MAX_REST_NANOS);
   }
 
   /** Returns how long the loop must rest to be within its budget again. */
-private long owed(Pressure now, long nowNanos) {
-  if (now == Pressure.NONE || cpuBudget == 1) {
-    countedCpuNanos = -1;
-    return 0;
+  private long owed(Pressure now, long nowNanos) {
+    if (now == Pressure.NONE || cpuBudget == 1) {
+      countedCpuNanos = -1;
+      return 0;
+    }
+    long cpuNanos = cpuClock.getAsLong();
+    long owedNanos =
+        countedCpuNanos < 0
+            ? 0
+            : paidUntilNanos - nowNanos + (long) ((cpuNanos - countedCpuNanos) / cpuBudget);
+    countedCpuNanos = cpuNanos;
+    paidUntilNanos = nowNanos + Math.clamp(owedNanos, -SLACK_NANOS, SLACK_NANOS);
+    return paidUntilNanos - nowNanos;
   }
-  long cpuNanos = cpuClock.getAsLong();
-  long owedNanos = countedCpuNanos < 0 ? 0 : paidUntilNanos - nowNanos + (long) ((cpuNanos - countedCpuNanos) / cpuBudget);
-  countedCpuNanos = cpuNanos;
-  paidUntilNanos = nowNanos + Math.clamp(owedNanos, -SLACK_NANOS, SLACK_NANOS);
-  return paidUntilNanos - nowNanos;
-}
 
-private void release() {
+  private void release() {
     if (hold != null) {
       hold.close();
     }
