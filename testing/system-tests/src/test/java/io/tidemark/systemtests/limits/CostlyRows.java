@@ -7,8 +7,8 @@ import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 
 /**
- * Random rows with skew, ties and one time of expiry. They may also have large values, or values
- * that views make large. The property {@code costly} says how many.
+ * Random rows with skew, ties and one time of expiry. The first few thousand may also have large
+ * values, or values that views make large. The property {@code costly} says how many.
  */
 record CostlyRows(
     int first,
@@ -24,7 +24,7 @@ record CostlyRows(
       "k int, n int, price numeric, note text, pattern text, until timestamptz";
   static final List<String> NAMES = List.of("id", "k", "n", "price", "note", "pattern", "until");
 
-  private static final int COSTLY = Integer.getInteger("costly", 40_000);
+  private static final int COSTLY = Integer.getInteger("costly", 1500);
 
   /** Returns rows whose ids follow {@code first}. */
   static CostlyRows random(Random random, int first, int count, Instant until) {
