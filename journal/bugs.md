@@ -34,6 +34,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [L27: a suspension lost the totals of an aggregate that was joined on its key with a stopped one](bug-L27-suspension-loses-joined-totals.md)
 - [L28: a script with `history = 'discard'` discarded again if its view was suspended](bug-L28-discard-after-suspension.md)
 - [L29: a worker on the coordinator's old disk vouched for its log](bug-L29-same-disk-vouches.md)
+- [L30: two suspended views under a third could never be resumed](bug-L30-two-suspended-views.md)
 
 ## Wrong answers from views
 
@@ -53,7 +54,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [V14: the same replacement from a client in another zone moved revenue to other days](bug-V14-replacement-changes-zone.md)
 - [V15: a view of 0.1.0 took back rows that it had never got](bug-V15-retraction-after-upgrade.md)
 - [V16: replacing a view of release 0.1.0 lost the events that had failed in it](bug-V16-old-view-loses-failed-events.md)
-- [V17: some views of 0.1.0 that may be wrong still answer](bug-V17-old-views-known-to-be-wrong.md)
+- [V17: some views of 0.1.0 that may be wrong still answered](bug-V17-old-views-known-to-be-wrong.md)
 - [V18: a burst in unnest above a join left totals wrong](bug-V18-unnest-burst.md)
 - [V19: switching `on_error = 'skip'` on hid sound groups](bug-V19-skip-hides-sound-groups.md)
 - [V20: reordering a view's columns got a dependent suspended](bug-V20-reordered-columns-suspend-dependent.md)
@@ -77,7 +78,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [Q2: a large UPDATE changed one row twice beside a DELETE](bug-Q2-long-update-twice.md)
 - [Q3: `max_staleness` missed `INSERT … SELECT` and redirected subscriptions](bug-Q3-max-staleness-not-applied.md)
 - [Q4: a correlated subquery over tied rows gave 0 or NULL](bug-Q4-subquery-over-tied-rows.md)
-- [Q5: a sorted subquery's order is dropped](bug-Q5-order-of-a-sorted-subquery.md)
+- [Q5: a sorted subquery's order was dropped](bug-Q5-order-of-a-sorted-subquery.md)
 - [Q6: DISTINCT ON dropped unnested rows](bug-Q6-distinct-on-with-unnest.md)
 - [Q7: FILTER did not guard its aggregate's argument](bug-Q7-filter-guards.md)
 - [Q8: an INSERT failed with the error of the relation that was created next](bug-Q8-insert-fails-for-neighbour.md)
@@ -98,6 +99,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [Q22: `wait_for_offset` returned, and later reads lacked the event](bug-Q22-wait-for-offset-without-the-event.md)
 - [Q23: SET LOCAL ended in the middle of a query string](bug-Q23-set-local-ends-early.md)
 - [Q24: two copies of the same rows differed](bug-Q24-two-copies-that-differ.md)
+- [Q25: the first element of an array was its smallest](bug-Q25-first-element-is-the-smallest.md)
 - [Q26: GROUP BY unnest repeated each group](bug-Q26-group-by-unnest.md)
 - [Q27: naming a catalog table changed what a statement meant](bug-Q27-catalog-changes-meaning.md)
 - [Q28: what a query never reaches was computed](bug-Q28-unreached-calls.md)
@@ -119,7 +121,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [K10: valid events were rejected](bug-K10-valid-events-rejected.md)
 - [K11: a dropped source's rejected events stayed under the source that took its name](bug-K11-rejections-by-name.md)
 - [K12: a divergence that ended at the offset was missed](bug-K12-divergence-at-the-offset.md)
-- [K12: limits of sources that the manual describes (not fixed)](bug-K12-documented-misreadings.md)
+- [K12: three misreadings that the manual described](bug-K12-documented-misreadings.md)
 - [K13: Debezium's placeholder took an outdated value](bug-K13-outdated-large-value.md)
 - [K14: a replay judged events anew, and kept quiet about it](bug-K14-replay-judges-anew.md)
 - [K15: an upsert source's first view was published incomplete](bug-K15-first-upsert-view-incomplete.md)
@@ -131,6 +133,12 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [K21: rejected events went uncounted](bug-K21-rejections-uncounted.md)
 - [K22: aborted events were counted after a partition moved](bug-K22-aborted-events-counted.md)
 - [K23: Debezium's placeholder kept the wrong column](bug-K23-placeholder-beside-record-columns.md)
+- [K24: an unknown large value left a whole row stale](bug-K24-unknown-values-left-rows-stale.md)
+- [K25: an unchanged `date[]` became 28 days of 1970](bug-K25-unchanged-date-array.md)
+- [K26: the first view of a Debezium topic that had gained partitions had outdated values](bug-K26-values-across-partitions.md)
+- [K27: an old answer about `delete.retention.ms` still stopped a source](bug-K27-old-answer-stopped-a-source.md)
+- [K28: a lost unread tail left a source stale for good](bug-K28-lost-tail-keeps-views-stale.md)
+- [K29: a first view that was being built during the upgrade disappeared](bug-K29-upgrade-drops-first-view.md)
 
 ## Clusters that cannot start or go on
 
@@ -141,7 +149,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [C5: a committed record threw on every coordinator](bug-C5-commit-record-throws.md)
 - [C6: an index that did not compile halted the workers](bug-C6-view-does-not-compile.md)
 - [C7: a node with very many rows ran out of heap at its restart](bug-C7-bloom-filter-on-the-heap.md)
-- [C8: a flipped bit in a length killed the node at each start](bug-C8-damaged-length.md)
+- [C8: damage in a segment kept a node from starting, or from serving](bug-C8-damaged-length.md)
 - [C9: the remedies for lost coordinators failed](bug-C9-lost-coordinator-remedies.md)
 - [C10: a cluster of 0.1.0 in which a user had been dropped never started again](bug-C10-drop-user-upgrade.md)
 - [C11: one event with a long array killed the nodes that read it](bug-C11-long-array-kills-nodes.md)
@@ -156,6 +164,9 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [S3: a demoted administrator's open transaction still committed](bug-S3-demoted-admin-commits.md)
 - [S4: undo brought back what the last user of the console had typed](bug-S4-console-undo.md)
 - [S5: rows of epochs without a grant could be read](bug-S5-epochs-without-a-grant.md)
+- [S6: connections that never logged in ended other people's sessions](bug-S6-unfinished-logins-end-sessions.md)
+- [S7: one user could take all pins or all scans](bug-S7-one-user-takes-all.md)
+- [S8: a demotion missed a gateway that was cut off, and guesses were free](bug-S8-cut-off-demotion-and-guesses.md)
 - [S9: a user read every table after pg_read_all_data was revoked](bug-S9-read-all-left-grants.md)
 - [S10: `cluster up --credentials` left a running cluster open](bug-S10-credentials-on-running-cluster.md)
 - [S11: a pin followed the grants of a namesake](bug-S11-successor-by-name.md)
@@ -166,30 +177,39 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [M1: cached plans filled the heap with idle buffers](bug-M1-cached-plans-keep-buffers.md)
 - [M2: one SELECT made all nodes run out of memory](bug-M2-one-select-kills-nodes.md)
 - [M3: a backup of wide rows killed the node](bug-M3-backup-of-wide-rows.md)
+- [M4: a paused node made a healthy one run out of memory](bug-M4-paused-node-kills-others.md)
 - [M5: one UPDATE with long values killed two nodes](bug-M5-update-with-long-values.md)
-- [M6: large arrays made a node run out of memory](bug-M6-large-arrays.md)
+- [M6: large arrays and repeated values made a node run out of memory](bug-M6-large-arrays.md)
 - [M7: chained WITH queries filled the heap of the planner](bug-M7-chained-projections.md)
+- [M8: what sessions kept was not counted](bug-M8-what-sessions-keep.md)
+- [M9: receipts piled up behind a backfill](bug-M9-receipts-behind-a-build.md)
+- [M10: a node ran out of memory under bursting views, queries and kills](bug-M10-bursts-queries-and-kills.md)
 - [M11: a transaction of upserts with literals in SET killed its gateway](bug-M11-upserts-with-literals.md)
 - [M12: idle sources kept the buffers of their largest events](bug-M12-sources-keep-buffers.md)
-- [M13: unread sources fill the leader's heap](bug-M13-samples-of-log-ends.md)
-- [M14: tiny Avro events still kill a node](bug-M14-tiny-avro-events.md)
+- [M13: unread sources filled the leader's heap](bug-M13-samples-of-log-ends.md)
+- [M14: tiny Avro events killed a node](bug-M14-tiny-avro-events.md)
+- [M15: ORDER BY a key with LIMIT over wide rows killed nodes](bug-M15-wide-rows-in-ordered-reads.md)
 
 ## Stalls
 
 - [H1: one costly UPDATE or DELETE stopped all commits](bug-H1-costly-write.md)
 - [H2: sources stalled while they showed `running`](bug-H2-source-stalls-while-running.md)
 - [H3: a hand-over of the log never ended](bug-H3-hand-over-never-ends.md)
+- [H4: on a full disk DROP hung and freed nothing](bug-H4-full-disk-drop-hangs.md)
+- [H5: costly statements ignored their timeout, and blocked other sessions](bug-H5-costly-rows-outlast-timeouts.md)
 - [H6: two drains at once were both accepted](bug-H6-two-drains.md)
 - [H7: 40001 came with no other session, so retries never ended](bug-H7-conflict-with-nobody.md)
 - [H8: a view with `history = 'available'` waited for ever on a paused source](bug-H8-view-on-paused-source-hangs.md)
-- [H9: lock_timeout was ignored, and a dead gateway's transaction could outlive it](bug-H9-waits-behind-large-writes.md)
-- [H10: a slow view holds commits, and a huge join stops its view](bug-H10-stopped-joins-and-overruns.md)
+- [H9: waits behind large writes had no bound, and a dead gateway's transaction could outlive it](bug-H9-waits-behind-large-writes.md)
+- [H10: a leader without a worker did not notice that it was cut off from Kafka](bug-H10-leader-cut-from-kafka.md)
+- [H10: a slow view held commits, and a huge join stopped its view](bug-H10-stopped-joins-and-overruns.md)
 - [H11: a few hundred transactions with DDL and writes stopped all commits](bug-H11-many-ddl-transactions.md)
 - [H12: a small INSERT of taken keys over long rows rolled back epoch after epoch](bug-H12-duplicate-keys-wide-rows.md)
 - [H13: a table on two fifths of the disk kept the log from being trimmed](bug-H13-large-table-keeps-the-log.md)
 - [H14: a short pause left the tables behind for ever](bug-H14-behind-for-ever.md)
 - [H15: one relay that could not do its job stopped all commits](bug-H15-deaf-relay.md)
 - [H16: a cut-off leader kept the lead, and a cut outlasted its repair](bug-H16-leader-cut-from-workers.md)
+- [H17: a large, far or quiet replica never got back in sync](bug-H17-replica-never-in-sync.md)
 - [H18: waits and streams hung on a gateway that could not reach the leader](bug-H18-gateway-without-link-to-leader.md)
 - [H19: a fenced broker hid a partition, or stopped a source](bug-H19-stale-broker.md)
 - [H20: a burst of wide rows suspended its view](bug-H20-wide-rows-in-bursts.md)
@@ -198,22 +218,30 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [H23: a lost unread tail held other sources back](bug-H23-lost-unread-tail.md)
 - [H24: a broker at a reused address was never read again](bug-H24-reused-address.md)
 - [H25: one large UPDATE filled every disk and stopped all commits](bug-H25-large-write-fills-disk.md)
+- [H26: old versions filled the disk for good](bug-H26-old-versions-fill-the-disk.md)
+- [H27: TRUNCATE filled the disk while it was taken back](bug-H27-truncate-fills-the-disk.md)
 
 ## Other broken promises
 
 - [B1: a pin was granted that could never be read](bug-B1-pin-that-cannot-be-read.md)
+- [B2: a spike of queries made the tables stale](bug-B2-spike-makes-tables-stale.md)
 - [B5: a backup failed while commits waited](bug-B5-backup-while-commits-wait.md)
+- [B6: two processes with one name displaced each other](bug-B6-two-processes-one-name.md)
 - [B7: changes that the manual offers without history failed with `55000`](bug-B7-replacement-needs-history.md)
 - [B8: a drained node got replicas again](bug-B8-drained-node-refilled.md)
+- [B9: the console misled](bug-B9-console-misleads.md)
 - [B10: `tidemark.builds` emptied an epoch before the view could be read](bug-B10-builds-empties-too-early.md)
+- [B10: one source's rejected events evicted another's](bug-B10-rejections-evict-anothers.md)
+- [B11: refusals within the limits, and limits that were silent](bug-B11-refusals-and-silence.md)
 - [B12: a `release_epoch` that timed out took effect, and its retry ended another client's pin](bug-B12-timed-out-release.md)
 - [B13: clients that were fetching rows were ended as idle or stalled](bug-B13-busy-clients-taken-for-idle.md)
 - [B14: writes that the manual allows were refused](bug-B14-allowed-writes-refused.md)
 - [B15: BEGIN hid that half a string had committed, and a failed COPY cost a session its 57P01](bug-B15-begin-forgets-commit.md)
 - [B16: the operator's tools misled](bug-B16-tools-that-mislead.md)
+- [B17: internal errors in EXPLAIN and pg_views](bug-B17-internal-errors.md)
 - [B18: the manual promised queries from a majority after a full stop](bug-B18-majority-after-a-full-stop.md)
 - [B19: `ADD COLUMN` or `DROP INDEX` ended a large subscription](bug-B19-add-column-ends-large-subscription.md)
-- [B20: writes could not read their session, and a key's name is dropped](bug-B20-session-in-writes.md)
+- [B20: writes could not read their session, and a key's name was dropped](bug-B20-session-in-writes.md)
 - [B21: six small differences from PostgreSQL](bug-B21-small-differences.md)
 - [B22: `cluster up` started no node on a full disk](bug-B22-cluster-up-on-full-disk.md)
 - [B23: a view with a subquery over a ranking could not be replaced without history](bug-B23-subquery-over-ranking-loses-state.md)
@@ -230,3 +258,6 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [Names that hid system relations, and DDL that was confirmed and did nothing](bug-catalog-names-and-idle-ddl.md)
 - [A decimal column named `after` had every change event rejected](bug-decoders-column-named-after.md)
 - [A replacement that read an added column failed with an internal error](bug-replace-added-column-internal-error.md)
+- [A serializable transaction could write, and a skipped query was answered](bug-sql-serializable-writes.md)
+- [Two leads in storage that did not show](bug-storage-leads-not-shown.md)
+- [A missing manifest made a node delete all its segments](bug-storage-missing-manifest.md)
