@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Statement;
+import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.text.Zone;
@@ -14,6 +16,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class FollowedTest {
+  private static final String QUERY = "SELECT id FROM t WHERE n = 7";
+
+  @Test
+  void aPlanWithAnIndexDoesNotSuitAnEpochInWhichThatIsBeingBuilt() {
+    Catalog table = adding(Catalog.EMPTY, "CREATE TABLE t (id int PRIMARY KEY, n int)");
+    Catalog building = adding(table, "CREATE INDEX ON t (n)");
+    Catalog built = building.publishing(building.builds().getFirst());
+
+    assertThat(planned(built).suits(planned(building))).isFalse();
+  }
+
   @Test
   @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aQueryThatTakesMinutesToPlanDoesNotHoldTheFeedsThread() {
@@ -26,5 +39,14 @@ class FollowedTest {
         catchThrowableOfType(
             SqlException.class, () -> Followed.Planned.of(sql, List.of(), Zone.UTC, Catalog.EMPTY));
     assertThat(refusal.state()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+
+  private static Followed.Planned planned(Catalog catalog) {
+    return Followed.Planned.of(QUERY, List.of(), Zone.named("UTC"), catalog);
+  }
+
+  private static Catalog adding(Catalog catalog, String sql) {
+    Statement bound = ParsedStatement.parseAll(sql).getFirst().bind(catalog, List.of()).statement();
+    return catalog.adding(((Statement.Create) bound).relation());
   }
 }
