@@ -71,10 +71,14 @@ class ChangedMeaningTest {
   }
 
   @Test
-  void theUsesOfAWithQueryInTheFirstReleaseSettleTiesByDifferentColumns() {
-    String query = "SELECT n FROM best UNION ALL SELECT length(s) FROM best";
-    createWithTwoUses(query, "x");
-    assertNeedsReplacing("WITH best AS (SELECT * FROM t ORDER BY x LIMIT 1) " + query, "1", "10");
+  void twoDifferentRankingsOfTheFirstReleaseGoOn() {
+    createInFirstLayout(
+        """
+        WITH a AS (SELECT n FROM t WHERE id = 1 ORDER BY x LIMIT 1),
+          b AS (SELECT s FROM t WHERE n = 100000 ORDER BY x LIMIT 1)
+        SELECT n, s FROM a, b
+        """);
+    assertThat(engine.restart().commit().read("v")).containsExactly("1,infinity");
   }
 
   @ParameterizedTest

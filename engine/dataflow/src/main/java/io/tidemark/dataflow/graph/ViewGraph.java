@@ -55,11 +55,6 @@ public record ViewGraph(
     return new TableId(own.relation(), own.part() + 6 * PARTS, false);
   }
 
-  /** Returns the table that says whether a defect of a node with this table has been reported. */
-  public static TableId defectTable(TableId own) {
-    return new TableId(own.relation(), own.part() + 7 * PARTS, false);
-  }
-
   /** Returns the table that sums up the long lists of a top-N with this table. */
   public static TableId segmentTable(TableId own) {
     return new TableId(own.relation(), own.part() + 2 * PARTS, true);

@@ -195,7 +195,6 @@ public final class LocalDataflow implements Dataflow {
     if (shard == SINGLETON_SHARD && !zonesChecked.get(task.number())) {
       zonesChecked.set(task.number());
       ZoneRuleNotes.check(task, schedule, state, wiring.errors.at(task));
-      OldDefects.check(task, catalog, state, wiring.errors.at(task));
     }
     wiring.drainDirectCombiner(task);
     boolean sweeping =
