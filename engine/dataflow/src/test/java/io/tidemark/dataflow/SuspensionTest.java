@@ -1,6 +1,7 @@
 package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -310,17 +311,40 @@ class SuspensionTest {
     assertThat(shop.replace(again).catalog().builds()).isEmpty();
   }
 
-  @Test
-  void aJoinWithTooManyPairsIsHeldOnceItsViewIsInUse() {
+  private static Engine crossJoinInUse(String input) {
     Engine shop =
         new Engine(1, 1)
-            .create("CREATE TABLE t (k bigint)")
+            .create(input)
             .create("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t a, t b WHERE a.k <> b.k")
             .commit();
-    shop.adopt(shop.catalog().updating(shop.relation("v").withBuilding(false)));
-    shop.insert("t", IntStream.range(0, 17_000).mapToObj(Integer::toString).toArray(String[]::new));
+    return shop.adopt(shop.catalog().updating(shop.relation("v").withBuilding(false)));
+  }
+
+  private static Engine insertTooMany(Engine shop) {
+    return shop.insert(
+        "t", IntStream.range(0, 17_000).mapToObj(Integer::toString).toArray(String[]::new));
+  }
+
+  @Test
+  void aJoinWithTooManyPairsIsHeldOnceItsViewIsInUse() {
+    Engine shop = insertTooMany(crossJoinInUse("CREATE TABLE t (k bigint)"));
     ViewFailure failure = catchThrowableOfType(ViewFailure.class, shop::step);
     assertThat(failure).hasMessageContaining("250 million pairs").matches(ViewFailure::canHold);
+  }
+
+  @Test
+  void aResumedJoinPutsOffAnyNumberOfPairs() {
+    String source = Sql.source("t", "k bigint");
+    ViewFailure failure =
+        catchThrowableOfType(ViewFailure.class, insertTooMany(crossJoinInUse(source))::step);
+    Engine shop = crossJoinInUse(source);
+    shop.adopt(
+        shop.catalog().suspending(failure.view(), failure.reason(), failure.operator(), true));
+    insertTooMany(shop).step();
+    // With new input, the join takes all that has waited at once.
+    insertTooMany(shop.replace("ALTER MATERIALIZED VIEW v RESUME"));
+    assertThatCode(() -> IntStream.range(0, 5).forEach(_ -> shop.step()))
+        .doesNotThrowAnyException();
   }
 
   @Test

@@ -54,10 +54,12 @@ public final class PacedJoin {
    * Takes all of an epoch's changes of some keys, as rows that start with their join key.
    *
    * @param isLast whether the shard gets no other keys in this epoch
+   * @param anyPairs whether there is no limit on the pairs, as when a user has resumed the join
    */
   public void process(
       List<Records> inputs,
       boolean isLast,
+      boolean anyPairs,
       long nowMicros,
       ShardWriter state,
       Consumer<Batch> output) {
@@ -72,7 +74,7 @@ public final class PacedJoin {
     for (int turn = 0; turn < inputs.size() && !backlog.isStopped(); turn++) {
       int side = turn ^ join.firstSide();
       if (inputs.get(side).size() > 0) {
-        admit(side, inputs.get(side), state);
+        admit(side, inputs.get(side), anyPairs, state);
       }
     }
     boolean fellBehind = !backlog.isEmpty();
@@ -126,12 +128,12 @@ public final class PacedJoin {
     return rows;
   }
 
-  private void admit(int side, Records input, ShardWriter state) {
+  private void admit(int side, Records input, boolean anyPairs, ShardWriter state) {
     allowance.countInput(join.load(side, input, state));
     FanOut fanOut = join.measure(side, allowance.available(), state);
     if (backlog.isEmpty() && allowance.tryPay(fanOut.bytes())) {
       var _ = join.pair(side, null, _ -> true, state);
-    } else if (fanOut.pairs() <= MAX_PAIRS) {
+    } else if (anyPairs || fanOut.pairs() <= MAX_PAIRS) {
       putOff(side, fanOut, state);
     } else {
       backlog.stop();

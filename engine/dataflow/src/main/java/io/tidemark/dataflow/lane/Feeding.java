@@ -73,7 +73,7 @@ final class Feeding {
   NodeRunner.Turn turnOf(
       StageSchedule.Task task, int shard, ShardWriter state, Dataflow.EpochContext epoch) {
     boolean held = schedule.isHeld(task) || epoch.caution().halted().contains(task.view());
-    return new NodeRunner.Turn(shard, state, epoch, true, held);
+    return new NodeRunner.Turn(shard, state, epoch, true, held, false);
   }
 
   /** Returns whether a task's records go through its queue in this turn. */
@@ -129,7 +129,7 @@ final class Feeding {
       atOnce(
           task,
           new HeldChanges(join, turn.state()).exchange(inputs, due, turn.timeMicros(), errors),
-          turn);
+          turn.afterHold());
       return;
     }
     InputQueue queue = new InputQueue(task, turn.state());

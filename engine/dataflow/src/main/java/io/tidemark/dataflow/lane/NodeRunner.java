@@ -19,11 +19,21 @@ interface NodeRunner {
    *
    * @param isLast whether no other keys follow
    * @param isHeld whether a join must put all its changes off
+   * @param wasHeld whether a join gets changes that have waited while it was held
    */
   record Turn(
-      int shard, ShardWriter state, Dataflow.EpochContext epoch, boolean isLast, boolean isHeld) {
+      int shard,
+      ShardWriter state,
+      Dataflow.EpochContext epoch,
+      boolean isLast,
+      boolean isHeld,
+      boolean wasHeld) {
     Turn with(ShardWriter otherState, boolean nowLast) {
-      return new Turn(shard, otherState, epoch, nowLast, isHeld);
+      return new Turn(shard, otherState, epoch, nowLast, isHeld, wasHeld);
+    }
+
+    Turn afterHold() {
+      return new Turn(shard, state, epoch, isLast, isHeld, true);
     }
 
     long timeMicros() {

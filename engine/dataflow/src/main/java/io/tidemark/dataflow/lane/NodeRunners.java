@@ -301,7 +301,12 @@ record NodeRunners(
         paced.hold(inputs, turn.timeMicros(), turn.state());
       } else {
         paced.process(
-            inputs, turn.isLast(), turn.timeMicros(), turn.state(), activeRoutes::publish);
+            inputs,
+            turn.isLast(),
+            turn.wasHeld(),
+            turn.timeMicros(),
+            turn.state(),
+            activeRoutes::publish);
       }
     };
   }

@@ -127,6 +127,7 @@ class JoinOperatorTest {
       operator.process(
           inputs.stream().map(Run::encode).toList(),
           true,
+          false,
           0,
           state,
           batch -> {
