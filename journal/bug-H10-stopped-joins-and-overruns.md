@@ -11,6 +11,11 @@ was replaced, which needed its history.
 [queue the rest](bug-L7-suspension-loses-totals.md). Too many pairs now suspend a view that is in use, with its join held, and
 `RESUME` works them off. A new view still fails its `CREATE`.
 
+A tester of the views' fixes found that `RESUME` handed the join its stored changes at once, so that it hit the limit again, each time.
+The limit no longer applies while a join takes changes that have waited for it. They go to its backlog, and are worked off as a burst.
+
 **Test.** `OverrunsTest.theFirstOverrunSlowsTheViewForTwoMinutes` and `SuspensionTest.aJoinWithTooManyPairsIsHeldOnceItsViewIsInUse`.
+`SuspensionTest.aResumedJoinPutsOffAnyNumberOfPairs` failed on the limit before.
 
 **Cost.** The first overrun still holds its epoch. Such a join's reads fail with `55000` instead of `54000`, after two rollbacks.
+`RESUME` takes as long as the pairs do, however many they are.

@@ -23,6 +23,11 @@ Seed 11 of `CostlyInputTest` still fails on four CPUs: its ranking now takes in 
 deleted, where the test allows 10. The cause was not traced. Seed 1 failed in two of three runs on a busy machine: once `max` over
 events of 500 kB was suspended, and once another view waited 25 s. Both have 40,000 costly rows (`-Dcostly=40000`).
 
+Not fixed either, as a tester of the views' fixes found: a join may have put rows off into its `Backlog`, and committed that, before they
+overflow. Their deletion then waits in `HeldChanges`, behind the backlog, and never cancels them. So `RESUME` fails each time, and building the
+join again needs its history. This cause is from reading the code, and no fix was tried. It would have to cancel entries of the backlog, the
+first of which may be partly paired. The expected failure is `views/deleted-rows-in-a-backlog-fail-resume.py`.
+
 **Test.** `SuspensionTest`, `SlowedViewsTest`, `ViewFailuresTest`, `RandomViewsTest.viewsThatAreSlowedAtAnyTimeCatchUp` and
 `FailingViewsTest`. `CostlyInputTest` keeps its default of 1,500 costly rows, since it does not pass reliably with 40,000. It accepts a suspension only for a count beyond 2⁶³, and then resumes the view.
 

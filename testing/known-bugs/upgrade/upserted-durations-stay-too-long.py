@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """An upsert source of 0.1.0 goes on answering with the Debezium durations that this release took for seconds.
+The uses of a WITH query in a view of 0.1.0 go on keeping different rows of a tie.
 
 Steps: in release 0.1.0 (commit d2c1bdf), an upsert source and a view of events read a duration of 5 s in Avro. Another view uses a WITH query twice
 over a tie. Upgrade, and send one more event.
