@@ -29,3 +29,6 @@ which would change stored plans. A budget that read the CPU time only at its sec
 result depends on where pages end, such as `array_agg`, cannot end early, and now fails with `54000` after 5 s of CPU time. So do the
 arguments of a session's function after 1 s, and the constants of a subscribed query after 2 s. A request for a page has one more field. One call on one huge number still cannot be stopped, and
 takes up to about a second.
+
+**A regression.** A tester of this fix found that `percentile_cont` over intervals lost groups and gave NULL. It computes a sum in the middle of a
+window's output, where an interruption dropped the rows so far. That sum now runs without the limit, and `InterruptedQueriesTest` has the query.

@@ -1,5 +1,6 @@
 package io.tidemark.query.window;
 
+import io.tidemark.types.WorkLimit;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.expression.Evaluator;
@@ -97,7 +98,9 @@ final class OrderedSet implements WindowFunction {
       Expr part =
           Functions.call(
               "*", List.of(gap, new Expr.Literal(Double.toString(share), SqlType.DOUBLE)));
-      out.addFrom(Evaluator.valueOf(Functions.call("+", List.of(part, low))), 0);
+      Expr between = Functions.call("+", List.of(part, low));
+// The window has passed these rows already, so it could not go on from an interruption here.
+out.addFrom(WorkLimit.NONE.over(() -> Evaluator.valueOf(between)), 0);
     }
   }
 
