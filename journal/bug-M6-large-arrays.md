@@ -23,3 +23,7 @@ of select lists that repeat a value. One row may take no more than one query may
 **Tried in vain.** Charging joins for their pairs did not save a node from a join of 40 scans over values of 8 MB.
 
 **Still open.** That join: each scan asks for its first page before anything is known of its size.
+
+**Also open.** A tester of this fix found two more things, for which there was no time. `Collect` repeats a row by its weight before anything is
+charged, so `string_agg` over a view of repeated rows kills every node. And the closer measuring enforces an estimate of eight times a list's
+bytes, so a `string_agg` of 9 MB is refused where 0.2.0 answered. That stays for now, since without it nodes die.

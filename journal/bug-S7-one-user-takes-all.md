@@ -11,3 +11,6 @@
 **Test.** `ReserveTest`.
 
 **Cost.** Other users meet each limit an eighth sooner. They can still crowd out each other.
+
+**A sibling.** A tester of this fix took over an administrator's pins beyond the users' share, by pinning the same epochs. The limit now holds for
+those too. That has no test.

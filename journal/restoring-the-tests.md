@@ -57,3 +57,6 @@ These remain as they were:
 - The idle transaction of `SessionsTest`. Its timer runs on the connection's own loop and not during a statement, and I found no race.
 - The count above the average in `BurstLimitsTest`. A machine that stalls may answer `57P03`, but to allow that would remove what it checks.
 - `FaultsUnderLoadTest`, and `KafkaLimitsTest` with the users of `Bystander`. Time limits are what they check.
+
+`BoundsTest` checks freshness until the hold of a view that fills the disk ends. Just then the other view is about 2.05 s stale, where 2 s are
+promised. That is part of B4.

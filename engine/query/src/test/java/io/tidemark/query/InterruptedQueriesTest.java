@@ -43,7 +43,7 @@ class InterruptedQueriesTest {
         "SELECT a FROM by_a WHERE a BETWEEN ONE AND ONE + 2",
         "SELECT a FROM keyed WHERE a > ONE ORDER BY a DESC, b DESC LIMIT ONE + 8",
         "SELECT a, percentile_cont(0.5) WITHIN GROUP (ORDER BY b * INTERVAL '1 s') FROM keyed WHERE a >= ONE GROUP BY a",
-"VALUES (ONE), (ONE + 1), (ONE + 2)"
+        "VALUES (ONE), (ONE + 1), (ONE + 2)"
       })
   void soDoThoseThatComputeTheirKeysAndLimits(String sql) {
     client.write("INSERT INTO keyed SELECT g % 6, g / 6, g % 5, 'a' FROM generate_series(0, 35) g");

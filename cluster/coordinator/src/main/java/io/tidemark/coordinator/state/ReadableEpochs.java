@@ -226,7 +226,7 @@ public final class ReadableEpochs {
           SqlState.SNAPSHOT_TOO_OLD, "epoch %d is no longer kept".formatted(epoch));
     }
     Pin earlier = pins.get(epoch);
-    if (earlier == null && mostEpochs > 0 && pins.size() >= mostEpochs) {
+    if (mostEpochs > 0 && pins.size() + (earlier == null ? 1 : 0) > mostEpochs) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,
           "%d epochs are pinned, which is this user's limit; tidemark.pins lists them"

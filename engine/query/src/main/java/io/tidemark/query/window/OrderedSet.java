@@ -1,6 +1,5 @@
 package io.tidemark.query.window;
 
-import io.tidemark.types.WorkLimit;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.expression.Evaluator;
@@ -13,6 +12,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import io.tidemark.types.WorkLimit;
 import io.tidemark.types.text.TextFormat;
 import java.util.List;
 
@@ -99,8 +99,8 @@ final class OrderedSet implements WindowFunction {
           Functions.call(
               "*", List.of(gap, new Expr.Literal(Double.toString(share), SqlType.DOUBLE)));
       Expr between = Functions.call("+", List.of(part, low));
-// The window has passed these rows already, so it could not go on from an interruption here.
-out.addFrom(WorkLimit.NONE.over(() -> Evaluator.valueOf(between)), 0);
+      // The window has passed these rows already, so it could not go on from an interruption here.
+      out.addFrom(WorkLimit.NONE.over(() -> Evaluator.valueOf(between)), 0);
     }
   }
 
