@@ -41,6 +41,7 @@ public record EpochResult(
    * @param cutOff whether that is because this worker cannot fetch it, which another may
    * @param rejected what the live reader has rejected in the epoch
    * @param owed how the epoch has changed the audit of a replay
+   * @param unmet how it has changed the cut of a replay
    * @param holes those that the reader knows of
    */
   public record Reading(
@@ -53,5 +54,6 @@ public record EpochResult(
       boolean cutOff,
       RejectedOffsets rejected,
       RejectedOffsets.Tally owed,
+      RejectedOffsets.Tally unmet,
       LogHoles holes) {}
 }

@@ -116,6 +116,14 @@ public record Catalog(
     return indexed().isReadByPublishedView(id);
   }
 
+  /** Returns the offsets in a source at which views have recorded their starts. */
+  public List<long[]> startsIn(RelationId source) {
+    return views()
+        .flatMap(view -> Stream.ofNullable(view.starts().get(source)))
+        .map(offsets -> offsets.stream().mapToLong(Long::longValue).toArray())
+        .toList();
+  }
+
   /** Returns the indexes of a relation that queries may use. */
   public List<Relation.View> indexesOf(RelationId id) {
     return views()

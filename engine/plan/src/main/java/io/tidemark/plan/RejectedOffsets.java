@@ -1,12 +1,18 @@
 package io.tidemark.plan;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which events a source has rejected, in a bounded size. A replay keeps to this, so that an event
@@ -17,9 +23,12 @@ import java.util.stream.Stream;
  * @param spans in order, and without overlaps
  * @param listedFrom by partition, the offset before which only a number of rejections is known
  * @param unlisted that number
+ * @param cuts one for each place after the origins at which a view starts
  */
-public record RejectedOffsets(List<Span> spans, List<Long> listedFrom, long unlisted) {
-  public static final RejectedOffsets NONE = new RejectedOffsets(List.of(), List.of(), 0);
+public record RejectedOffsets(
+    List<Span> spans, List<Long> listedFrom, long unlisted, List<Cut> cuts) {
+  public static final RejectedOffsets NONE =
+      new RejectedOffsets(List.of(), List.of(), 0, List.of());
 
   private static final int MAX_SPANS = 64;
   private static final Comparator<Span> ORDER =
@@ -35,9 +44,6 @@ public record RejectedOffsets(List<Span> spans, List<Long> listedFrom, long unli
   /** A number of events, and the sum of a hash of each one's place. */
   public record Tally(long count, long checksum) {
     public static final Tally ZERO = new Tally(0, 0);
-
-    /** Unsettles a comparison, without saying that either side has more events. */
-    public static final Tally DOUBT = new Tally(0, 1);
 
     /** The hash is stored, so it must never change. */
     static Tally of(int partition, long offset) {
@@ -76,13 +82,49 @@ public record RejectedOffsets(List<Span> spans, List<Long> listedFrom, long unli
     }
   }
 
+  /**
+   * The rejections that a view which starts at some offsets does not meet. The spans cannot tell
+   * them once one reaches across those offsets.
+   *
+   * @param start see {@link #keyOf}
+   * @param unmet null if two views that start there have judged events differently
+   */
+  public record Cut(long start, @Nullable Tally unmet) {
+    /** Returns a hash of some offsets, which stays the same when partitions are added. */
+    public static long keyOf(long[] offsets) {
+      return IntStream.range(0, offsets.length)
+          .filter(p -> offsets[p] > 0)
+          .mapToLong(p -> Tally.of(p, offsets[p]).checksum)
+          .sum();
+    }
+
+    private Cut plus(Cut other) {
+      return new Cut(start, unmet == null || other.unmet == null ? null : unmet.plus(other.unmet));
+    }
+  }
+
   /** Gathers any number of rejections, in any order. */
   public static final class Collector {
     private static final int MAX_WAITING = 4096;
 
+    private final Map<Long, long[]> starts = new TreeMap<>();
+    private final Map<Long, Cut> cuts = new TreeMap<>();
     private List<Span> spans = new ArrayList<>();
 
+    public Collector() {}
+
+    /** Makes one that also cuts at the starts of some views. */
+    public Collector(List<long[]> viewStarts) {
+      viewStarts.forEach(start -> starts.put(Cut.keyOf(start), start));
+      starts.keySet().forEach(key -> cuts.put(key, new Cut(key, Tally.ZERO)));
+    }
+
     public void add(int partition, long offset) {
+      starts.forEach((key, start) -> {
+        if (partition < start.length && offset < start[partition]) {
+          cuts.merge(key, new Cut(key, Tally.of(partition, offset)), Cut::plus);
+        }
+      });
       spans.add(new Span(partition, offset, offset + 1, Tally.of(partition, offset), false));
       if (spans.size() % MAX_WAITING == 0) {
         spans = joined(spans);
@@ -90,13 +132,16 @@ public record RejectedOffsets(List<Span> spans, List<Long> listedFrom, long unli
     }
 
     public RejectedOffsets result() {
-      return spans.isEmpty() ? NONE : new RejectedOffsets(joined(spans), List.of(), 0);
+      return spans.isEmpty()
+          ? NONE
+          : new RejectedOffsets(joined(spans), List.of(), 0, List.copyOf(cuts.values()));
     }
   }
 
   /** Returns the list of a source that has rejected so many events before some offsets. */
   public static RejectedOffsets unlisted(long[] offsets, long count) {
-    return new RejectedOffsets(List.of(), LongStream.of(offsets).boxed().toList(), count);
+    return new RejectedOffsets(
+        List.of(), LongStream.of(offsets).boxed().toList(), count, List.of());
   }
 
   /** Returns the rejections of both lists. */
@@ -106,7 +151,19 @@ public record RejectedOffsets(List<Span> spans, List<Long> listedFrom, long unli
         : new RejectedOffsets(
             joined(Stream.concat(spans.stream(), more.spans.stream()).toList()),
             isListed() ? more.listedFrom : listedFrom,
-            unlisted + more.unlisted);
+            unlisted + more.unlisted,
+            List.copyOf(
+                Stream.concat(cuts.stream(), more.cuts.stream())
+                    .collect(toMap(Cut::start, cut -> cut, Cut::plus, TreeMap::new))
+                    .values()));
+  }
+
+  public RejectedOffsets withCuts(List<Cut> others) {
+    return new RejectedOffsets(spans, listedFrom, unlisted, others);
+  }
+
+  public Optional<Cut> cutAt(long start) {
+    return cuts.stream().filter(cut -> cut.start == start).findFirst();
   }
 
   /** Returns the spans before some offsets, as ones that a replay checks but does not follow. */
@@ -117,7 +174,8 @@ public record RejectedOffsets(List<Span> spans, List<Long> listedFrom, long unli
             .map(span -> new Span(span.partition, span.from, span.to, span.tally, true))
             .toList(),
         listedFrom,
-        unlisted);
+        unlisted,
+        cuts);
   }
 
   /** Returns whether the spans have all of the rejections. */
@@ -158,7 +216,7 @@ public record RejectedOffsets(List<Span> spans, List<Long> listedFrom, long unli
   /** Returns the first offsets, from a replay's starts on, after which the tally is known. */
   public long[] knownFrom(long[] starts, long[] origins) {
     long[] from = starts.clone();
-    if (!isWhole(starts, origins)) {
+    if (unlisted > 0 && !isWhole(starts, origins)) {
       IntStream.range(0, from.length).forEach(p -> from[p] = Math.max(from[p], listedFrom(p)));
     }
     for (Span span : spans) {
@@ -167,6 +225,11 @@ public record RejectedOffsets(List<Span> spans, List<Long> listedFrom, long unli
       }
     }
     return from;
+  }
+
+  /** Returns the tally of all rejections. */
+  public Tally tally() {
+    return tallyFrom(new long[0], new long[0]);
   }
 
   /** Returns the tally of the rejections from offsets on that {@link #knownFrom} gave. */
@@ -199,7 +262,8 @@ public record RejectedOffsets(List<Span> spans, List<Long> listedFrom, long unli
         .reduce(Tally.ZERO, Tally::plus);
   }
 
-  private static boolean isWhole(long[] starts, long[] origins) {
+  /** Returns whether a replay from these starts reads all that the source has. */
+  public static boolean isWhole(long[] starts, long[] origins) {
     return IntStream.range(0, Math.min(starts.length, origins.length))
         .allMatch(p -> starts[p] <= origins[p]);
   }

@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Backfills {
   private static final long CLOSE_ENOUGH_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final String TO_WAIVE_AUDIT =
+      "to count the events as they read today, create the view WITH (history = 'available') or replace it WITH (history = 'discard')";
 
   private final Clock clock;
   private final ClusterState state;
@@ -153,24 +155,38 @@ final class Backfills {
   private static Optional<String> misjudgement(
       Catalog catalog, RelationId view, CommittedEpoch epoch) {
     BackfillProgress progress = requireNonNull(epoch.builds().get(view));
-    return progress.audits().entrySet().stream()
-        .filter(audit -> !audit.getValue().owed().equals(RejectedOffsets.Tally.ZERO))
-        .findFirst()
-        .map(audit ->
-            ("\"%s\" %s events that source %s %s, since a schema, a column or the release has changed%s;"
-                    + " to count the events as they read today, create the view WITH (history = 'available') or replace it WITH (history = 'discard')")
+    for (RelationId source : progress.audits().keySet()) {
+      RejectedOffsets list = requireNonNull(requireNonNull(epoch.sources().get(source)).rejected());
+      RejectedOffsets.Tally owed = RejectionLists.owed(progress, source, list);
+      if (!owed.equals(RejectedOffsets.Tally.ZERO)) {
+        return Optional.of(
+            "\"%s\" %s events that source %s %s, since a schema, a column or the release has changed%s; %s"
                 .formatted(
                     catalog.get(view).name(),
-                    switch (Long.signum(audit.getValue().owed().count())) {
-                      case 1 -> "would count";
-                      case -1 -> "would lack";
-                      default -> "may lack";
-                    },
-                    catalog.get(audit.getKey()).name(),
-                    audit.getValue().owed().count() > 0 ? "has rejected" : "has accepted",
-                    audit.getValue().owed().count() > 0 && mayHaveInherited(epoch, audit.getKey())
+                    owed.count() > 0 ? "would count" : "would lack",
+                    catalog.get(source).name(),
+                    owed.count() > 0 ? "has rejected" : "has accepted",
+                    owed.count() > 0 && mayHaveInherited(list)
                         ? ", unless it was a dropped source of that name that rejected them under release 0.1.0"
-                        : ""));
+                        : "",
+                    TO_WAIVE_AUDIT));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns why nothing could tell whether a view counts the events that its sources accepted. */
+  private Optional<String> whyUnchecked(
+      Catalog catalog, Relation.View view, Map<RelationId, long[]> starts) {
+    return starts.entrySet().stream()
+        .filter(start -> isReplayed(catalog, start.getKey()))
+        .filter(start ->
+            !ViewCuts.canCheck(
+                state.history().latest().sources().get(start.getKey()), start.getValue()))
+        .findFirst()
+        .map(start ->
+            "source %s cannot tell which events it has rejected since \"%s\" began; %s"
+                .formatted(catalog.get(start.getKey()).name(), view.name(), TO_WAIVE_AUDIT));
   }
 
   private boolean hasMetCompaction(RelationId source) {
@@ -178,11 +194,8 @@ final class Backfills {
     return read != null && read.holes() != null && read.holes().compacted();
   }
 
-  private static boolean mayHaveInherited(CommittedEpoch epoch, RelationId source) {
-    SourceProgress read = epoch.sources().get(source);
-    RejectedOffsets list = read == null ? null : read.rejected();
-    return list != null
-        && (!list.isListed() || list.spans().stream().anyMatch(RejectedOffsets.Span::doubtful));
+  private static boolean mayHaveInherited(RejectedOffsets list) {
+    return !list.isListed() || list.spans().stream().anyMatch(RejectedOffsets.Span::doubtful);
   }
 
   /**
@@ -317,12 +330,18 @@ final class Backfills {
     }
     Optional<String> silence = buildSources.silence(catalog, build, sources);
     silence.ifPresent(reason -> fail(view.id(), reason));
-    if (silence.isPresent() || !buildSources.knowsLogs(catalog, build, sources)) {
+    if (silence.isPresent()
+        || !buildSources.knowsLogs(catalog, build, sources)
+        || state.history().latest().sources().values().stream()
+            .anyMatch(RejectionLists::isMissing)) {
       return null;
     }
     BackfillStarts starts =
         new BackfillStarts(catalog, build, sources, watch::found, this::hasMetCompaction);
     String refusal = starts.refusal();
+    if (refusal == null && !BackfillStarts.acceptsLoss(build, view)) {
+      refusal = whyUnchecked(catalog, view, starts.of(view)).orElse(null);
+    }
     if (refusal != null) {
       fail(view.id(), refusal);
       return null;

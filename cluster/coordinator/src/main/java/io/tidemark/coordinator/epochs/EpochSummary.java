@@ -53,13 +53,18 @@ final class EpochSummary {
         .loads()
         .forEach(load ->
             builds.put(
-                load.view(), new BackfillProgress(load.to(), new TreeMap<>(), new TreeMap<>())));
+                load.view(),
+                new BackfillProgress(
+                    load.to(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>())));
     for (EpochPlan.Feed feed : planned.plan().feeds()) {
       SourceProgress before = previous.sources().get(feed.source());
       long[] earlier = before == null ? new long[0] : before.offsets();
       long[] offsets = offsets(feed, null, Offsets.later(feed.starts(), earlier));
       SourceProgress known = requireNonNull(planned.sources().get(feed.source()));
       LogEnds.Reached reached = reached(feed, offsets, watch, wallMillis);
+      feed.replays()
+          .forEach(replay -> note(feed, replay, known, requireNonNull(builds.get(replay.view()))));
+      RejectedOffsets rejected = rejected(feed, offsets);
       sources.put(
           feed.source(),
           new SourceProgress(
@@ -71,24 +76,8 @@ final class EpochSummary {
               reached.currentMillis(),
               known.beganMillis(),
               known.deletesGoneMillis(),
-              rejected(feed, offsets),
+              rejected == null ? null : withCuts(rejected, feed, offsets, builds),
               holes(feed, offsets)));
-      for (EpochPlan.Replay replay : feed.replays()) {
-        ReplayAudit audit =
-            RejectionLists.audit(previous, feed.source(), replay, readings(feed, replay.view()));
-        if (audit != null) {
-          requireNonNull(builds.get(replay.view())).audits().put(feed.source(), audit);
-        }
-        requireNonNull(builds.get(replay.view()))
-            .offsets()
-            .put(
-                feed.source(),
-                offsets(
-                    feed,
-                    replay.view(),
-                    Offsets.later(
-                        replay.starts(), previous.replayOffsets(replay.view(), feed.source()))));
-      }
     }
     return new CommittedEpoch(
         planned.plan().stamp(),
@@ -99,6 +88,44 @@ final class EpochSummary {
         sources,
         builds,
         errors());
+  }
+
+  /** Adds how far a view has come in a source, and what it has made of the events. */
+  private void note(
+      EpochPlan.Feed feed, EpochPlan.Replay replay, SourceProgress known, BackfillProgress into) {
+    RelationId source = feed.source();
+    RelationId view = replay.view();
+    ReplayAudit audit = RejectionLists.audit(previous, source, replay, readings(feed, view));
+    if (audit != null) {
+      into.audits().put(source, audit);
+    }
+    RejectedOffsets.Cut cut =
+        ViewCuts.measured(previous, source, known.origins(), replay, readings(feed, view));
+    if (cut != null) {
+      into.cuts().put(source, cut);
+    }
+    long[] unread = Offsets.later(replay.starts(), previous.replayOffsets(view, source));
+    into.offsets().put(source, offsets(feed, view, unread));
+  }
+
+  /** The start of a view that is being built may not be in the catalog yet. */
+  private RejectedOffsets withCuts(
+      RejectedOffsets rejected,
+      EpochPlan.Feed feed,
+      long[] offsets,
+      Map<RelationId, BackfillProgress> builds) {
+    RelationId source = feed.source();
+    RejectedOffsets list =
+        feed.replays().isEmpty() ? ViewCuts.needed(rejected, planned.catalog(), source) : rejected;
+    for (BackfillProgress build : builds.values()) {
+      RejectedOffsets.Cut cut = build.cuts().get(source);
+      if (cut != null
+          && Arrays.equals(build.offsets().get(source), offsets)
+          && RejectionLists.owed(build, source, list).equals(RejectedOffsets.Tally.ZERO)) {
+        list = ViewCuts.noting(list, cut);
+      }
+    }
+    return list;
   }
 
   /** An upsert source is never replayed, so its list stays empty. */

@@ -2,6 +2,7 @@ package io.tidemark.coordinator.epochs;
 
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -40,6 +41,18 @@ final class RejectionLists {
     RejectedOffsets all = parts.stream().reduce(RejectedOffsets.NONE, RejectedOffsets::plus);
     // Release 0.1.0 counted none, and kept those of a dropped source under its name.
     return counted == stored ? all : all.doubtfulBefore(offsets);
+  }
+
+  /** Returns the rejections that a view which is level should have met, less those that it has. */
+  static RejectedOffsets.Tally owed(
+      BackfillProgress progress, RelationId source, RejectedOffsets list) {
+    ReplayAudit audit = progress.audits().get(source);
+    if (audit == null) {
+      return RejectedOffsets.Tally.ZERO;
+    }
+    return audit.owed().equals(RejectedOffsets.Tally.ZERO)
+        ? ViewCuts.owed(list, progress.cuts().get(source))
+        : audit.owed();
   }
 
   /** Returns a replay's audit after an epoch, or null if it has none. */

@@ -73,7 +73,7 @@ record Ingestion(
   public void rejected(int partition, long offset, String reason, byte[] payload) {
     switch (role) {
       case Replaying(RejectionLedger ledger, RelationId view) ->
-          ledger.addReplayed(view, partition, offset, Rejections.mayBeNew(source, reason));
+          ledger.addReplayed(view, partition, offset);
       case Live(RejectionLedger ledger, List<RelationId> replaying) -> {
         ledger.addLive(partition, offset, replaying);
         dataflow.reject(

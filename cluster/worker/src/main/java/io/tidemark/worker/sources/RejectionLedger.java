@@ -14,6 +14,7 @@ final class RejectionLedger {
   private final RejectedOffsets.Collector live = new RejectedOffsets.Collector();
   private final Map<RelationId, EpochPlan.Judging> replays = new HashMap<>();
   private final Map<RelationId, RejectedOffsets.Tally> owed = new HashMap<>();
+  private final Map<RelationId, RejectedOffsets.Tally> unmet = new HashMap<>();
 
   RejectionLedger(List<EpochPlan.Replay> planned) {
     planned.forEach(replay -> replays.put(replay.view(), replay.judging()));
@@ -25,25 +26,18 @@ final class RejectionLedger {
     replaying.forEach(view -> book(view, partition, offset, true));
   }
 
-  /**
-   * Notes what a replay has rejected. Before the audit's start no tally tells whether the source
-   * did so too, and it may well have counted an event that fails for a reason which is new.
-   */
-  synchronized void addReplayed(
-      RelationId view, int partition, long offset, boolean isForNewReason) {
-    long[] from = judging(view).auditedFrom();
-    if (isForNewReason && from != null && !ReplayAudit.covers(from, partition, offset)) {
-      owed.merge(view, RejectedOffsets.Tally.DOUBT, RejectedOffsets.Tally::plus);
-    }
+  synchronized void addReplayed(RelationId view, int partition, long offset) {
     book(view, partition, offset, false);
   }
 
   private void book(RelationId view, int partition, long offset, boolean isLive) {
     EpochPlan.Judging judging = judging(view);
+    RejectedOffsets.Tally one = judging.rejected().tallyOf(partition, offset);
+    RejectedOffsets.Tally change = isLive ? one : one.negated();
+    unmet.merge(view, change, RejectedOffsets.Tally::plus);
     long[] from = judging.auditedFrom();
     if (from != null && ReplayAudit.covers(from, partition, offset)) {
-      RejectedOffsets.Tally one = judging.rejected().tallyOf(partition, offset);
-      owed.merge(view, isLive ? one : one.negated(), RejectedOffsets.Tally::plus);
+      owed.merge(view, change, RejectedOffsets.Tally::plus);
     }
   }
 
@@ -53,6 +47,11 @@ final class RejectionLedger {
 
   synchronized RejectedOffsets rejectedLive() {
     return live.result();
+  }
+
+  /** Returns how the epoch has changed {@link RejectedOffsets.Cut#unmet}. */
+  synchronized RejectedOffsets.Tally unmetBy(RelationId view) {
+    return unmet.getOrDefault(view, RejectedOffsets.Tally.ZERO);
   }
 
   /** Returns how the epoch has changed {@link ReplayAudit#owed}. */

@@ -276,6 +276,7 @@ final class SourceReading implements AutoCloseable {
         cursor.isCutOff(),
         view == null ? ledger.rejectedLive() : RejectedOffsets.NONE,
         view == null ? RejectedOffsets.Tally.ZERO : ledger.owedBy(view),
+        view == null ? RejectedOffsets.Tally.ZERO : ledger.unmetBy(view),
         view == null ? cursor.holes() : replayedHoles.plus(cursor.holes()));
   }
 

@@ -3,7 +3,6 @@ package io.tidemark.connectors.avro;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tidemark.plan.Rejections;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
@@ -225,7 +224,7 @@ public final class AvroToJson {
 
   /** Writes one value for a kind of column, which is {@code UNKNOWN} if it feeds none directly. */
   private void write(Schema schema, ByteBuffer in, int depth, Kind column, boolean isRow) {
-    check(depth < MAX_DEPTH && text.size() < limit, Rejections.TOO_LARGE);
+    check(depth < MAX_DEPTH && text.size() < limit, "it is too deep or too large");
     switch (schema.getType()) {
       case NULL -> json.writeNull();
       case BOOLEAN -> {
@@ -338,7 +337,7 @@ public final class AvroToJson {
   /** Writes a text that an interval refuses, since it would read the bare number as seconds. */
   private boolean wroteUnknownUnit(LogicalType type, Number value, Kind column) {
     if (column == Kind.INTERVAL && type instanceof LogicalType.Unknown(String name)) {
-      json.writeString(value + " (in the unit of " + name + ", " + Rejections.UNKNOWN_UNIT);
+      json.writeString(value + " (in the unit of " + name + ", which is not known)");
       return true;
     }
     return false;

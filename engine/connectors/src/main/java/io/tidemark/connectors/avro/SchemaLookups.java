@@ -1,6 +1,5 @@
 package io.tidemark.connectors.avro;
 
-import io.tidemark.plan.Rejections;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -115,7 +114,7 @@ public final class SchemaLookups {
                     + "the option unknown_schema = 'reject' rejects such events instead")
                 .formatted(id);
       } else if (++denials >= DENIALS_BELIEVED) {
-        problem = Rejections.UNKNOWN_SCHEMA;
+        problem = "is not in the registry";
       }
     }
 

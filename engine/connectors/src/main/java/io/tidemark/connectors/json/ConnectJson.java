@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.avro.UnreadableAvro;
 import io.tidemark.connectors.json.JsonValue.Envelope;
-import io.tidemark.plan.Rejections;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.nio.ByteBuffer;
@@ -112,7 +111,7 @@ final class ConnectJson {
       }
     }
     if (schema.end - schema.from > MAX_SCHEMA_BYTES) {
-      throw new UnreadableEvent(Rejections.LARGE_SCHEMA);
+      throw new UnreadableEvent("the event's \"schema\" has over 1 MiB");
     }
     JsonNode tree = schema.tree();
     Plan plan =

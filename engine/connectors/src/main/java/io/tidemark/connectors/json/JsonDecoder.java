@@ -1,7 +1,6 @@
 package io.tidemark.connectors.json;
 
 import io.tidemark.connectors.json.JsonValue.Envelope;
-import io.tidemark.plan.Rejections;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -389,7 +388,7 @@ public final class JsonDecoder {
       }
     } catch (SqlException e) {
       takeBack(column);
-      return Rejections.ofColumn(columns.get(column)) + e.getMessage();
+      return "column \"" + columns.get(column).name() + "\": " + e.getMessage();
     }
     rows++;
     return null;

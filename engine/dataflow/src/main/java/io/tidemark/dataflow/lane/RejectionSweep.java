@@ -61,11 +61,13 @@ final class RejectionSweep {
   private static final byte[] COUNT = new byte[1];
 
   private final List<Relation.Source> sources;
+  private final Catalog catalog;
   private final int keptChunks;
   private final int pagesPerEpoch;
   private final ErrorLog errors;
 
   RejectionSweep(Catalog catalog, int shardCount, ErrorLog errors) {
+    this.catalog = catalog;
     sources = catalog.sources();
     keptChunks = Math.ceilDiv(KEPT_CHUNKS, shardCount);
     pagesPerEpoch = Math.ceilDiv(CHUNKS_PER_EPOCH / PAGE_CHUNKS, shardCount);
@@ -218,7 +220,10 @@ final class RejectionSweep {
                     .allMatch(source -> RejectionReasons.mayBeFrom(source, reason)))
             .forEach(source ->
                 found
-                    .computeIfAbsent(source, _ -> new RejectedOffsets.Collector())
+                    .computeIfAbsent(
+                        source,
+                        _ ->
+                            new RejectedOffsets.Collector(catalog.startsIn(new RelationId(source))))
                     .add(partition, offset));
       }
       keys.clear();

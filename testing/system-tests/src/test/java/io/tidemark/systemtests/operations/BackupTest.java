@@ -16,11 +16,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -69,13 +66,7 @@ class BackupTest {
                     "--dir=" + backup))
             .checkedOutput();
       }
-      try (Admin admin = kafka.admin()) {
-        admin
-            .deleteRecords(
-                Map.of(new TopicPartition("sales", 0), RecordsToDelete.beforeOffset(EVENTS)))
-            .all()
-            .get();
-      }
+      kafka.expire("sales", EVENTS);
 
       try (LocalCluster restored =
           LocalCluster.start(

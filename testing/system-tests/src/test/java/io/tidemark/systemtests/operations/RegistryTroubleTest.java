@@ -169,6 +169,31 @@ class RegistryTroubleTest {
   }
 
   @Test
+  void aReplacementCountsNoRejectedEventIfItsViewStartedAmongScatteredOnes() throws Exception {
+    answers.put("/schemas/ids/40", entry(NUMBERED));
+    create("scattered", "n INT");
+    run(sql, "ALTER SOURCE scattered SET (unknown_schema = 'reject')");
+    // The first two rejections are closest, so they share a span. A body of no bytes is unreadable.
+    send("scattered", 40);
+    send("scattered", 40, 2);
+    send("scattered", 41, 2);
+    for (int i = 0; i < 70; i++) {
+      send("scattered", 40, 2);
+      send("scattered", 40, 2);
+      send("scattered", 40);
+    }
+    run(sql, "SELECT wait_for_offset('scattered', 0, 212)");
+    kafka.expire("scattered", 1);
+    String view = "CREATE OR REPLACE MATERIALIZED VIEW late %s AS SELECT %s FROM scattered";
+    run(sql, view.formatted("WITH (history = 'available')", "count(*)"));
+
+    answers.put("/schemas/ids/41", entry(NUMBERED));
+    assertThatThrownBy(() -> run(sql, view.formatted("", "sum(n)")))
+        .hasMessageContaining("count events that source scattered has rejected");
+    assertThat(Rows.of(sql, "TABLE late")).containsExactly("141");
+  }
+
+  @Test
   void aLargeRecordIsReadAndItsSchemaKept() throws Exception {
     answers.put("/schemas/ids/30", entry(NUMBERED.replace("int", "string")));
     create("large", "n TEXT");

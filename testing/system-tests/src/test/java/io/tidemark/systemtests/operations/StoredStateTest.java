@@ -27,11 +27,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -168,10 +165,7 @@ class StoredStateTest {
   }
 
   private void evolveWithoutHistory(Connection sql, KafkaBroker kafka) throws Exception {
-    try (Admin admin = kafka.admin()) {
-      TopicPartition events = new TopicPartition("events", 0);
-      admin.deleteRecords(Map.of(events, RecordsToDelete.beforeOffset(ALL_EVENTS))).all().get();
-    }
+    kafka.expire("events", ALL_EVENTS);
     Map<String, String> wider = new TreeMap<>(views());
     wider
         .keySet()

@@ -19,11 +19,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -338,13 +335,7 @@ class EvolutionTest {
   /** Deletes a topic's records up to an offset, once they have been read. */
   private static void forget(String topic, long last) throws Exception {
     await(topic, last);
-    try (Admin admin = kafka.admin()) {
-      admin
-          .deleteRecords(
-              Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(last + 1)))
-          .all()
-          .get();
-    }
+    kafka.expire(topic, last + 1);
   }
 
   private static SQLException failure(String sql) {

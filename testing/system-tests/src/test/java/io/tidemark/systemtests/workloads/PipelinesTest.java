@@ -14,11 +14,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -82,13 +79,7 @@ class PipelinesTest {
     assertThat(run("SELECT event_offset FROM tidemark.rejected_events WHERE source = 'prices'"))
         .containsExactly("4");
 
-    try (Admin admin = kafka.admin()) {
-      admin
-          .deleteRecords(
-              Map.of(new TopicPartition("prices", 0), RecordsToDelete.beforeOffset(last + 1)))
-          .all()
-          .get();
-    }
+    kafka.expire("prices", last + 1);
     cluster.killAll();
     cluster.restart();
     run("CREATE MATERIALIZED VIEW total AS SELECT sum(price) FROM prices");

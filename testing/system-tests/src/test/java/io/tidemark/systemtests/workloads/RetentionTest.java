@@ -19,10 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +72,7 @@ class RetentionTest {
     run(revenue);
     run("CREATE INDEX ON a_revenue (total)");
     run("CREATE MATERIALIZED VIEW a_report AS SELECT total FROM a_revenue");
-    expire("a", 1);
+    kafka.expire("a", 1);
 
     String rate =
         "CREATE OR REPLACE MATERIALIZED VIEW a_rate %s AS SELECT %d * rate AS rate FROM a_rates";
@@ -98,7 +96,7 @@ class RetentionTest {
 
     // The option is spent: neither the same statement nor a rebuild from its text loses more.
     await("a", send("a", "k", "{\"amount\": 7}"));
-    expire("a", 2);
+    kafka.expire("a", 2);
     run(rate.formatted(discard, 2));
     refusal(plain.formatted("", 0));
     assertThat(rows("TABLE a_report")).containsExactly("114");
@@ -111,7 +109,7 @@ class RetentionTest {
       throws Exception {
     sales("b");
     run("CREATE MATERIALIZED VIEW b_all AS SELECT sum(amount) FROM b");
-    expire("b", 1);
+    kafka.expire("b", 1);
     run(
         "CREATE MATERIALIZED VIEW b_late WITH (history = 'available') AS SELECT sum(amount) FROM b");
     Commands.run(
@@ -143,7 +141,7 @@ class RetentionTest {
     sales("c");
     run("CREATE MATERIALIZED VIEW c_direct AS SELECT sum(amount) FROM c");
     run("CREATE MATERIALIZED VIEW c_above AS TABLE c_direct");
-    expire("c", 1);
+    kafka.expire("c", 1);
     run("CREATE MATERIALIZED VIEW c_late WITH (history = 'available') AS TABLE c");
     run(source("c_anew", "c", "amount int, note text", ""));
 
@@ -178,7 +176,7 @@ class RetentionTest {
     while (!replace.isDone() && rows("SELECT name FROM tidemark.builds").isEmpty()) {
       Thread.sleep(5);
     }
-    expire("long", events - 1);
+    kafka.expire("long", events - 1);
 
     // The build may also win the race, and then it has read everything.
     SQLException failure = replace.get();
@@ -205,7 +203,7 @@ class RetentionTest {
       send(topic, topic.equals("expired") ? "x" : "z", "{\"amount\": 1}");
       send(topic, "y", "{\"amount\": 2}");
       send(topic, "z", "{\"amount\": 4}");
-      expire(topic, 1);
+      kafka.expire(topic, 1);
     }
     compact("compacted");
     run(source("expired", "expired", PRICES, UPSERT));
@@ -253,7 +251,7 @@ class RetentionTest {
     send("g", "k", "{\"amount\": 1}");
     send("g", "k", "{\"amount\": 2}");
     long last = send("g", "k", "{\"amount\": 4}");
-    expire("g", last);
+    kafka.expire("g", last);
 
     assertThat(refusal("ALTER SOURCE g RESUME")).contains("[0]", "history = 'available'");
     assertThat(rows("SELECT state FROM tidemark.sources WHERE name = 'g'"))
@@ -303,7 +301,7 @@ class RetentionTest {
       last = send("scattered", "k", i % 3 == 0 ? "malformed" : "{\"amount\": 1}");
     }
     await("scattered", last);
-    expire("scattered", 1);
+    kafka.expire("scattered", 1);
     String view =
         "CREATE OR REPLACE MATERIALIZED VIEW scattered_late %s AS SELECT sum(amount) FROM scattered WHERE amount > %d";
     run(view.formatted("WITH (history = 'available')", 0));
@@ -312,7 +310,7 @@ class RetentionTest {
     assertThat(rows("TABLE scattered_late")).containsExactly("1140");
 
     run("ALTER SOURCE scattered ADD COLUMN channel int");
-    assertThat(refusal(view.formatted("", -2))).contains("may lack events", "'discard'");
+    assertThat(refusal(view.formatted("", -2))).contains("would lack events", "'discard'");
     assertThat(rows("TABLE scattered_late")).containsExactly("1140");
     run(view.formatted("WITH (history = 'discard')", -2));
     assertThat(rows("TABLE scattered_late")).containsExactly("140");
@@ -338,15 +336,6 @@ class RetentionTest {
 
   private static void await(String source, long offset) throws SQLException {
     run("SELECT wait_for_offset('%s', 0, %d)".formatted(source, offset));
-  }
-
-  private static void expire(String topic, long before) throws Exception {
-    try (Admin admin = kafka.admin()) {
-      admin
-          .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(before)))
-          .all()
-          .get();
-    }
   }
 
   private static void compact(String topic) throws Exception {
