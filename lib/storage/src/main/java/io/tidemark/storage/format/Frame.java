@@ -17,6 +17,8 @@ public enum Frame {
   LOG_RECORD('L', 1),
   BLOCK('B', 1),
   DIRECTORY('S', 2),
+  /** That of a segment's later file. */
+  LATER_DIRECTORY('S', 3),
   TRAILER('E', 1),
   MANIFEST('M', 2),
   TRANSFER('T', 2);
@@ -76,6 +78,11 @@ public enum Frame {
       throw new StorageFailure("a frame fails its checksum", null);
     }
     return frame[PREFIX_BYTES] == kind;
+  }
+
+  /** Tells whether a frame says that it has this version, which means nothing if it is damaged. */
+  public boolean isVersionOf(byte[] frame) {
+    return frame.length >= HEADER_BYTES && frame[PREFIX_BYTES + 1] == version;
   }
 
   /** Returns the length of the frame that starts here, which means nothing if it is damaged. */

@@ -8,7 +8,6 @@ import io.tidemark.storage.file.Manifest;
 import io.tidemark.storage.segment.SortedRows;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Stamp;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -28,22 +27,27 @@ public final class BulkLoader {
 
   private final Disk folder;
   private final Manifest manifest;
+  private final long maxFileBytes;
 
   public BulkLoader(Disk dataFolder) {
     folder = dataFolder.folder(StoreOpener.FOLDER);
     manifest = Manifest.open(folder);
+    maxFileBytes = NewSegment.maxFileBytes(folder.freeBytes());
   }
 
   /** Writes a replica that holds this one committed epoch. */
   public void load(int shard, Stamp stamp, Consumer<Sink> rows) {
-    long segment = manifest.newId();
-    try (Disk.File file = folder.create(FileKind.SEGMENT.fileName(segment))) {
-      SortedRows writer = new SortedRows(file, shard, stamp);
+    try (NewSegment segment = new NewSegment(folder, manifest, maxFileBytes, (_, _) -> true, 0)) {
+      SortedRows writer = new SortedRows(segment, shard, stamp);
       rows.accept(writer::add);
       writer.finish();
-      file.sync();
+      for (long id : segment.ids()) {
+        try (Disk.File file = folder.open(FileKind.SEGMENT.fileName(id))) {
+          file.sync();
+        }
+      }
+      manifest.add(new Base(shard, manifest.newId(), segment.ids(), stamp, manifest.log().end()));
     }
-    manifest.add(new Base(shard, manifest.newId(), List.of(segment), stamp, manifest.log().end()));
   }
 
   /** Makes all the replicas part of the store, durably. Until then it has none of them. */

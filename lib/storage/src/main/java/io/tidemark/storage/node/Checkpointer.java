@@ -1,13 +1,13 @@
 package io.tidemark.storage.node;
 
-import io.tidemark.runtime.Disk;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.NoRoom;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.file.Base;
-import io.tidemark.storage.file.FileKind;
 import io.tidemark.storage.segment.Segment;
 import io.tidemark.storage.segment.SegmentStack;
+import io.tidemark.storage.segment.SegmentWriter;
+import io.tidemark.storage.segment.Sieve;
 import io.tidemark.storage.shard.Checkpoint;
 import io.tidemark.storage.shard.DiskRoom;
 import java.util.ArrayList;
@@ -57,7 +57,7 @@ final class Checkpointer {
    */
   void write(StoredReplica replica, Checkpoint.Reason reason, Runnable whileFrozen) {
     files.attempt(() -> {
-      List<Long> created = new ArrayList<>();
+      List<NewSegment> created = new ArrayList<>();
       try (Checkpoint checkpoint = replica.state.freeze(reason, room)) {
         if (checkpoint.isWhole()) {
           replica.needsRewrite = false;
@@ -72,13 +72,31 @@ final class Checkpointer {
       } catch (EpochGone | NoRoom _) {
         replica.needsRewrite |= reason == Checkpoint.Reason.REWRITE;
         replica.state.noteOverrun(true);
-        created.forEach(id -> files.folder.delete(FileKind.SEGMENT.fileName(id)));
+        created.forEach(NewSegment::delete);
       } catch (StorageFailure e) {
         files.fail(e);
       } finally {
         replica.state.thaw();
       }
     });
+  }
+
+  /** Rewrites some files of a replica that the caller has claimed, and tells whether it could. */
+  boolean sift(StoredReplica replica, Sieve sieve) {
+    List<NewSegment> created = new ArrayList<>();
+    try {
+      Segment written = create(sieve::writeTo, sieve.fileBytes(), created);
+      try {
+        written.index();
+        saveLater(replica, replica.state.spiller.install(sieve, written));
+      } finally {
+        written.release();
+      }
+      return true;
+    } catch (EpochGone | NoRoom _) {
+      created.forEach(NewSegment::delete);
+      return false;
+    }
   }
 
   /** Gives up the archives that a claimed replica no longer needs. The next save deletes them. */
@@ -138,12 +156,13 @@ final class Checkpointer {
     }
   }
 
-  private SegmentStack install(StoredReplica replica, Checkpoint checkpoint, List<Long> created) {
+  private SegmentStack install(
+      StoredReplica replica, Checkpoint checkpoint, List<NewSegment> created) {
     Segment segment = create(checkpoint::writeTo, replica.state.stack().fileBytes(), created);
     Segment archive = null;
     try {
       if (checkpoint.isArchive()) {
-        archive = files.openSegment(segment.id, false);
+        archive = files.openSegment(segment.ids());
       } else if (checkpoint.hasArchive()) {
         archive = create(checkpoint::writeArchiveTo, 0, created);
       }
@@ -156,13 +175,13 @@ final class Checkpointer {
     }
   }
 
-  private Segment create(Consumer<Disk.File> contents, long replacedBytes, List<Long> created) {
-    long id = files.manifest.newId();
-    created.add(id);
-    try (Disk.File file = files.folder.create(FileKind.SEGMENT.fileName(id))) {
-      contents.accept(new RoomCheckedFile(file, files, replacedBytes));
-      writtenBytes.addAndGet(file.size());
-      return files.openSegment(id, false);
+  private Segment create(
+      Consumer<SegmentWriter.Target> contents, long replacedBytes, List<NewSegment> created) {
+    try (NewSegment segment = files.newSegment(replacedBytes)) {
+      created.add(segment);
+      contents.accept(segment);
+      writtenBytes.addAndGet(segment.writtenBytes());
+      return files.openSegment(segment.ids());
     }
   }
 }

@@ -115,8 +115,14 @@ final class Compactor {
         checkpoint(replica, allowance);
         if (++written == CHECKPOINTS_PER_SAVE) {
           wake();
-          break;
+          return;
         }
+      }
+    }
+    for (StoredReplica replica : oldestFirst(all)) {
+      if (replica.sifter.step(checkpointer)) {
+        wake();
+        return;
       }
     }
   }

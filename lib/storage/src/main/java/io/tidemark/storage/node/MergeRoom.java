@@ -4,12 +4,11 @@ import io.tidemark.storage.shard.Size;
 import java.util.List;
 
 /**
- * The disk space that merging the largest replica takes. Old versions go only in such a merge, so
- * if they took that space they would stay for good. Replicas that the disk cannot hold a second
- * time anyway are left out.
+ * The disk space that it takes to free old versions. If they took that space, they would stay for
+ * good. A replica is best merged whole, but one in several files can do with room for one of them.
  *
  * @param wantedBytes what the log should leave
- * @param keptBytes what new rows must leave too, since there are many old versions
+ * @param keptBytes what new rows must leave too
  */
 record MergeRoom(long wantedBytes, long keptBytes) {
   /** Fewer old versions than this are not worth a merge. */
@@ -24,14 +23,20 @@ record MergeRoom(long wantedBytes, long keptBytes) {
       long needed = replica.state.fileBytesFor(size.liveBytes());
       long old = replica.state.stack().dataBytes() - size.liveBytes();
       long worthwhile = Math.max(1, size.liveBytes() / LIVE_BYTES_PER_OLD_BYTE);
-      if (needed <= freeBytes + files.folder.reservedBytes() * 3 / 4) {
+      boolean fits = needed <= freeBytes + files.folder.reservedBytes() * 3 / 4;
+      long largestFile =
+          replica.state.isSpilled() ? replica.state.stack().largestFileBytes() : needed;
+      if (replica.state.isSpilled() && (!fits || largestFile < needed / 2)) {
+        kept = Math.max(kept, Math.min(needed, bytesToSift(replica, files, largestFile)));
+      } else if (fits
+          && (old >= worthwhile
+              // While the horizon waits at a pin, old versions gather in the log instead.
+              || (freeBytes < 2 * needed
+                  && old + files.log.end() - replica.tail().position() >= worthwhile))) {
+        kept = Math.max(kept, needed);
+      }
+      if (fits) {
         wanted = Math.max(wanted, needed);
-        // While the horizon waits at a pin, old versions gather in the log instead.
-        if (old >= worthwhile
-            || (freeBytes < 2 * needed
-                && old + files.log.end() - replica.tail().position() >= worthwhile)) {
-          kept = Math.max(kept, needed);
-        }
         if (old - size.pinnedBytes() >= worthwhile
             && freeBytes < 2 * needed
             && size.collections() != replica.rewrittenAtCollections) {
@@ -40,5 +45,13 @@ record MergeRoom(long wantedBytes, long keptBytes) {
       }
     }
     return new MergeRoom(wanted, kept);
+  }
+
+  /**
+   * The checkpoint of what is in the log comes first, and frees that before a file is rewritten.
+   */
+  private static long bytesToSift(StoredReplica replica, NodeFiles files, long largestFile) {
+    long logged = files.log.end() - replica.neededFrom;
+    return Math.min(largestFile, 2 * files.maxFileBytes()) + logged + logged / 4;
   }
 }

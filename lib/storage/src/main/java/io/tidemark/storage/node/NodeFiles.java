@@ -9,12 +9,14 @@ import io.tidemark.storage.file.Manifest;
 import io.tidemark.storage.file.WriteAheadLog;
 import io.tidemark.storage.memory.Budget;
 import io.tidemark.storage.segment.Segment;
+import io.tidemark.storage.segment.SegmentFile;
 import io.tidemark.storage.segment.SegmentStack;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +44,7 @@ final class NodeFiles {
   private final AtomicBoolean writeIsScheduled = new AtomicBoolean();
   private final AtomicReference<@Nullable StorageFailure> failure = new AtomicReference<>();
   private final List<CompletableFuture<Void>> waiting = new ArrayList<>();
-  private final Segment.Context segments;
+  private final SegmentFile.Context segments;
 
   /** The log position at which the disk would be full, by its last measurement. */
   private volatile long fullAt;
@@ -50,7 +52,7 @@ final class NodeFiles {
   private volatile long keptForMergesBytes;
 
   NodeFiles(Disk folder, Loop loop, Budget budget) {
-    this.segments = new Segment.Context(budget, this::fail);
+    this.segments = new SegmentFile.Context(budget, new AtomicLong(), this::fail);
     this.folder = folder;
     this.manifest = Manifest.open(folder);
     this.log = manifest.log();
@@ -58,21 +60,38 @@ final class NodeFiles {
     measureFreeBytes();
   }
 
-  Segment openSegment(long id, boolean isDurable) {
-    String name = FileKind.SEGMENT.fileName(id);
-    return new Segment(id, name, folder.open(name), isDurable, segments);
+  NewSegment newSegment(long replacedBytes) {
+    return new NewSegment(folder, manifest, maxFileBytes(), this::hasRoomFor, replacedBytes);
+  }
+
+  /** Opens a segment that has been written, but not yet synced. */
+  Segment openSegment(List<Long> ids) {
+    return openSegments(ids, false).getFirst();
   }
 
   /** Opens durable segments, or none of them. */
   SegmentStack openStack(List<Long> newestFirst) {
-    List<Segment> opened = new ArrayList<>();
+    return new SegmentStack(openSegments(newestFirst, true));
+  }
+
+  private List<Segment> openSegments(List<Long> ids, boolean areDurable) {
+    List<SegmentFile> opened = new ArrayList<>();
     try {
-      newestFirst.forEach(id -> opened.add(openSegment(id, true)));
-      return new SegmentStack(opened);
+      for (long id : ids) {
+        String name = FileKind.SEGMENT.fileName(id);
+        opened.add(new SegmentFile(id, name, folder.open(name), areDurable, segments));
+      }
+      return Segment.allOf(opened);
     } catch (RuntimeException e) {
-      opened.forEach(Segment::release);
+      opened.forEach(SegmentFile::release);
       throw e;
     }
+  }
+
+  /** Returns the size at which a segment goes on in another file. */
+  long maxFileBytes() {
+    return NewSegment.maxFileBytes(
+        Math.max(0, fullAt - log.end()) + log.bytes() + segments.openBytes().get());
   }
 
   /**

@@ -29,6 +29,7 @@ final class StoredReplica {
   final int shard;
   final long id;
   final ShardState state;
+  final Sifter sifter;
 
   /** Set when its files are damaged or bloated, so that a checkpoint replaces them all. */
   volatile boolean needsRewrite;
@@ -60,8 +61,8 @@ final class StoredReplica {
     this.id = base.replica();
     this.neededFrom = base.logPosition();
     this.state = state;
-
     this.files = files;
+    this.sifter = new Sifter(this, state, files);
   }
 
   /** Runs a checkpoint, an eviction or a load, unless another is running. */

@@ -8,11 +8,14 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and checks the blocks in a stretch of a segment, further ahead the longer it goes on. */
+/**
+ * Reads and checks the blocks in a stretch of a segment's file, further ahead the longer it goes
+ * on.
+ */
 final class BlockReader implements RecordReader.Blocks {
   static final int MAX_READ_BYTES = 128 << 10;
 
-  private final Segment segment;
+  private final SegmentFile segment;
   private final boolean mayBlock;
   private byte[] window = {};
   private long windowStart;
@@ -22,7 +25,7 @@ final class BlockReader implements RecordReader.Blocks {
   private long end;
   private long blockStart;
 
-  BlockReader(Segment segment, boolean mayBlock) {
+  BlockReader(SegmentFile segment, boolean mayBlock) {
     this.segment = segment;
     this.mayBlock = mayBlock;
   }

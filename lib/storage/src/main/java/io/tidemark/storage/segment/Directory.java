@@ -1,5 +1,6 @@
 package io.tidemark.storage.segment;
 
+import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.format.Frame;
 import io.tidemark.storage.format.FrameFile;
@@ -13,15 +14,17 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /**
- * What a segment holds. A segment is blocks of records, table by table, then its directory, and
+ * What a segment's file holds. It is blocks of records, table by table, then its directory, and
  * then a trailer of fixed size that says where the directory starts.
  *
  * @param after the horizon of the next older segment, or {@link #NOTHING_OLDER}. This one holds
  *     what has changed since.
  * @param stamps the replica's pins, and last its horizon
- * @param parts one for each table that the replica had, with records or not
+ * @param parts together, a checkpoint's files have one for each table, with records or not
+ * @param continues whether the file goes on where the one before it in the same segment ends
  */
-public record Directory(int shard, long after, List<Stamp> stamps, Map<TableId, Part> parts) {
+public record Directory(
+    int shard, long after, List<Stamp> stamps, Map<TableId, Part> parts, boolean continues) {
   public static final long NOTHING_OLDER = -1;
 
   private static final int TRAILER_BYTES = Frame.HEADER_BYTES + Long.BYTES;
@@ -38,6 +41,21 @@ public record Directory(int shard, long after, List<Stamp> stamps, Map<TableId, 
     public long fileBytes() {
       return end - start;
     }
+
+    private Part plus(Part later) {
+      return new Part(
+          0,
+          fileBytes() + later.fileBytes(),
+          keys + later.keys,
+          dataBytes + later.dataBytes,
+          pinnedBytes + later.pinnedBytes,
+          Math.max(liveBytes, later.liveBytes));
+    }
+  }
+
+  /** Returns one whose parts are yet to be added. */
+  public static Directory empty(int shard, long after, List<Stamp> stamps, boolean continues) {
+    return new Directory(shard, after, stamps, new LinkedHashMap<>(), continues);
   }
 
   public boolean isWhole() {
@@ -60,8 +78,18 @@ public record Directory(int shard, long after, List<Stamp> stamps, Map<TableId, 
     return sum;
   }
 
+  /** Returns what this and the next file hold together. */
+  Directory plus(Directory later) {
+    if (later.shard != shard || later.after != after || !later.horizon().equals(horizon())) {
+      throw new StorageFailure("a file of shard %d is in the wrong segment".formatted(shard), null);
+    }
+    Map<TableId, Part> both = new LinkedHashMap<>(parts);
+    later.parts.forEach((table, part) -> both.merge(table, part, Part::plus));
+    return new Directory(shard, after, stamps, both, continues);
+  }
+
   void writeTo(Output out, long position) {
-    int start = Frame.DIRECTORY.begin(out);
+    int start = frame(continues).begin(out);
     out.number(shard).number(after).number(stamps.size());
     stamps.forEach(out::stamp);
     parts.forEach((table, part) -> {
@@ -75,7 +103,9 @@ public record Directory(int shard, long after, List<Stamp> stamps, Map<TableId, 
 
   static Directory read(FrameFile file) {
     long position = Frame.TRAILER.open(file.readAt(file.size() - TRAILER_BYTES)).word();
-    Input in = Frame.DIRECTORY.open(file.readAt(position));
+    byte[] bytes = file.readAt(position);
+    boolean continues = Frame.LATER_DIRECTORY.isVersionOf(bytes);
+    Input in = frame(continues).open(bytes);
     int shard = in.smallNumber();
     long after = in.number();
     List<Stamp> stamps = new ArrayList<>();
@@ -88,6 +118,10 @@ public record Directory(int shard, long after, List<Stamp> stamps, Map<TableId, 
           in.table(),
           new Part(in.number(), in.number(), in.number(), in.number(), in.number(), in.number()));
     }
-    return new Directory(shard, after, stamps, parts);
+    return new Directory(shard, after, stamps, parts, continues);
+  }
+
+  private static Frame frame(boolean continues) {
+    return continues ? Frame.LATER_DIRECTORY : Frame.DIRECTORY;
   }
 }

@@ -46,9 +46,8 @@ public final class MergingIterator {
   /** Adds all that the segments hold of the table. They need no index. */
   public MergingIterator addAll(List<Segment> segments) {
     for (Segment segment : segments) {
-      Directory.Part part = segment.directory.parts().get(table);
-      if (part != null) {
-        add(new RecordReader(segment.readAll(part), segment.directory.after()));
+      if (segment.directory.parts().containsKey(table)) {
+        add(new RecordReader(segment.readAll(table), segment.directory.after()));
       }
     }
     return this;
@@ -58,14 +57,8 @@ public final class MergingIterator {
   public MergingIterator addFrom(
       SegmentStack stack, long epoch, @Nullable Key from, boolean mayBlock) {
     for (Segment segment : stack.segments()) {
-      PartIndex index = segment.indexOf(table);
-      if (index != null && epoch > segment.directory.after()) {
-        int entry = from == null ? 0 : index.entryOf(from);
-        long start = index.position(entry);
-        long end = requireNonNull(segment.directory.parts().get(table)).end();
-        BlockReader blocks =
-            new BlockReader(segment, mayBlock).seek(start, end, index.position(entry + 1) - start);
-        add(new RecordReader(blocks, segment.directory.after()));
+      if (epoch > segment.directory.after() && !segment.indexesOf(table).isEmpty()) {
+        add(new RecordReader(segment.readFrom(table, from, mayBlock), segment.directory.after()));
       }
     }
     return this;
@@ -122,17 +115,27 @@ public final class MergingIterator {
       if (!next()) {
         return false;
       }
-      RecordReader newest = requireNonNull(first).records;
-      writer.begin(newest.data, newest.keyAt, newest.keyLength);
-      newest.copyVersionsTo(writer);
-      for (int at = 0; at < sources.length && writer.wantsOlder(); at++) {
-        if (sources[at].isCurrent && sources[at] != first) {
-          sources[at].records.copyVersionsTo(writer);
-        }
-      }
-      writer.end();
+      begin(writer);
+      finish(writer);
     }
     return true;
+  }
+
+  /** Starts the current key's record. */
+  void begin(RecordWriter writer) {
+    RecordReader newest = requireNonNull(first).records;
+    writer.begin(newest.data, newest.keyAt, newest.keyLength);
+  }
+
+  /** Gives the current key's record its versions, and ends it. */
+  void finish(RecordWriter writer) {
+    requireNonNull(first).records.copyVersionsTo(writer);
+    for (int at = 0; at < sources.length && writer.wantsOlder(); at++) {
+      if (sources[at].isCurrent && sources[at] != first) {
+        sources[at].records.copyVersionsTo(writer);
+      }
+    }
+    writer.end();
   }
 
   private boolean advance(Source source) {

@@ -10,8 +10,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds keys among one table's blocks in a segment. It is built by reading them all, which also
- * checks them, and it is not stored.
+ * Finds keys among one table's blocks in a segment's file. It is built by reading them all, which
+ * also checks them, and it is not stored.
  *
  * <p>An entry leads to one block, or to several if no bound fits between their keys. A bound is a
  * hash, or in an ordered table as many words of a key as tell it from the key before.
@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class PartIndex {
+  final SegmentFile file;
   private final BloomFilter filter;
   private final boolean ordered;
   private final WordArray filterWords;
@@ -32,14 +33,19 @@ final class PartIndex {
   private final int restStartsAt;
   private final int restAt;
 
-  PartIndex(Segment segment, TableId table, Directory.Part part, double filterBits, Memory memory) {
+  /** Its first key, if the segment may have earlier ones in another file. */
+  private @Nullable Key firstKey;
+
+  PartIndex(
+      SegmentFile file, TableId table, Directory.Part part, double filterBits, Memory memory) {
+    this.file = file;
     filter = new BloomFilter(part.keys(), filterBits);
     ordered = table.ordered();
     // A filter may take a good part of the store's budget, and so never lies on the heap.
     filterWords = new WordArray(memory, filter.length(), _ -> 0);
     Entries built = new Entries(ordered);
     try {
-      read(segment, table, part, built);
+      read(table, part, built);
     } catch (RuntimeException e) {
       filterWords.free();
       throw e;
@@ -51,8 +57,8 @@ final class PartIndex {
     words = new WordArray(memory, built.finish(part.end()));
   }
 
-  private void read(Segment segment, TableId table, Directory.Part part, Entries built) {
-    BlockReader blocks = segment.readAll(part);
+  private void read(TableId table, Directory.Part part, Entries built) {
+    BlockReader blocks = file.readAll(part);
     RecordReader records = new RecordReader(blocks, Directory.NOTHING_OLDER);
     Key key = Key.of(table);
     Key previous = null;
@@ -63,6 +69,9 @@ final class PartIndex {
         var _ = records.point(key);
       }
       if (startsBlock) {
+        if (previous == null && file.directory.continues()) {
+          firstKey = Key.of(table).set(key.bytes());
+        }
         built.add(blocks.blockStart(), previous, key);
       }
       if (records.endsBlock()) {
@@ -73,6 +82,21 @@ final class PartIndex {
 
   boolean mayHold(int hash) {
     return filter.mayHold(filterWords, hash);
+  }
+
+  boolean startsAfter(Key key) {
+    if (firstKey == null) {
+      return false;
+    }
+    int order = Long.compare(firstKey.scanOrder(ordered), key.scanOrder(ordered));
+    return (order != 0 ? order : firstKey.compareBytes(key)) > 0;
+  }
+
+  /** Reads the blocks from an entry's on. */
+  BlockReader readFrom(int entry, boolean mayBlock) {
+    long start = position(entry);
+    return new BlockReader(file, mayBlock)
+        .seek(start, position(entries), position(entry + 1) - start);
   }
 
   /** Returns the entry whose blocks hold the key if any do. */

@@ -77,6 +77,20 @@ public final class RecordReader {
     return length;
   }
 
+  /** Returns the first epoch for which the record has a version. */
+  long firstEpoch() {
+    int end = in.position();
+    in.seek(versionsAt);
+    long first = Long.MAX_VALUE;
+    int length = in.smallNumber();
+    for (; length == RecordWriter.DATED; length = in.smallNumber()) {
+      first = in.number();
+      skipValue(in.smallNumber());
+    }
+    in.seek(end);
+    return length == RecordWriter.OLDER ? first : after + 1;
+  }
+
   void copyVersionsTo(RecordWriter writer) {
     in.seek(versionsAt);
     int length = in.smallNumber();

@@ -8,6 +8,7 @@ import io.tidemark.types.Stamp;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Writes records: keys, each with those of its versions that certain epochs see, newest first.
@@ -29,12 +30,14 @@ public final class RecordWriter {
 
   private final Output out;
   private final long[] epochs;
-  private final boolean isOldest;
   private final Runnable afterRecord;
 
-  long keys;
-  long dataBytes;
-  long pinnedBytes;
+  private long keys;
+  private long dataBytes;
+  private long pinnedBytes;
+
+  /** Whether older segments may have the key, so that its deletion must stay. */
+  private BooleanSupplier mayBeOlder;
 
   private int start;
   private int keyLength;
@@ -49,7 +52,7 @@ public final class RecordWriter {
   public RecordWriter(Output out, long after, List<Stamp> stamps, Runnable afterRecord) {
     this.out = out;
     this.epochs = stamps.stream().mapToLong(Stamp::epoch).filter(epoch -> epoch > after).toArray();
-    this.isOldest = after == Directory.NOTHING_OLDER;
+    this.mayBeOlder = () -> after != Directory.NOTHING_OLDER;
     this.afterRecord = afterRecord;
   }
 
@@ -131,7 +134,7 @@ public final class RecordWriter {
   public void addDeletion(long since) {
     if (date(since, 0)) {
       out.number(Row.DELETED);
-      usefulEnd = isOldest ? usefulEnd : out.size();
+      usefulEnd = mayBeOlder.getAsBoolean() ? out.size() : usefulEnd;
     }
   }
 
@@ -153,12 +156,32 @@ public final class RecordWriter {
     out.bytes(data, at, length);
   }
 
+  /**
+   * Says what other segments have of the key whose record has just begun.
+   *
+   * @param hiddenFrom newer segments answer for the epochs from this one on
+   */
+  void leaveOut(long hiddenFrom, BooleanSupplier isInOlderSegments) {
+    int found = Arrays.binarySearch(epochs, hiddenFrom);
+    unserved = found < 0 ? ~found : found;
+    mayBeOlder = isInOlderSegments;
+  }
+
   void add(long since, byte[] data, int at, int length) {
     if (length == Row.DELETED) {
       addDeletion(since);
     } else if (date(since, keyLength + length)) {
       usefulEnd = out.bytes(data, at, length).size();
     }
+  }
+
+  /** Describes the records since the last call. */
+  Directory.Part takePart(long start, long end, long liveBytes) {
+    Directory.Part part = new Directory.Part(start, end, keys, dataBytes, pinnedBytes, liveBytes);
+    keys = 0;
+    dataBytes = 0;
+    pinnedBytes = 0;
+    return part;
   }
 
   /** Returns how many bytes its buffer holds. */

@@ -1,136 +1,146 @@
 package io.tidemark.storage.segment;
 
-import io.tidemark.runtime.Disk;
-import io.tidemark.storage.StorageFailure;
+import com.google.common.collect.ImmutableListMultimap;
 import io.tidemark.storage.TableId;
-import io.tidemark.storage.format.FrameFile;
-import io.tidemark.storage.memory.Budget;
-import java.io.UncheckedIOException;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
+import io.tidemark.storage.format.Input;
+import io.tidemark.storage.table.Key;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An open segment. It counts its holders, and closes when the last lets go. Safe from any thread.
+ * What one checkpoint wrote. A large segment lies in several files, each with a stretch of its
+ * keys, so that old versions can go from one file at a time. Whoever holds it holds its files. Safe
+ * from any thread.
  */
 public final class Segment {
-  /**
-   * What all the segments of a store share.
-   *
-   * @param onDamage hears of an indexed segment that can no longer be read
-   */
-  public record Context(Budget budget, Consumer<StorageFailure> onDamage) {}
-
-  public final long id;
+  /** That of all its files together. Only the sizes of its parts mean anything. */
   public final Directory directory;
-  final Disk.File file;
-  final long fileBytes;
-  private final String name;
-  private final Context context;
-  private final AtomicInteger holders = new AtomicInteger(1);
+
+  final List<SegmentFile> files;
 
   /** Filled in before any reader can see the segment. */
-  private final Map<TableId, PartIndex> indexes = new LinkedHashMap<>();
+  private ImmutableListMultimap<TableId, PartIndex> indexes;
 
-  private boolean indexed;
-  private volatile boolean synced;
-
-  /** Takes over a file, and closes it if it has no sound directory. The caller is the holder. */
-  public Segment(long id, String name, Disk.File file, boolean synced, Context context) {
-    this.synced = synced;
-    this.id = id;
-    this.name = name;
-    this.file = file;
-    this.context = context;
-    try {
-      this.fileBytes = file.size();
-      this.directory = Directory.read(new FrameFile(name, file));
-    } catch (RuntimeException e) {
-      file.close();
-      throw e;
-    }
-    context.budget.countStoredKeys(directory.sum(Directory.Part::keys));
+  /** Takes over the caller's hold on each file. */
+  Segment(List<SegmentFile> files) {
+    this.files = List.copyOf(files);
+    directory = files.stream().map(file -> file.directory).reduce(Directory::plus).orElseThrow();
+    indexes = indexesOf(files);
   }
 
-  /** Reads the whole segment, so that keys can be looked up in it. */
+  /** Tells the segments apart in a list of files, and takes over the caller's hold on each. */
+  public static List<Segment> allOf(List<SegmentFile> files) {
+    List<Segment> segments = new ArrayList<>();
+    for (int start = 0, end = 1; start < files.size(); end++) {
+      if (end == files.size() || !files.get(end).directory.continues()) {
+        segments.add(new Segment(files.subList(start, end)));
+        start = end;
+      }
+    }
+    return segments;
+  }
+
+  /** Returns the ids of its files. */
+  public List<Long> ids() {
+    return files.stream().map(file -> file.id).toList();
+  }
+
+  /** Reads the files that have no index yet, so that keys can be looked up in the segment. */
   public void index() {
-    index(context.budget.filterBitsPerKey(directory.isWhole()));
+    files.forEach(SegmentFile::index);
+    indexes = indexesOf(files);
   }
 
   /** As {@link #index()}, for a segment that is the only place to look, and so needs no filter. */
   public void indexAsArchive() {
-    index(0);
-  }
-
-  private void index(double filterBits) {
-    Budget budget = context.budget;
-    directory
-        .parts()
-        .forEach((table, part) -> {
-          if (part.keys() > 0) {
-            PartIndex index = new PartIndex(this, table, part, filterBits, budget.memory);
-            indexes.put(table, index);
-            budget.countIndexBytes(index.bytes());
-          }
-        });
-    indexed = true;
+    files.forEach(SegmentFile::indexAsArchive);
+    indexes = indexesOf(files);
   }
 
   public long fileBytes() {
-    return fileBytes;
+    return files.stream().mapToLong(file -> file.fileBytes).sum();
   }
 
   public void sync() {
-    if (!synced) {
-      file.sync();
-      synced = true;
-    }
+    files.forEach(SegmentFile::sync);
   }
 
   /** Adds a holder. The caller must know that there still is one. */
   public Segment retain() {
-    holders.incrementAndGet();
+    files.forEach(SegmentFile::retain);
     return this;
   }
 
   public void release() {
-    if (holders.decrementAndGet() == 0) {
-      for (PartIndex index : indexes.values()) {
-        context.budget.countIndexBytes(-index.bytes());
-        index.free();
-      }
-      context.budget.countStoredKeys(-directory.sum(Directory.Part::keys));
-      try {
-        file.close();
-      } catch (UncheckedIOException e) {
-        context.onDamage.accept(new StorageFailure(name + " cannot be closed", e));
-      }
-    }
+    files.forEach(SegmentFile::release);
   }
 
-  /** Returns null if the table has no records here. */
-  @Nullable PartIndex indexOf(TableId table) {
+  /** Returns an index for each file that has records of the table, in scan order. */
+  List<PartIndex> indexesOf(TableId table) {
     return indexes.get(table);
   }
 
-  BlockReader readAll(Directory.Part part) {
-    return new BlockReader(this, true).seek(part.start(), part.end(), BlockReader.MAX_READ_BYTES);
+  /** Returns which of a table's indexes leads to the key, if any does. There must be one. */
+  static int placeOf(List<PartIndex> indexes, Key key) {
+    int first = 0;
+    for (int last = indexes.size() - 1; first < last; ) {
+      int middle = (first + last + 1) >>> 1;
+      if (indexes.get(middle).startsAfter(key)) {
+        last = middle - 1;
+      } else {
+        first = middle;
+      }
+    }
+    return first;
   }
 
-  /** Until it is indexed, nothing depends on the segment, and the caller decides what to do. */
-  RuntimeException failure(long position, RuntimeException cause) {
-    if (!indexed && cause instanceof UncheckedIOException) {
-      return cause;
+  /** Returns the index that leads to the key, or null if the key is surely not here. */
+  @Nullable PartIndex indexThatMayHold(TableId table, Key key) {
+    List<PartIndex> all = indexesOf(table);
+    PartIndex index = all.isEmpty() ? null : all.get(placeOf(all, key));
+    return index != null && index.mayHold(key.hash()) ? index : null;
+  }
+
+  /** Reads all of a table's blocks. That needs no index. */
+  RecordReader.Blocks readAll(TableId table) {
+    return chain(
+        files.stream().map(file -> file.readAll(table)).filter(Objects::nonNull).iterator());
+  }
+
+  /** Reads the blocks of a table that has some, from a little before the key on. */
+  RecordReader.Blocks readFrom(TableId table, @Nullable Key from, boolean mayBlock) {
+    List<PartIndex> all = indexesOf(table);
+    int place = from == null ? 0 : placeOf(all, from);
+    List<BlockReader> readers = new ArrayList<>();
+    for (PartIndex index : all.subList(place, all.size())) {
+      readers.add(
+          index.readFrom(from != null && readers.isEmpty() ? index.entryOf(from) : 0, mayBlock));
     }
-    StorageFailure failure =
-        new StorageFailure(
-            "%s cannot be read at byte %d: %s".formatted(name, position, cause.getMessage()),
-            cause);
-    if (indexed) {
-      context.onDamage.accept(failure);
-    }
-    return failure;
+    return chain(readers.iterator());
+  }
+
+  private static RecordReader.Blocks chain(Iterator<BlockReader> readers) {
+    return new RecordReader.Blocks() {
+      private RecordReader.Blocks current = () -> null;
+
+      @Override
+      public @Nullable Input next() {
+        Input block = current.next();
+        while (block == null && readers.hasNext()) {
+          current = readers.next();
+          block = current.next();
+        }
+        return block;
+      }
+    };
+  }
+
+  private static ImmutableListMultimap<TableId, PartIndex> indexesOf(List<SegmentFile> files) {
+    ImmutableListMultimap.Builder<TableId, PartIndex> all = ImmutableListMultimap.builder();
+    files.forEach(file -> file.indexes.forEach(all::put));
+    return all.build();
   }
 }

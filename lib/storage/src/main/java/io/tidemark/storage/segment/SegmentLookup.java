@@ -5,6 +5,7 @@ import io.tidemark.storage.table.Key;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.BytesVector;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param mayBlock whether to read the disk, or else to throw {@link NotInMemory}
  */
 public record SegmentLookup(SegmentStack stack, TableId table, long epoch, boolean mayBlock) {
-  private static final int NO_ENTRY = -1;
-
   /**
    * Sets the values of some keys, or makes them NULL.
    *
@@ -28,30 +27,36 @@ public record SegmentLookup(SegmentStack stack, TableId table, long epoch, boole
     for (int i = 0; i < count; i++) {
       hashes[i] = key.set(keys, wanted[i]).hash();
     }
+    @Nullable PartIndex[] indexes = new PartIndex[count];
     int[] entries = new int[count];
+    RecordFinder finder = new RecordFinder(table, mayBlock);
     for (Segment segment : stack.segments()) {
-      PartIndex index = segment.indexOf(table);
-      if (index == null || epoch <= segment.directory.after()) {
+      List<PartIndex> all = segment.indexesOf(table);
+      if (all.isEmpty() || epoch <= segment.directory.after()) {
         continue;
       }
       // A pass of its own lets the filter's cache misses overlap.
       for (int i = 0; i < count; i++) {
-        entries[i] = index.mayHold(hashes[i]) ? 0 : NO_ENTRY;
+        PartIndex index =
+            all.get(all.size() == 1 ? 0 : Segment.placeOf(all, key.set(keys, wanted[i])));
+        indexes[i] = index.mayHold(hashes[i]) ? index : null;
       }
       for (int i = 0; i < count; i++) {
-        if (entries[i] != NO_ENTRY) {
+        PartIndex index = indexes[i];
+        if (index != null) {
           entries[i] = index.entryOf(key.set(keys, wanted[i]));
         }
       }
       if (mayBlock && count > 1) {
         int known = count;
-        segment.file.expectReads(() -> rangesOf(index, entries, known));
+        all.forEach(
+            index -> index.file.file.expectReads(() -> rangesOf(index, indexes, entries, known)));
       }
-      Finder finder = new Finder(new BlockReader(segment, mayBlock), index, table);
       int left = 0;
       for (int i = 0; i < count; i++) {
+        PartIndex index = indexes[i];
         RecordReader found =
-            entries[i] == NO_ENTRY ? null : finder.find(entries[i], key.set(keys, wanted[i]));
+            index == null ? null : finder.find(index, entries[i], key.set(keys, wanted[i]));
         if (found == null || !read(found, values, firstValue + wanted[i])) {
           hashes[left] = hashes[i];
           wanted[left++] = wanted[i];
@@ -64,11 +69,12 @@ public record SegmentLookup(SegmentStack stack, TableId table, long epoch, boole
     }
   }
 
-  private static long[] rangesOf(PartIndex index, int[] entries, int count) {
+  private static long[] rangesOf(
+      PartIndex index, @Nullable PartIndex[] indexes, int[] entries, int count) {
     long[] ranges = new long[2 * count];
     int size = 0;
     for (int i = 0; i < count; i++) {
-      if (entries[i] != NO_ENTRY) {
+      if (indexes[i] == index) {
         ranges[size++] = index.position(entries[i]);
         ranges[size++] = index.position(entries[i] + 1);
       }
@@ -85,41 +91,5 @@ public record SegmentLookup(SegmentStack stack, TableId table, long epoch, boole
       values.set(row, record.data, record.valueAt, length);
     }
     return length != RecordWriter.OLDER;
-  }
-
-  /** Finds records in one segment. Keys that come in order cost one walk through each block. */
-  private static final class Finder {
-    private final BlockReader blocks;
-    private final PartIndex index;
-    private final boolean ordered;
-    private final Key lastKey;
-    private @Nullable RecordReader last;
-    private int lastEntry;
-
-    Finder(BlockReader blocks, PartIndex index, TableId table) {
-      this.blocks = blocks;
-      this.index = index;
-      ordered = table.ordered();
-      lastKey = Key.of(table);
-    }
-
-    /** Returns records that stand at the key's, or null. */
-    @Nullable RecordReader find(int entry, Key key) {
-      RecordReader records = last;
-      if (records == null
-          || !ordered
-          || entry != lastEntry
-          || key.compareBytes(records.point(lastKey)) <= 0) {
-        long start = index.position(entry);
-        long end = index.position(entry + 1);
-        records = new RecordReader(blocks.seek(start, end, end - start), Directory.NOTHING_OLDER);
-      }
-      last = null;
-      lastEntry = entry;
-      while (last == null && records.next()) {
-        last = key.matches(records.data, records.keyAt, records.keyLength) ? records : null;
-      }
-      return last;
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.storage.segment;
 
+import com.google.common.collect.Streams;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.table.Key;
@@ -15,8 +16,7 @@ import java.util.stream.Stream;
  * and at its pins. A stack never changes, and whoever holds it holds its segments.
  *
  * <p>Beside them it may have <i>archives</i>: segments that each hold the whole replica at some
- * older pins, of which the others need then know nothing. A file may be both a segment and an
- * archive.
+ * older pins, of which the others need then know nothing. A segment may be an archive too.
  */
 public final class SegmentStack {
   public static final SegmentStack EMPTY = new SegmentStack(List.of());
@@ -54,12 +54,18 @@ public final class SegmentStack {
 
   /** Returns the archives whose files are not also segments. */
   public List<Segment> separateArchives() {
-    return archives.stream().filter(archive -> archive.id != segments.getLast().id).toList();
+    return archives.stream()
+        .filter(archive -> !archive.ids().equals(segments.getLast().ids()))
+        .toList();
   }
 
-  /** Returns the ids of the segments, and then those of the archives. */
+  boolean isArchive(Segment segment) {
+    return archives.stream().anyMatch(archive -> archive.ids().equals(segment.ids()));
+  }
+
+  /** Returns the ids of the segments' files, and then those of the archives. */
   public List<Long> ids() {
-    return all().map(segment -> segment.id).toList();
+    return all().flatMap(segment -> segment.ids().stream()).toList();
   }
 
   /** Returns all epochs that it holds, oldest first. */
@@ -84,6 +90,14 @@ public final class SegmentStack {
     return fileBytes;
   }
 
+  public long largestFileBytes() {
+    return segments.stream()
+        .flatMap(segment -> segment.files.stream())
+        .mapToLong(file -> file.fileBytes)
+        .max()
+        .orElse(0);
+  }
+
   /** Returns the bytes of the keys and values of all versions. */
   public long dataBytes() {
     return dataBytes;
@@ -99,8 +113,7 @@ public final class SegmentStack {
 
   public long indexBytes(TableId table) {
     return segments.stream()
-        .map(segment -> segment.indexOf(table))
-        .filter(Objects::nonNull)
+        .flatMap(segment -> segment.indexesOf(table).stream())
         .mapToLong(PartIndex::bytes)
         .sum();
   }
@@ -108,8 +121,7 @@ public final class SegmentStack {
   /** Tells whether any version of the key may be here, without reading the disk. */
   public boolean mayHold(TableId table, Key key) {
     for (Segment segment : segments) {
-      PartIndex index = segment.indexOf(table);
-      if (index != null && index.mayHold(key.hash())) {
+      if (segment.indexThatMayHold(table, key) != null) {
         return true;
       }
     }
@@ -124,7 +136,7 @@ public final class SegmentStack {
     int count = 0;
     long newer = newBytes;
     for (int i = 0; i < segments.size(); i++) {
-      long bytes = segments.get(i).fileBytes;
+      long bytes = segments.get(i).fileBytes();
       boolean tooMuchIsHidden =
           i == segments.size() - 1
               && newer >= Math.max(MAX_NEWER_SHARE * liveBytes, MAX_NEWER_SHARE_OF_OLDEST * bytes);
@@ -134,9 +146,11 @@ public final class SegmentStack {
     return count;
   }
 
-  /** Returns a stack with one segment in place of the newest few. The caller holds it. */
-  public SegmentStack replacing(int count, Segment merged) {
-    return new SegmentStack(Stream.concat(Stream.of(merged), all().skip(count)).toList()).retain();
+  /** Returns a stack with one segment in place of some neighbours. The caller holds it. */
+  public SegmentStack replacing(int from, int to, Segment merged) {
+    return new SegmentStack(
+            Streams.concat(all().limit(from), Stream.of(merged), all().skip(to)).toList())
+        .retain();
   }
 
   /** Returns a stack with these archives in place of its own. The caller holds it. */
@@ -148,7 +162,9 @@ public final class SegmentStack {
   public void check(int shard) {
     long after = Directory.NOTHING_OLDER;
     for (Segment segment : segments.reversed()) {
-      if (segment.directory.shard() != shard || segment.directory.after() != after) {
+      if (segment.directory.shard() != shard
+          || segment.directory.continues()
+          || segment.directory.after() != after) {
         throw new StorageFailure(
             "a segment of shard %d is missing or belongs elsewhere".formatted(shard), null);
       }

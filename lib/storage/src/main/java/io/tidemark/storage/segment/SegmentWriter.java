@@ -5,29 +5,46 @@ import io.tidemark.storage.TableId;
 import io.tidemark.storage.format.Frame;
 import io.tidemark.storage.format.Output;
 import io.tidemark.types.Stamp;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Appends a segment to a file, table by table. A block starts with its own position. */
+/** Writes a segment, table by table. A block starts with its own position in its file. */
 public final class SegmentWriter {
+  /** Where a segment goes. */
+  public interface Target {
+    /** Returns a new file. The one before is complete. */
+    Disk.File nextFile();
+
+    /** Returns the size past which a file takes no further page of records. */
+    long maxFileBytes();
+  }
+
   /** A cold read costs about one block, and each block costs 16 bytes of memory. */
   static final int BLOCK_BYTES = 4096;
 
   private static final int WRITE_BYTES = 256 << 10;
 
-  private final Disk.File file;
-  private final Directory directory;
+  private final Target target;
+  private final List<Stamp> served;
   private final Output out = new Output();
+  private Disk.File file;
+  private Directory directory;
   private long written;
   private long tableStart;
   private int blockStart;
   private int recordsStart;
 
   /** See {@link Directory} for the arguments. */
-  public SegmentWriter(Disk.File file, int shard, long after, List<Stamp> stamps) {
-    this.file = file;
-    this.directory = new Directory(shard, after, stamps, new LinkedHashMap<>());
+  public SegmentWriter(Target target, int shard, long after, List<Stamp> stamps) {
+    this(target, Directory.empty(shard, after, stamps, false), stamps);
+  }
+
+  /** Writes the versions that some epochs see, which need not be those of the directory. */
+  SegmentWriter(Target target, Directory directory, List<Stamp> served) {
+    this.target = target;
+    this.served = served;
+    this.directory = directory;
+    file = target.nextFile();
   }
 
   /**
@@ -39,19 +56,25 @@ public final class SegmentWriter {
   public void write(TableId table, long liveBytes, Predicate<RecordWriter> page) {
     RecordWriter records = beginTable();
     while (page.test(records)) {
-      writeIfFull();
+      writeIfFull(table, records);
     }
     endTable(table, records, liveBytes);
   }
 
   RecordWriter beginTable() {
-    tableStart = position();
-    beginBlock();
-    return new RecordWriter(out, directory.after(), directory.stamps(), this::cutIfFull);
+    beginPart();
+    return new RecordWriter(out, directory.after(), served, this::cutIfFull);
   }
 
-  void writeIfFull() {
-    if (out.size() >= WRITE_BYTES) {
+  void writeIfFull(TableId table, RecordWriter records) {
+    if (position() >= target.maxFileBytes()) {
+      endTable(table, records, 0);
+      finish();
+      file = target.nextFile();
+      directory = Directory.empty(directory.shard(), directory.after(), directory.stamps(), true);
+      written = 0;
+      beginPart();
+    } else if (out.size() >= WRITE_BYTES) {
       endBlock();
       written += out.size();
       out.drainTo(file);
@@ -61,22 +84,17 @@ public final class SegmentWriter {
 
   void endTable(TableId table, RecordWriter records, long liveBytes) {
     endBlock();
-    directory
-        .parts()
-        .put(
-            table,
-            new Directory.Part(
-                tableStart,
-                position(),
-                records.keys,
-                records.dataBytes,
-                records.pinnedBytes,
-                liveBytes));
+    directory.parts().put(table, records.takePart(tableStart, position(), liveBytes));
   }
 
   public void finish() {
     directory.writeTo(out, position());
     out.drainTo(file);
+  }
+
+  private void beginPart() {
+    tableStart = position();
+    beginBlock();
   }
 
   private long position() {

@@ -1,6 +1,5 @@
 package io.tidemark.storage.segment;
 
-import io.tidemark.runtime.Disk;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.table.ScanOrder;
 import io.tidemark.types.BytesVector;
@@ -17,8 +16,8 @@ public final class SortedRows {
   private final Set<TableId> begun = new HashSet<>();
   private @Nullable OpenTable open;
 
-  public SortedRows(Disk.File file, int shard, Stamp stamp) {
-    writer = new SegmentWriter(file, shard, Directory.NOTHING_OLDER, List.of(stamp));
+  public SortedRows(SegmentWriter.Target target, int shard, Stamp stamp) {
+    writer = new SegmentWriter(target, shard, Directory.NOTHING_OLDER, List.of(stamp));
   }
 
   /** Throws an {@link IllegalArgumentException} at a row that is out of order. */
@@ -43,7 +42,7 @@ public final class SortedRows {
 
   private void endTable() {
     if (open != null) {
-      writer.endTable(open.table, open.records, open.records.dataBytes);
+      writer.endTable(open.table, open.records, open.liveBytes);
     }
   }
 
@@ -56,6 +55,7 @@ public final class SortedRows {
     private final Comparator<byte[]> order;
     private final RecordWriter records = writer.beginTable();
     private byte @Nullable [] previous;
+    private long liveBytes;
 
     OpenTable(TableId table) {
       this.table = table;
@@ -73,8 +73,9 @@ public final class SortedRows {
         records.begin(key, 0, key.length);
         records.add(0, values.data, values.starts[i], values.lengths[i]);
         records.end();
+        liveBytes += key.length + values.lengths[i];
+        writer.writeIfFull(table, records);
       }
-      writer.writeIfFull();
     }
   }
 }

@@ -74,9 +74,6 @@ public final class Archives {
   }
 
   private void keep(List<Segment> archives) {
-    SegmentStack old = tables.stack;
-    SegmentStack next = old.withArchives(archives);
-    tables.excludingReaders(() -> tables.stack = next);
-    old.release();
+    tables.replaceStack(tables.stack.withArchives(archives));
   }
 }

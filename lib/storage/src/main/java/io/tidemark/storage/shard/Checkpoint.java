@@ -1,6 +1,5 @@
 package io.tidemark.storage.shard;
 
-import io.tidemark.runtime.Disk;
 import io.tidemark.storage.segment.Directory;
 import io.tidemark.storage.segment.MergingIterator;
 import io.tidemark.storage.segment.RecordReader;
@@ -88,7 +87,10 @@ public final class Checkpoint implements AutoCloseable {
     mergedCount = isFromMemoryAlone ? wanted : countThatFits(wanted, state, room);
   }
 
-  /** A merge that overran the disk would take the store out of service, so it takes fewer. */
+  /**
+   * A merge that overran the disk would take the store out of service, so it takes fewer. Those
+   * leave half of the room, since writes go on meanwhile.
+   */
   private int countThatFits(int wanted, ShardState state, DiskRoom room) {
     if (wanted == 0
         || room.fits(state.fileBytesFor(state.wholeBytes()), fileBytesOfNewest(wanted))) {
@@ -96,7 +98,7 @@ public final class Checkpoint implements AutoCloseable {
     }
     long unsaved = state.unsavedBytes();
     int count = wanted;
-    while (count > 0 && !room.fitsRows(fileBytesOfNewest(count) + unsaved, 0)) {
+    while (count > 0 && !room.fitsRows(2 * (fileBytesOfNewest(count) + unsaved), 0)) {
       count--;
     }
     return count;
@@ -112,16 +114,16 @@ public final class Checkpoint implements AutoCloseable {
   }
 
   /**
-   * Appends the segment.
+   * Writes the segment.
    *
    * @throws EpochGone if the shard is closed meanwhile
    */
-  public void writeTo(Disk.File file) {
+  public void writeTo(SegmentWriter.Target target) {
     long after =
         isWhole()
             ? Directory.NOTHING_OLDER
             : stack.segments().get(mergedCount).directory.horizon().epoch();
-    SegmentWriter writer = new SegmentWriter(file, tables.shard, after, versions.stamps);
+    SegmentWriter writer = new SegmentWriter(target, tables.shard, after, versions.stamps);
     liveBytes.forEach((table, bytes) -> {
       if (isFromMemoryAlone || mergedCount == 0) {
         writer.write(table.id, bytes, versions.pagesOf(table));
@@ -143,10 +145,10 @@ public final class Checkpoint implements AutoCloseable {
   }
 
   /** As {@link #writeTo}, for the archive. */
-  public void writeArchiveTo(Disk.File file) {
+  public void writeArchiveTo(SegmentWriter.Target target) {
     VersionWriter pinned = new VersionWriter(tables, archived, 0);
     SegmentWriter writer =
-        new SegmentWriter(file, tables.shard, Directory.NOTHING_OLDER, pinned.stamps);
+        new SegmentWriter(target, tables.shard, Directory.NOTHING_OLDER, pinned.stamps);
     liveBytes.keySet().forEach(table -> writer.write(table.id, 0, pinned.pagesOf(table)));
     writer.finish();
   }

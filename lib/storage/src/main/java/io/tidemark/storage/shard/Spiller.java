@@ -3,6 +3,7 @@ package io.tidemark.storage.shard;
 import io.tidemark.storage.memory.Budget;
 import io.tidemark.storage.segment.Segment;
 import io.tidemark.storage.segment.SegmentStack;
+import io.tidemark.storage.segment.Sieve;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +67,7 @@ public final class Spiller {
         state.archives.add(archive);
       }
       SegmentStack old = tables.stack;
-      SegmentStack next = old.replacing(checkpoint.mergedCount, segment);
+      SegmentStack next = old.replacing(0, checkpoint.mergedCount, segment);
       tables.excludingReaders(() -> {
         tables.stack = next;
         tables.diskMark = checkpoint.spills ? checkpoint.horizon.mark : 0;
@@ -77,6 +78,28 @@ public final class Spiller {
         tables.all().forEach(table -> tables.replaceHistory(table, null));
       }
       residency.dropTombstones(checkpoint.horizon.mark);
+      state.measure();
+      return tables.stack.retain();
+    }
+  }
+
+  /** Returns the segments, which the caller then holds. */
+  public SegmentStack retainStack() {
+    synchronized (tables) {
+      return tables.stack.retain();
+    }
+  }
+
+  /**
+   * Puts what a sieve wrote in place of its files, and returns the new stack, which the caller
+   * holds.
+   *
+   * @throws EpochGone if the shard has been closed
+   */
+  public SegmentStack install(Sieve sieve, Segment written) {
+    synchronized (tables) {
+      tables.endRead(tables.beginRead(state.head()));
+      tables.replaceStack(sieve.stackWith(written));
       state.measure();
       return tables.stack.retain();
     }
@@ -95,10 +118,7 @@ public final class Spiller {
   /** Makes the tables whole for which there is room again. That may take two calls. */
   public void reload() {
     for (Table table = nextToLoad(); table != null; table = nextToLoad()) {
-      SegmentStack stack;
-      synchronized (tables) {
-        stack = tables.stack.retain();
-      }
+      SegmentStack stack = retainStack();
       try {
         residency.load(table, stack);
       } finally {

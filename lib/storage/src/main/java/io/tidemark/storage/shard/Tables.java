@@ -179,6 +179,13 @@ final class Tables {
         });
   }
 
+  /** Takes over the caller's hold on the stack. */
+  void replaceStack(SegmentStack next) {
+    SegmentStack old = stack;
+    excludingReaders(() -> stack = next);
+    old.release();
+  }
+
   boolean isSpilled() {
     return diskMark > 0;
   }
