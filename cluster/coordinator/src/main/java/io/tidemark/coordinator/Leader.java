@@ -466,6 +466,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   /** Drops what is unfit. If the last move has taken effect, it also takes the next step. */
   private void adjust(boolean mayGrow) {
     long now = clock.nanos();
+    placementManager.observe(state.placement(), state.history().latest().epoch());
     if (now - reviewedNanos >= PlacementLimits.REVIEW.toNanos()) {
       reviewedNanos = now;
       placementManager.review(

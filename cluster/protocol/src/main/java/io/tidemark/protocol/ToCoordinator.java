@@ -26,6 +26,7 @@ public sealed interface ToCoordinator {
    * @param history null until it has read its disk
    * @param anonymous whether nothing in its folder tells its replicas from those of another cluster
    * @param durable what its disk holds
+   * @param silentPeers the workers that have not answered it since it asked them for a replica
    * @param work its part in the newest generation that it has rolled back to
    */
   record WorkerStatus(
@@ -42,6 +43,7 @@ public sealed interface ToCoordinator {
       @Nullable KnownHistory history,
       boolean anonymous,
       List<Holding> durable,
+      List<NodeId> silentPeers,
       Work work)
       implements ToCoordinator {}
 

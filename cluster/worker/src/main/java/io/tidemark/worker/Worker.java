@@ -383,6 +383,7 @@ public final class Worker {
         history.known(),
         !history.belongs(),
         durable,
+        current == null ? List.of() : current.transfers().silentPeers(),
         current == null ? ToCoordinator.Work.idle(0, List.of()) : current.work());
   }
 

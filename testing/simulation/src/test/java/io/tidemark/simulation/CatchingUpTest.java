@@ -9,6 +9,7 @@ import io.tidemark.simulation.SimulatedCluster.Shape;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +75,50 @@ class CatchingUpTest {
     payments.simulation.network().heal();
     payments.simulation.runFor(Duration.ofSeconds(20));
     assertThat(payments.nodesWhere("copies_in_sync > 0")).contains(3);
+  }
+
+  @Test
+  void theReplicasOfAWorkerThatHearsNoOtherWorkerAreRebuiltElsewhere() {
+    Payments payments = new Payments(new Shape(9, SHARDS, WorkerGroups.GROUPED_FROM, 2));
+    payments
+        .simulation
+        .network()
+        .dropIf(
+            involves(payments.node(3).id())
+                .and(envelope -> Set.of(Channel.DATA, Channel.COPY).contains(envelope.channel())));
+    assertThat(payments.pay(0, 1)).isTrue();
+    payments.simulation.runFor(Duration.ofSeconds(45));
+    assertThat(payments.query("SELECT sum(copies_in_sync) FROM tidemark.nodes WHERE name <> 'n3'"))
+        .containsExactly(String.valueOf(3 * SHARDS));
+
+    payments.simulation.network().heal();
+    payments.simulation.runFor(Duration.ofSeconds(20));
+    assertThat(payments.nodesWhere("copies_in_sync > 0")).contains(3);
+  }
+
+  @Test
+  void aFarWorkerLeadsNothingAndKeepsNoReplicasThatNearOnesCanTake() {
+    Payments payments = new Payments(new Shape(9, SHARDS, WorkerGroups.GROUPED_FROM, 2));
+    delay(payments, involves(payments.node(3).id()), Duration.ofMillis(350));
+    keepPaying(payments, Duration.ofSeconds(10));
+    assertThat(payments.nodesWhere("shards_led = 0 AND copies_in_sync > 0")).contains(3);
+
+    keepPaying(payments, Duration.ofSeconds(25));
+    Duration before = payments.simulation.now();
+    assertThat(payments.pay(0, 10)).isTrue();
+    assertThat(payments.simulation.now().minus(before)).isLessThan(Duration.ofSeconds(2));
+
+    delay(payments, _ -> false, Duration.ZERO);
+    payments.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(payments.nodesWhere("shards_led > 0")).contains(3);
+  }
+
+  private static void keepPaying(Payments payments, Duration time) {
+    Duration end = payments.simulation.now().plus(time);
+    while (payments.simulation.now().compareTo(end) < 0) {
+      assertThat(payments.pay(0, 1)).isTrue();
+      payments.simulation.runFor(Duration.ofMillis(200));
+    }
   }
 
   private static Payments withoutTheLastNodesDisk() {

@@ -19,12 +19,18 @@ final class LeadMoves {
   private final LeavingNodes leavers;
   private final ReliableWorkers trust;
   private final Weights weights;
+  private final FarWorkers far;
 
   /** The inputs for which the last search found nothing to move. */
   private List<Object> levelFor = List.of();
 
   LeadMoves(
-      WorkerHeartbeats workers, LeavingNodes leavers, ReliableWorkers trust, Weights weights) {
+      WorkerHeartbeats workers,
+      LeavingNodes leavers,
+      ReliableWorkers trust,
+      Weights weights,
+      FarWorkers far) {
+    this.far = far;
     this.workers = workers;
     this.leavers = leavers;
     this.trust = trust;
@@ -34,7 +40,7 @@ final class LeadMoves {
   /**
    * Returns the trusted workers that are fit to lead: members, and those that have all their
    * replicas and have warmed up. When all are cold alike, as after a power cut, that is not held
-   * against any.
+   * against any. One that is far away is not fit.
    */
   Set<NodeId> ready(Placement placement, List<ShardPlacement> shards) {
     List<NodeId> trusted = workers.up().stream().filter(trust::isTrusted).toList();
@@ -55,6 +61,7 @@ final class LeadMoves {
         ready.add(member.node());
       }
     }
+    ready.removeIf(far::isFar);
     return ready;
   }
 

@@ -36,7 +36,10 @@ public final class PlacementLimits {
   /** How long a node that has held commits back is left out at first. Each relapse doubles it. */
   public static final Duration FIRST_PROBATION = Duration.ofSeconds(4);
 
-  public static final Duration LONGEST_PROBATION = Duration.ofMinutes(30);
+  /**
+   * Nothing shows that a fault has been repaired, so this is for how long a term may outlast it.
+   */
+  public static final Duration LONGEST_PROBATION = Duration.ofMinutes(5);
 
   /**
    * How long replicas wait for a node that is down or left out before they are rebuilt elsewhere.
@@ -45,6 +48,9 @@ public final class PlacementLimits {
 
   /** A worker that has taken in no newer placement for this long cannot be given replicas. */
   public static final Duration DEAF = Duration.ofSeconds(5);
+
+  /** A worker whose reports have all been much later than the others' for this long is far away. */
+  public static final Duration FAR_AFTER = Duration.ofSeconds(3);
 
   /** A worker that has been loading its replicas for this long is taken to hang, and to be down. */
   public static final Duration LONGEST_LOAD = Duration.ofMinutes(5);

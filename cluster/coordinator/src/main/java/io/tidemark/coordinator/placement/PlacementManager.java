@@ -44,6 +44,7 @@ public final class PlacementManager {
   private final LeadMoves leads;
   private final Reassignment rehoming;
   private final Latecomers latecomers;
+  private final FarWorkers far;
 
   /** The life of each node in sync that this generation's deltas have gone to. */
   private final Map<NodeId, Long> relied = new HashMap<>();
@@ -78,8 +79,9 @@ public final class PlacementManager {
     this.leavers = leavers;
     trust = new ReliableWorkers(clock, workers, leavers);
     weights = new Weights(placement.members());
-    leads = new LeadMoves(workers, leavers, trust, weights);
-    rehoming = new Reassignment(clock, workers, leavers, trust);
+    far = new FarWorkers(clock, workers);
+    leads = new LeadMoves(workers, leavers, trust, weights, far);
+    rehoming = new Reassignment(clock, workers, leavers, trust, far);
     latecomers = new Latecomers(clock, workers, trust);
   }
 
@@ -161,6 +163,11 @@ public final class PlacementManager {
     Set<NodeId> ready = leads.ready(old, shards);
     weights.keepOnly(ready);
     return nextGeneration(old, base, leads.replaceUnfit(shards, ready, _ -> true));
+  }
+
+  /** Measures how far away each worker is, by when it reports the commits. */
+  public void observe(Placement placement, long committedEpoch) {
+    far.observe(committedEpoch, placement.grid().timings());
   }
 
   /**

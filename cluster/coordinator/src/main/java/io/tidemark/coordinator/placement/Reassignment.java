@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Decides when replicas move to other workers, and which workers may take them. */
@@ -22,10 +23,12 @@ final class Reassignment {
   private final WorkerHeartbeats workers;
   private final LeavingNodes leavers;
   private final ReliableWorkers trust;
+  private final FarWorkers far;
   private final Map<NodeId, Long> downSinceNanos = new HashMap<>();
   private SortedMap<NodeId, ReplicaPlacer.Site> sites = new TreeMap<>();
   private final Set<NodeId> known = new HashSet<>();
   private final Map<NodeId, Outdated> outdated = new HashMap<>();
+  private Set<NodeId> cutOff = Set.of();
   private long joinedNanos;
 
   /** Assignments that are right for the sites. */
@@ -34,7 +37,13 @@ final class Reassignment {
   /** Since when a worker has reported this version of the placement, although there is a newer. */
   private record Outdated(long incarnation, long version, long sinceNanos) {}
 
-  Reassignment(Clock clock, WorkerHeartbeats workers, LeavingNodes leavers, ReliableWorkers trust) {
+  Reassignment(
+      Clock clock,
+      WorkerHeartbeats workers,
+      LeavingNodes leavers,
+      ReliableWorkers trust,
+      FarWorkers far) {
+    this.far = far;
     this.clock = clock;
     this.workers = workers;
     this.leavers = leavers;
@@ -45,6 +54,7 @@ final class Reassignment {
   /** Returns the assigned workers that each shard should have now. */
   List<List<NodeId>> assigned(Placement placement, ReplicaIndex replicas) {
     noteOutdated(placement);
+    noteCutOff(replicas);
     // A worker that is loading its replicas will be up sooner than they could be rebuilt.
     downSinceNanos.keySet().removeIf(node -> isPresent(node) || workers.isLoading(node));
     Set<NodeId> awaited = new HashSet<>();
@@ -115,10 +125,24 @@ final class Reassignment {
     }
   }
 
-  /** A worker that is heard, but that no placement reaches, is as useless as one that is down. */
+  /** One silent peer may be at fault itself, and so may any that has nothing in sync. */
+  private void noteCutOff(ReplicaIndex replicas) {
+    Predicate<NodeId> couldSend = peer -> workers.isUp(peer) && replicas.inSync().containsKey(peer);
+    cutOff =
+        workers.up().stream()
+            .filter(
+                node -> workers.status(node).silentPeers().stream().filter(couldSend).count() > 1)
+            .collect(Collectors.toSet());
+  }
+
+  /**
+   * A worker that is heard, but that no placement or no replica reaches, is as useless as one that
+   * is down.
+   */
   private boolean isPresent(NodeId node) {
     Outdated stuck = outdated.get(node);
     return workers.isUp(node)
+        && !cutOff.contains(node)
         && (stuck == null || clock.nanos() - stuck.sinceNanos() < PlacementLimits.DEAF.toNanos());
   }
 
@@ -140,8 +164,8 @@ final class Reassignment {
   }
 
   /**
-   * Leaves out the workers that keep holding commits back, unless failures have left too few
-   * others, and those that are to go, unless commits cannot do without them.
+   * Leaves out the workers that keep holding commits back or are far away, unless failures have
+   * left too few others, and those that are to go, unless commits cannot do without them.
    */
   private List<NodeId> usable(Placement placement) {
     List<NodeId> up = workers.up().stream().filter(this::isPresent).toList();
@@ -149,6 +173,7 @@ final class Reassignment {
     List<NodeId> sound =
         staying.stream()
             .filter(node -> trust.probation(node).compareTo(PlacementLimits.REBUILD_AFTER) < 0)
+            .filter(node -> !far.hasBeenLateFor(node, PlacementLimits.REBUILD_AFTER))
             .toList();
     if (sound.size() >= placement.shards().getFirst().assigned().size()
         && placement.redundancy().isMetBy(sound)) {

@@ -37,6 +37,7 @@ public final class WorkerHeartbeats {
   private final DiskHogs diskHogs;
   private final Map<NodeId, Heard> heard = new HashMap<>();
   private final SortedSet<NodeId> known = new TreeSet<>();
+  private final Map<NodeId, Heard> lastInService = new HashMap<>();
   private @Nullable NodeId sequencer;
 
   /** The newest epoch in which some worker does not rest. */
@@ -78,6 +79,9 @@ public final class WorkerHeartbeats {
   public void accept(NodeId node, WorkerStatus status, boolean direct) {
     Heard last = heard.get(node);
     long now = clock.nanos();
+    if (last != null && isInService(last.status) && !isInService(status)) {
+      lastInService.put(node, last);
+    }
     sequencer = status.work().writesWaiting() ? node : sequencer;
     Work work = status.work();
     boolean later =
@@ -118,6 +122,7 @@ public final class WorkerHeartbeats {
   public void forget(Predicate<NodeId> gone) {
     known.removeIf(gone);
     heard.keySet().retainAll(known);
+    lastInService.keySet().retainAll(known);
   }
 
   public Set<NodeId> known() {
@@ -172,7 +177,11 @@ public final class WorkerHeartbeats {
   }
 
   public boolean isUp(NodeId node) {
-    return isHeard(node) && status(node).fault() == null && !status(node).loading();
+    return isHeard(node) && isInService(status(node));
+  }
+
+  private static boolean isInService(WorkerStatus status) {
+    return status.fault() == null && !status.loading();
   }
 
   /** Returns whether this very life of a worker is up. */
@@ -216,6 +225,22 @@ public final class WorkerHeartbeats {
                     Math.max(a.memoryPressure(), b.memoryPressure()),
                     Math.min(a.freeDiskShare(), b.freeDiskShare()),
                     Math.min(a.freeDiskBytes(), b.freeDiskBytes())));
+  }
+
+  /**
+   * Returns how much of the fullest disk is free, also among the workers that are expected back.
+   * One whose store is closed cannot measure its disk, and a full disk may be what has closed it.
+   */
+  public double leastFreeDiskShare() {
+    double least = worstStrain().freeDiskShare();
+    for (Map.Entry<NodeId, Heard> entry : lastInService.entrySet()) {
+      Heard last = entry.getValue();
+      if (!isUp(entry.getKey())
+          && clock.nanos() - last.atNanos < PlacementLimits.REBUILD_AFTER.toNanos()) {
+        least = Math.min(least, last.status.strain().freeDiskShare());
+      }
+    }
+    return least;
   }
 
   public List<NodeId> up() {

@@ -18,7 +18,7 @@ public final class PinLimits {
 
   /** Returns why the pin cannot be granted, or null if it can. */
   public static @Nullable Outcome refusal(WorkerHeartbeats workers) {
-    return workers.worstStrain().freeDiskShare() < MIN_FREE_DISK_SHARE
+    return workers.leastFreeDiskShare() < MIN_FREE_DISK_SHARE
         ? new Outcome.Failed(
             SqlState.INSUFFICIENT_RESOURCES, "a worker's disk is too full for another pin")
         : null;

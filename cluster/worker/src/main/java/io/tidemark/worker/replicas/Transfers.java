@@ -20,9 +20,11 @@ import io.tidemark.worker.replicas.ReplicaMessage.StillWanted;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -35,6 +37,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Transfers {
   private static final Logger LOG = LoggerFactory.getLogger(Transfers.class);
+
+  /** Any worker that hears a request for more of this refuses it, and so shows that it is there. */
+  private static final long NO_TRANSFER = 0;
 
   private final WorkerContext context;
   private final Loop loop;
@@ -49,6 +54,9 @@ public final class Transfers {
 
   /** The transfers whose chunk did not come in time, with how long each was waited for. */
   private final SequencedMap<Long, Long> givenUp = new LinkedHashMap<>();
+
+  /** The senders that have left a transfer unanswered, and sent nothing since. */
+  private final Set<NodeId> silent = new ConcurrentSkipListSet<>();
 
   /** It belongs to the control loop. */
   private long remindedNanos;
@@ -109,8 +117,14 @@ public final class Transfers {
             });
   }
 
+  /** Returns the workers that this one has tried to reach in vain. Safe from any thread. */
+  public List<NodeId> silentPeers() {
+    return List.copyOf(silent);
+  }
+
   /** Takes a message, from any thread. */
   public void receive(NodeId from, ReplicaMessage message) {
+    silent.remove(from);
     context
         .scope()
         .run(
@@ -135,6 +149,7 @@ public final class Transfers {
     if (now - remindedNanos >= ReplicaLimits.STILL_WANTED_NANOS) {
       remindedNanos = now;
       receiving.forEach((transfer, incoming) -> send(incoming.sender, new StillWanted(transfer)));
+      silent.forEach(peer -> send(peer, new More(NO_TRANSFER)));
     }
     if (isExpiring.compareAndSet(false, true)) {
       context.scope().run(loop, () -> endSilentAt(now));
@@ -161,6 +176,7 @@ public final class Transfers {
             endReceiving(transfer);
             if (!incoming.isRefused) {
               givenUp.put(transfer, incoming.patienceNanos);
+              silent.add(incoming.sender);
             }
           }
         });

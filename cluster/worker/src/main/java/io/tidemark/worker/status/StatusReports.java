@@ -9,6 +9,7 @@ import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Ticker;
 import io.tidemark.storage.Store;
 import io.tidemark.storage.Usage;
+import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -55,6 +56,7 @@ public final class StatusReports {
       @Nullable KnownHistory history,
       boolean anonymous,
       List<ToCoordinator.Holding> durable,
+      List<NodeId> silentPeers,
       ToCoordinator.Work work) {}
 
   public StatusReports(
@@ -119,6 +121,7 @@ public final class StatusReports {
             now.history(),
             now.anonymous(),
             now.durable(),
+            now.silentPeers(),
             now.work()),
         news);
   }

@@ -1,0 +1,65 @@
+package io.tidemark.coordinator.reads;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.fakes.Simulation;
+import io.tidemark.protocol.KnownHistory;
+import io.tidemark.protocol.ToCoordinator.Strain;
+import io.tidemark.protocol.ToCoordinator.Work;
+import io.tidemark.protocol.ToCoordinator.WorkerStatus;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** New pins need room on every worker that will have to keep them. */
+class PinLimitsTest {
+  private static final NodeId WORKER = new NodeId("w");
+
+  private final Simulation simulation = new Simulation(1);
+  private WorkerHeartbeats workers;
+  private long sequence;
+
+  @Test
+  void aFullDiskCountsWhileItsStoreIsOpenedAgainButNotOnceItStaysBroken() {
+    simulation
+        .addNode(
+            new NodeId("c"),
+            platform -> workers = new WorkerHeartbeats(platform.clock(), platform.network()))
+        .start();
+    report(null, 0.01);
+    assertThat(PinLimits.refusal(workers)).isNotNull();
+
+    simulation.runFor(Duration.ofSeconds(3));
+    report("no space left", 1);
+    assertThat(PinLimits.refusal(workers)).isNotNull();
+
+    simulation.runFor(Duration.ofMinutes(1));
+    report("no space left", 1);
+    assertThat(PinLimits.refusal(workers)).isNull();
+  }
+
+  private void report(String fault, double freeShare) {
+    Strain strain = new Strain(0, 0, 0, freeShare, 0);
+    workers.accept(
+        WORKER,
+        new WorkerStatus(
+            1,
+            ++sequence,
+            "w:1",
+            "m",
+            "z",
+            fault,
+            strain,
+            false,
+            false,
+            1,
+            KnownHistory.NONE,
+            false,
+            List.of(),
+            List.of(),
+            Work.idle(0, List.of())),
+        true);
+  }
+}
