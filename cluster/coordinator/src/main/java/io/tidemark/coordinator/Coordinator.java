@@ -10,7 +10,6 @@ import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.placement.PlacementManager;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.reads.Announcer;
-import io.tidemark.coordinator.reads.EpochWitness;
 import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.reads.PinLimits;
 import io.tidemark.coordinator.state.ClusterState;
@@ -37,9 +36,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.SortedMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,9 +52,6 @@ public final class Coordinator {
   /** A longer gap between ticks means that this process stood still. */
   private static final long STANDSTILL_NANOS = Duration.ofMillis(300).toNanos();
 
-  /** Shorter waits are part of any start. */
-  private static final long LOGGED_WAIT_NANOS = Duration.ofSeconds(3).toNanos();
-
   private final Platform platform;
   private final Network network;
   private final SortedMap<NodeId, String> firstCoordinators;
@@ -67,14 +61,11 @@ public final class Coordinator {
   private final Ticker ticker;
   private final WorkerHeartbeats workers;
   private final GatewayLeases gateways;
-  private final EpochWitness witness;
   private final Announcer announcer;
   private final ClusterReporter reporter;
   private final HistoryCheck historyCheck;
   private final Origins origins;
-
-  /** The nodes of another cluster, whose gateways are not answered either. Safe from any thread. */
-  private final Set<NodeId> strangers = ConcurrentHashMap.newKeySet();
+  private final WaitLog waitLog;
 
   private @Nullable ReplicatedLog log;
   private @Nullable NodeRegistry register;
@@ -89,8 +80,6 @@ public final class Coordinator {
   private boolean recordingAhead;
 
   private @Nullable Leader leader;
-  private String loggedObstacle = "";
-  private long obstacleSinceNanos;
   private long tickedNanos;
   private long heartbeatNanos;
 
@@ -109,13 +98,12 @@ public final class Coordinator {
     ticker = new Ticker(loop, platform.clock(), this::tick);
     workers = new WorkerHeartbeats(platform.clock(), network);
     gateways = new GatewayLeases(platform.clock());
-    witness = new EpochWitness(network, platform.clock());
-    announcer = new Announcer(network, witness, gateways);
+    announcer = new Announcer(network, platform.clock(), gateways);
     reporter = new ClusterReporter(platform, workers, gateways);
     historyCheck = new HistoryCheck(network.self(), machine, workers, formation.workers());
     origins = new Origins(network.self(), platform.disk());
     tickedNanos = platform.clock().nanos();
-    obstacleSinceNanos = tickedNanos;
+    waitLog = new WaitLog(network.self(), platform.clock());
   }
 
   /**
@@ -147,7 +135,7 @@ public final class Coordinator {
         Channel.CONFIRM,
         ToCoordinator.class,
         Runnable::run,
-        (from, message) -> confirm(from, (ToCoordinator.Confirm) message));
+        (from, message) -> announcer.confirm(from, (ToCoordinator.Confirm) message));
     heartbeatNanos = platform.clock().nanos();
     ticker.within(TICK);
   }
@@ -201,7 +189,7 @@ public final class Coordinator {
     register().publish();
     register().seekVoters();
     announce();
-    logWait();
+    waitLog.note(log().isCaughtUp() ? obstacle() : "");
   }
 
   /** Returns what keeps this node from answering gateways and from leading, or an empty string. */
@@ -218,18 +206,6 @@ public final class Coordinator {
   private String waitingFor() {
     String logWait = log().waitingFor();
     return logWait.isEmpty() && log().isCaughtUp() ? obstacle() : logWait;
-  }
-
-  private void logWait() {
-    String obstacle = log().isCaughtUp() ? obstacle() : "";
-    if (obstacle.isEmpty()) {
-      obstacleSinceNanos = tickedNanos;
-      loggedObstacle = obstacle;
-    } else if (tickedNanos - obstacleSinceNanos > LOGGED_WAIT_NANOS
-        && !obstacle.equals(loggedObstacle)) {
-      LOG.warn("{} waits for {}", network.self(), obstacle);
-      loggedObstacle = obstacle;
-    }
   }
 
   /** Starts or ends the leader's work, as what the workers know of the log's history allows. */
@@ -323,13 +299,7 @@ public final class Coordinator {
         }
       }
       case ToCoordinator.Submit(RequestId id, Command command) -> submit(from, id, command);
-      case ToCoordinator.Confirm confirm -> confirm(from, confirm);
-    }
-  }
-
-  private void confirm(NodeId gateway, ToCoordinator.Confirm request) {
-    if (!strangers.contains(gateway)) {
-      witness.answer(gateway, request);
+      case ToCoordinator.Confirm confirm -> announcer.confirm(from, confirm);
     }
   }
 
@@ -337,7 +307,7 @@ public final class Coordinator {
     workers.accept(worker, status, direct);
     if (historyCheck.isStranger(state, worker)) {
       workers.forget(worker::equals);
-      if (log().isCaughtUp() && strangers.add(worker)) {
+      if (log().isCaughtUp() && announcer.refuse(worker)) {
         LOG.warn(
             "{} is refused, since its replicas may be those of another cluster with this id. To let it join, empty its data folder.",
             worker);
@@ -345,10 +315,12 @@ public final class Coordinator {
       return;
     }
     if (status.history() != null) {
-      strangers.remove(worker);
+      announcer.admit(worker);
     }
-    if (!historyCheck.isVouchedFor() || announcer.isWaiting()) {
+    if (!historyCheck.isVouchedFor()) {
       announce();
+    } else if (log().isCaughtUp()) {
+      announcer.reconsider();
     }
     if (leader == null || historyCheck.hasNews(state, worker)) {
       reviewLead();
@@ -370,7 +342,7 @@ public final class Coordinator {
   }
 
   private void renew(NodeId from, GatewayStatus status) {
-    if (strangers.contains(status.gateway())) {
+    if (announcer.refused().contains(status.gateway())) {
       return;
     }
     boolean isNews = gateways.accept(status);
@@ -404,7 +376,8 @@ public final class Coordinator {
     } else if (leader != null && command instanceof Command.Report) {
       Outcome report =
           new Outcome.Done(
-              Codec.encode(reporter.report(state, leader, register().voters(), strangers)));
+              Codec.encode(
+                  reporter.report(state, leader, register().voters(), announcer.refused())));
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, report));
     } else if (leader != null
         && command instanceof Command.Pin

@@ -13,7 +13,6 @@ import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.coordinator.membership.MembershipManager;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.membership.WorkerReach;
-import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.coordinator.placement.PlacementManager;
 import io.tidemark.coordinator.placement.ReplicaIndex;
 import io.tidemark.coordinator.placement.StallDetector;
@@ -39,8 +38,6 @@ import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
-import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -107,8 +104,6 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private Phase phase = new Recovering("this coordinator has taken the lead");
   private Stamp proposed;
   private long checkedNanos;
-  private long grownNanos;
-  private long reviewedNanos;
   private @Nullable String loggedObstacle;
 
   Leader(
@@ -155,10 +150,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     author = platform.newRandom().nextLong();
     startedNanos = clock.nanos();
     checkedNanos = startedNanos - checkNanos();
-    grownNanos = startedNanos;
-    reviewedNanos = startedNanos;
     readers = new PartitionAssigner(clock);
-    inheritCosts(state.history());
+    readers.inherit(state.history());
     stalls = new StallDetector(clock);
     reach = new WorkerReach(clock, workers, register);
     rehearsals = new EarlyWarmUps(platform.network(), state, workers);
@@ -332,20 +325,6 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     watch.close();
   }
 
-  private void inheritCosts(ReadableEpochs history) {
-    CommittedEpoch earlier = history.atFloor();
-    CommittedEpoch latest = history.latest();
-    Duration between = Duration.of(latest.timeMicros() - earlier.timeMicros(), ChronoUnit.MICROS);
-    latest
-        .sources()
-        .forEach((source, progress) ->
-            readers.inherit(
-                source,
-                earlier.sources().getOrDefault(source, progress).offsets(),
-                progress.offsets(),
-                between));
-  }
-
   /** Prefers the coordinators that reach the workers, or else the sources, as this one does not. */
   private void considerRivals() {
     List<NodeId> rivals = reach.betterPlaced(state.placement(), obstacle() != null);
@@ -465,21 +444,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Drops what is unfit. If the last move has taken effect, it also takes the next step. */
   private void adjust(boolean mayGrow) {
-    long now = clock.nanos();
-    placementManager.observe(state.placement(), state.history().latest().epoch());
-    if (now - reviewedNanos >= PlacementLimits.REVIEW.toNanos()) {
-      reviewedNanos = now;
-      placementManager.review(
-          state.placement(),
-          proposed.epoch(),
-          timings().isBehind(state.history().latest().lagMillis()));
-    }
-    boolean waited =
-        placementManager.latecomers().endWaitIfOver(state.placement(), proposed.epoch());
-    boolean grow =
-        mayGrow && (waited || now - grownNanos > PlacementLimits.CHECKS_PER_STEP * checkNanos());
-    grownNanos = grow ? now : grownNanos;
-    Placement next = placementManager.adjust(state.placement(), proposed.epoch(), grow);
+    Placement next =
+        placementManager.step(
+            state.placement(), state.history().latest(), proposed.epoch(), mayGrow);
     if (next != null) {
       propose(next);
     }

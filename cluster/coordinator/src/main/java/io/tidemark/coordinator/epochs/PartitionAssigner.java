@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.coordinator.placement.Probation;
+import io.tidemark.coordinator.state.ReadableEpochs;
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.Placement.Member;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -99,10 +102,24 @@ public final class PartitionAssigner {
   }
 
   /**
-   * Tells a new leader what the partitions of a source cost, by what they brought between two
-   * recent epochs. Otherwise its first deal would treat a hot partition like any other.
+   * Tells a new leader what the partitions cost, by what they brought between two recent epochs.
+   * Otherwise its first deal would treat a hot partition like any other.
    */
-  public void inherit(RelationId source, long[] earlier, long[] latest, Duration between) {
+  public void inherit(ReadableEpochs history) {
+    CommittedEpoch earlier = history.atFloor();
+    CommittedEpoch latest = history.latest();
+    Duration between = Duration.of(latest.timeMicros() - earlier.timeMicros(), ChronoUnit.MICROS);
+    latest
+        .sources()
+        .forEach((source, progress) ->
+            inherit(
+                source,
+                earlier.sources().getOrDefault(source, progress).offsets(),
+                progress.offsets(),
+                between));
+  }
+
+  void inherit(RelationId source, long[] earlier, long[] latest, Duration between) {
     List<Partition> partitions = partitionsOf(source, latest.length);
     double reviews = (double) Math.max(1, between.toMillis()) / PlacementLimits.REVIEW.toMillis();
     for (int i = 0; i < Math.min(earlier.length, latest.length); i++) {

@@ -1,10 +1,12 @@
 package io.tidemark.coordinator.placement;
 
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Lineage;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Placement.Member;
 import io.tidemark.protocol.Redundancy;
 import io.tidemark.protocol.ShardPlacement;
+import io.tidemark.protocol.Timings;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
@@ -55,6 +57,8 @@ public final class PlacementManager {
   private OptionalLong gatheringSinceNanos = OptionalLong.empty();
 
   private boolean hasStartedGeneration;
+  private long grownNanos;
+  private long reviewedNanos;
 
   private ReplicaIndex index = new ReplicaIndex(Placement.NONE);
 
@@ -83,6 +87,8 @@ public final class PlacementManager {
     leads = new LeadMoves(workers, leavers, trust, weights, far);
     rehoming = new Reassignment(clock, workers, leavers, trust, far);
     latecomers = new Latecomers(clock, workers, trust);
+    grownNanos = clock.nanos();
+    reviewedNanos = grownNanos;
   }
 
   public Latecomers latecomers() {
@@ -165,16 +171,36 @@ public final class PlacementManager {
     return nextGeneration(old, base, leads.replaceUnfit(shards, ready, _ -> true));
   }
 
-  /** Measures how far away each worker is, by when it reports the commits. */
-  public void observe(Placement placement, long committedEpoch) {
-    far.observe(committedEpoch, placement.grid().timings());
+  /**
+   * Does what is due at one of the leader's checks. Returns the next placement of the same
+   * generation, or null if nothing is to change.
+   *
+   * @param proposedEpoch the latest epoch whose commit is in the log or on its way there
+   * @param mayGrow whether the last move has taken effect, so that the next may follow
+   */
+  public @Nullable Placement step(
+      Placement placement, CommittedEpoch latest, long proposedEpoch, boolean mayGrow) {
+    long now = clock.nanos();
+    Timings timings = placement.grid().timings();
+    far.observe(latest.epoch(), timings);
+    if (now - reviewedNanos >= PlacementLimits.REVIEW.toNanos()) {
+      reviewedNanos = now;
+      review(placement, proposedEpoch, timings.isBehind(latest.lagMillis()));
+    }
+    boolean waited = latecomers.endWaitIfOver(placement, proposedEpoch);
+    boolean grow =
+        mayGrow
+            && (waited
+                || now - grownNanos > PlacementLimits.CHECKS_PER_STEP * timings.check().toNanos());
+    grownNanos = grow ? now : grownNanos;
+    return adjust(placement, proposedEpoch, grow);
   }
 
   /**
    * Applies the rule that moves work, leaves out a disk that cannot keep up, and waits for replicas
    * that trail.
    */
-  public void review(Placement placement, long committedEpoch, boolean behind) {
+  private void review(Placement placement, long committedEpoch, boolean behind) {
     latecomers.review(placement, index(placement), committedEpoch);
     weights.review(
         leads.ready(placement, placement.shards()).stream()
@@ -187,13 +213,12 @@ public final class PlacementManager {
   }
 
   /**
-   * Returns the next placement of the same generation, or null if nothing is to change.
+   * Works out what {@link #step} returns.
    *
-   * @param committedEpoch the latest epoch whose commit is in the log or on its way there
    * @param grow whether to admit replicas, reassign them and level leads, and not only drop what is
    *     unfit
    */
-  public @Nullable Placement adjust(Placement old, long committedEpoch, boolean grow) {
+  private @Nullable Placement adjust(Placement old, long committedEpoch, boolean grow) {
     ReplicaIndex replicas = index(old);
     RecoveryRules rules = new RecoveryRules(old.redundancy(), trust::isTrusted);
     Function<NodeId, BitSet> holdings = workers.holdings(old, committedEpoch);

@@ -1,16 +1,25 @@
 package io.tidemark.coordinator.reads;
 
 import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Network;
+import io.tidemark.types.NodeId;
+import java.util.Collections;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which epoch gateways hear of, and tells them. It belongs to the coordinator's loop. */
+/**
+ * Decides which epoch gateways hear of and which gateways hear of any, and tells them. It belongs
+ * to the coordinator's loop.
+ */
 public final class Announcer {
   private final Network network;
   private final EpochWitness witness;
@@ -19,47 +28,59 @@ public final class Announcer {
   /** The epochs that may not be served yet. */
   private final NavigableMap<Long, Announcement> waiting = new TreeMap<>();
 
+  /** The nodes of another cluster, whose gateways are not answered. Safe from any thread. */
+  private final Set<NodeId> refused = ConcurrentHashMap.newKeySet();
+
+  private @Nullable Offer offer;
   private @Nullable Announcement current;
 
-  public Announcer(Network network, EpochWitness witness, GatewayLeases gateways) {
+  /** The latest state, and what says which of its epochs may be served. */
+  private record Offer(int era, Announcement latest, LongPredicate mayServe) {}
+
+  public Announcer(Network network, Clock clock, GatewayLeases gateways) {
     this.network = network;
-    this.witness = witness;
     this.gateways = gateways;
+    witness = new EpochWitness(network, clock);
   }
 
   /** Announces the state, with the newest of its epochs that may be served. */
   public void announce(int era, ClusterState state, LongPredicate mayServe) {
-    Announcement latest = Announcement.of(state);
-    Long firstHeld = waiting.isEmpty() ? null : waiting.firstKey();
-    waiting.put(latest.epoch().epoch(), latest);
-    Announcement served =
-        waiting.reversed().values().stream()
-            .filter(each -> isServed(each) || mayServe.test(each.epoch().epoch()))
-            .findFirst()
-            .orElse(current);
-    if (served != null) {
-      waiting.headMap(served.epoch().epoch(), true).clear();
-      current = latest.withEpochOf(served);
-      witness.announce(era, current);
-      if (firstHeld != null && !waiting.containsKey(firstHeld)) {
-        tellAll();
-      }
-    }
-    gateways.keepFrom(
-        waiting.isEmpty()
-            ? Long.MAX_VALUE
-            : served == null ? waiting.firstKey() : served.epoch().epoch());
+    offer = new Offer(era, Announcement.of(state), mayServe);
+    serve(offer);
   }
 
-  /** Returns whether a commit is still being held back. */
-  public boolean isWaiting() {
-    return !waiting.isEmpty();
+  /** Asks again whether the commits that are held back may be served. */
+  public void reconsider() {
+    if (offer != null && !waiting.isEmpty()) {
+      serve(offer);
+    }
+  }
+
+  /** Answers a gateway that asks before it serves an epoch. Safe from any thread. */
+  public void confirm(NodeId gateway, ToCoordinator.Confirm request) {
+    if (!refused.contains(gateway)) {
+      witness.answer(gateway, request);
+    }
+  }
+
+  /** Stops answering a node of another cluster, and tells whether that is news. */
+  public boolean refuse(NodeId node) {
+    return refused.add(node);
+  }
+
+  public void admit(NodeId node) {
+    refused.remove(node);
+  }
+
+  public Set<NodeId> refused() {
+    return Collections.unmodifiableSet(refused);
   }
 
   /** Falls silent until the next announcement. */
   public void withdraw() {
     witness.withdraw();
     waiting.clear();
+    offer = null;
     current = null;
   }
 
@@ -73,6 +94,29 @@ public final class Announcer {
     if (update != null) {
       network.send(gateway.gateway(), Channel.GATEWAY, update);
     }
+  }
+
+  private void serve(Offer offered) {
+    Announcement latest = offered.latest();
+    Long firstHeld = waiting.isEmpty() ? null : waiting.firstKey();
+    waiting.put(latest.epoch().epoch(), latest);
+    Announcement served =
+        waiting.reversed().values().stream()
+            .filter(each -> isServed(each) || offered.mayServe().test(each.epoch().epoch()))
+            .findFirst()
+            .orElse(current);
+    if (served != null) {
+      waiting.headMap(served.epoch().epoch(), true).clear();
+      current = latest.withEpochOf(served);
+      witness.announce(offered.era(), current);
+      if (firstHeld != null && !waiting.containsKey(firstHeld)) {
+        tellAll();
+      }
+    }
+    gateways.keepFrom(
+        waiting.isEmpty()
+            ? Long.MAX_VALUE
+            : served == null ? waiting.firstKey() : served.epoch().epoch());
   }
 
   private boolean isServed(Announcement announcement) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * queries; the two majorities meet. Safe from any thread, so that no query waits for the
  * coordinator's loop.
  */
-public final class EpochWitness {
+final class EpochWitness {
   private final Network network;
   private final Clock clock;
   private final RoundPeriod period;
@@ -24,7 +24,7 @@ public final class EpochWitness {
 
   private record Testimony(int era, Announcement announcement) {}
 
-  public EpochWitness(Network network, Clock clock) {
+  EpochWitness(Network network, Clock clock) {
     this.network = network;
     this.clock = clock;
     this.period = new RoundPeriod(clock.nanos());
@@ -34,7 +34,7 @@ public final class EpochWitness {
    * Must not be called before the log has caught up. A restart forgets what gateways told this
    * witness, but all of that was committed, so catching up covers it.
    */
-  public void announce(int era, Announcement latest) {
+  void announce(int era, Announcement latest) {
     testimony = new Testimony(era, latest);
   }
 
@@ -43,11 +43,11 @@ public final class EpochWitness {
    * so only once a majority of these has, so a gateway that has not heard of them can confirm
    * nothing.
    */
-  public void withdraw() {
+  void withdraw() {
     testimony = null;
   }
 
-  public void answer(NodeId gateway, ToCoordinator.Confirm request) {
+  void answer(NodeId gateway, ToCoordinator.Confirm request) {
     Testimony current = testimony;
     if (current != null) {
       Announcement latest = current.announcement;
