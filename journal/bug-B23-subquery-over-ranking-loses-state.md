@@ -10,8 +10,11 @@
 order is the start of the one that it really has, including the remaining columns by which it breaks ties. A `WITH` query that is
 used twice ranks by all columns again, as in 0.2.0.
 
-A view of 0.2.0 still needs history if its ranking breaks ties by another column before those that the subquery reads. Q4 may have
-spoilt such a view, and the planner cannot know that it has no ties. As in 0.2.0, a ranking in a `WITH` query that is used twice
-needs history after `ADD COLUMN`.
+That left a ranking in such a `WITH` query to need history after `ADD COLUMN`, since its order had grown. A stored ranking is now also
+kept if the wanted order goes on after all the columns that it holds. Rows that tie in those look the same, whichever is picked.
 
-**Test.** `KeptRankingsTest`. What is left shows in `shared-ranking-needs-history-after-add-column.py`.
+A view of 0.2.0 still needs history if its ranking breaks ties by another column before those that the subquery reads. Q4 may have
+spoilt such a view, and the planner cannot know that it has no ties. So does a ranking of a join in a `WITH` query that is used
+twice, after a column was added to the join's left side, as in 0.2.0. That column breaks ties before those of the right side.
+
+**Test.** `KeptRankingsTest`, `replace-keeps-shared-ranking-after-add-column.case`.

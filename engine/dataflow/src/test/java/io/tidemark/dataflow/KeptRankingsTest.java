@@ -24,13 +24,39 @@ class KeptRankingsTest {
   @Test
   void anAddedColumnDoesNotChangeTheRankingBelowASubquery() {
     create(COMPARED);
-    Relation.Source source = (Relation.Source) engine.relation("e");
-    List<Column> columns = new ArrayList<>(source.columns());
-    columns.add(new Column("added", SqlType.INTEGER));
-
-    engine.adopt(engine.catalog().updating(source.widened(columns, List.of())));
+    
+    addColumn();
 
     assertThat(replays("WITH (on_error = 'skip') " + COMPARED)).isFalse();
+  }
+
+  @Test
+  void anAddedColumnDoesNotChangeARankingThatIsUsedTwice() {
+    String query =
+        "AS WITH l AS (%s) SELECT a.k, a.q, b.q AS next FROM l a LEFT JOIN l b ON b.k = a.k + 1"
+            .formatted(LATEST);
+    create(query);
+
+    addColumn();
+
+    assertThat(replays("WITH (on_error = 'skip') " + query)).isFalse();
+    
+  }
+
+  @Test
+  void aKeyAfterAllThatARankingHoldsNeedsHistoryOnlyIfItCanFail() {
+    create("AS " + LATEST);
+
+    assertThat(replays("AS " + LATEST + ", q, unread")).isFalse();
+    engine.publish();
+    assertThat(replays("AS " + LATEST + ", q, 10 / unread")).isTrue();
+  }
+
+  @Test
+  void aShownKeyThatARankingLacksNeedsHistory() {
+    create("AS " + LATEST);
+
+    assertThat(replays("AS " + LATEST.replace("k, q", "k, q, unread") + ", q, unread")).isTrue();
   }
 
   @Test
@@ -73,6 +99,13 @@ class KeptRankingsTest {
     String first = "AS SELECT DISTINCT ON (k) k, q FROM (SELECT * FROM e %s) s";
     create(first.formatted(""));
     assertThat(replays(first.formatted("ORDER BY q DESC"))).isTrue();
+  }
+
+  private void addColumn() {
+    Relation.Source source = (Relation.Source) engine.relation("e");
+    List<Column> columns = new ArrayList<>(source.columns());
+    columns.add(new Column("added", SqlType.INTEGER));
+    engine.adopt(engine.catalog().updating(source.widened(columns, List.of())));
   }
 
   private void create(String query) {

@@ -11,7 +11,8 @@ import java.util.stream.IntStream;
  * operators keep it up to date, and afterwards the view's own do.
  *
  * @param spared the inputs that only the kept operators read, so that the build need not
- * @param skipped examples of the events that earlier versions failed on, and this one goes without
+ * @param skipped examples of the rows that earlier versions failed on, and this one goes without.
+ *     One that counts no rows stands for rows that can still be retracted.
  * @param provisos what must hold up to the switch for the state to be right
  * @param shardCount that for which the operators' positions hold, or 0 if release 0.2.0 planned it
  */

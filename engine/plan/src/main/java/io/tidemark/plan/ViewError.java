@@ -49,6 +49,10 @@ public record ViewError(
     return new ViewError(otherView, state, message, example, rows, otherOperator, nowConfined);
   }
 
+  public ViewError withRows(long count) {
+    return new ViewError(view, state, message, example, count, operator, confined);
+  }
+
   /** Returns the error after a later change of it. */
   public ViewError plus(ViewError change) {
     return new ViewError(

@@ -85,14 +85,7 @@ public final class ViewErrors {
   }
 
   private static ViewError more(ViewError error, long rows) {
-    return new ViewError(
-        error.view(),
-        error.state(),
-        error.message(),
-        error.example(),
-        error.rows() + rows,
-        error.operator(),
-        error.confined());
+    return error.withRows(error.rows() + rows);
   }
 
   private static List<Object> causeOf(ViewError error, int operator) {

@@ -14,7 +14,6 @@ import io.tidemark.types.codec.KeyCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -274,11 +273,18 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
             .mapToObj(column -> new SortKey(column, false, false))
             .toList();
     List<List<Object>> known = deciding(have, joined(have.order(), remaining), rows.known);
-    // A sort key is always computed, so one that the query no longer has must not fail.
-    return Collections.indexOfSubList(known, wanted) == 0
-        && have.order().stream()
-            .map(key -> rows.known.get(key.column()))
-            .allMatch(value -> rows.wanted.contains(value) || !Leniency.canFail(value));
+    // Rows that tie in all known columns look the same, whichever of them further keys would pick.
+    int common = Math.min(known.size(), wanted.size());
+    return known.subList(0, common).equals(wanted.subList(0, common))
+        && failsOnlyIn(have.order(), rows.known, rows.wanted)
+        && failsOnlyIn(want.order(), rows.wanted, rows.known);
+  }
+
+  /** A sort key is always computed, so one that only one of two rankings has must not fail. */
+  private static boolean failsOnlyIn(List<SortKey> order, List<Expr> columns, List<Expr> shared) {
+    return order.stream()
+        .map(key -> columns.get(key.column()))
+        .allMatch(value -> shared.contains(value) || !Leniency.canFail(value));
   }
 
   /** Returns the keys of an order without those that repeat the partition or another key. */

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.plan.KeptState;
+import io.tidemark.plan.EventNotes;
 import io.tidemark.dataflow.aggregate.FailedGroups;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
@@ -85,8 +87,14 @@ record KeptFailures(
         .anyMatch(each -> canFail(each) || hasFailed(each));
   }
 
+  /** Returns an error for {@link KeptState#skipped}, which keeps only a count that cannot change. */
+  ViewError asExample(ViewError error) {
+    boolean lasts = !EventNotes.eventOf(error.example()).isEmpty() || !retracts(error.operator() - 1);
+    return lasts ? error : error.withRows(0);
+  }
+
   /** Returns whether any of the rows that come to an old node can be retracted. */
-  boolean retracts(int node) {
+  private boolean retracts(int node) {
     return edgesOf(node).anyMatch(edge -> edge.atOrigin().retractable());
   }
 

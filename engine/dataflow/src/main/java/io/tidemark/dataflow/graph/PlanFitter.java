@@ -133,7 +133,10 @@ final class PlanFitter {
 
   /** Puts in the known operators, and perhaps keeps joins from merging them with others. */
   private Rel fit(Rel rel, List<Rel> known, boolean keepsApart) {
-    if (rel instanceof Rel.Aggregate || rel instanceof Rel.TopN || rel instanceof Rel.Join) {
+    if (rel instanceof Rel.Aggregate
+        || rel instanceof Rel.TopN
+        || rel instanceof Rel.Join
+        || dropsUnknownSortKeys(rel, known)) {
       for (Rel old : known) {
         Derivation found = Derivation.of(rel, old).orElse(null);
         if (found != null) {
@@ -150,6 +153,12 @@ final class PlanFitter {
         ? new Rel.Project(
             inner.input(), ExprTrees.substitute(outer.expressions(), inner.expressions()))
         : Rels.withInputs(rel, inputs);
+  }
+
+  /** A ranking passes on all its keys, so one may fit only with the projection that drops some. */
+  private static boolean dropsUnknownSortKeys(Rel rel, List<Rel> known) {
+    return rel instanceof Rel.Project(Rel.TopN ranking, _)
+        && known.stream().allMatch(old -> Derivation.of(ranking, old).isEmpty());
   }
 
   private Rel disarmed(Rel old, Derivation found, BitSet confined) {

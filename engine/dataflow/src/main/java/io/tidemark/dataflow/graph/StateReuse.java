@@ -371,10 +371,8 @@ public final class StateReuse {
     List<ViewError> skipped =
         oldErrors.stream()
             .filter(error ->
-                SkippedRows.areKept(view)
-                    && kept.containsValue(error.operator() - 1)
-                    && (!EventNotes.eventOf(error.example()).isEmpty()
-                        || !failures.retracts(error.operator() - 1)))
+                SkippedRows.areKept(view) && error.isOfRows() && kept.containsValue(error.operator() - 1))
+            .map(failures::asExample)
             .toList();
     Map<RelationId, List<Long>> starts = new TreeMap<>(old.starts());
     starts.keySet().retainAll(spared);

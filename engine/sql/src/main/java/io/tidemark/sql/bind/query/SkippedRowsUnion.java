@@ -1,5 +1,10 @@
 package io.tidemark.sql.bind.query;
 
+import io.tidemark.sql.logical.LogicalNodes;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.ColumnIds;
+import io.tidemark.plan.SystemRelations;
+import java.util.Map;
 import io.tidemark.plan.EventNotes;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
@@ -25,11 +30,16 @@ final class SkippedRowsUnion {
       Relation table = SkippedRows.of(view.id());
       List<ColumnRef> own = binding.ids().next(table.types());
       branches.add(branch(view, new LogicalNode.Scan(table.id(), own), own));
-      if (view.inheritance() != null && !view.inheritance().skipped().isEmpty()) {
-        List<ColumnRef> earlier = binding.ids().next(table.types());
-        List<List<Expr>> rows =
-            view.inheritance().skipped().stream().map(SkippedRowsUnion::row).toList();
-        branches.add(branch(view, new LogicalNode.Values(rows, earlier), earlier));
+      List<ViewError> earlier = view.inheritance() == null ? List.of() : view.inheritance().skipped();
+      long lasting = earlier.stream().mapToLong(ViewError::rows).sum();
+      for (ViewError error : earlier) {
+        List<ColumnRef> values = binding.ids().next(table.types());
+        LogicalNode example = new LogicalNode.Values(List.of(row(error)), values);
+        branches.add(
+            branch(
+                view,
+                error.rows() > 0 ? example : LogicalNodes.cross(example, ifSomeAreUnlisted(view, lasting, binding.ids())),
+                values));
       }
     }
     return branches.isEmpty()
@@ -37,8 +47,33 @@ final class SkippedRowsUnion {
         : new LogicalNode.Union(branches, columns);
   }
 
+  /**
+   * Returns one row while a view skips more rows than its table lists, and otherwise none.
+   *
+   * @param lasting how many of the unlisted rows are never retracted, and so do not count
+   */
+  private static LogicalNode ifSomeAreUnlisted(Relation view, long lasting, ColumnIds ids) {
+    Relation table = SkippedRows.of(view.id());
+    ColumnRef listed = ids.next(SqlType.BIGINT);
+    List<ColumnRef> failures = ids.next(SystemRelations.FAILURES.types());
+    Expr known = new Expr.Call("+", List.of(listed, Exprs.bigint(lasting)), SqlType.BIGINT);
+    return LogicalNodes.filter(
+        LogicalNodes.cross(
+            new LogicalNode.Scan(SystemRelations.FAILURES.id(), failures),
+            new LogicalNode.Aggregate(
+                new LogicalNode.Scan(table.id(), ids.next(table.types())),
+                List.of(),
+                Map.of(listed, LogicalNode.Aggregation.COUNT_ROWS))),
+        List.of(
+            Exprs.test("=", failures.getFirst(), text(view.name())),
+            Exprs.test(">", failures.getLast(), known)));
+  }
+
   private static List<Expr> row(ViewError error) {
-    String others = error.rows() > 1 ? " (and in %d earlier rows)".formatted(error.rows() - 1) : "";
+    String others =
+        error.rows() == 0
+            ? " (an example of the rows from before the replacement)"
+            : error.rows() > 1 ? " (and in %d earlier rows)".formatted(error.rows() - 1) : "";
     return List.of(
         text(error.state().code()), text(error.message() + others), text(error.example()));
   }
