@@ -17,4 +17,5 @@ A view of 0.2.0 still needs history if its ranking breaks ties by another column
 spoilt such a view, and the planner cannot know that it has no ties. So does a ranking of a join in a `WITH` query that is used
 twice, after a column was added to the join's left side, as in 0.2.0. That column breaks ties before those of the right side.
 
-**Test.** `KeptRankingsTest`, `replace-keeps-shared-ranking-after-add-column.case`.
+**Test.** `KeptRankingsTest`, `replace-keeps-shared-ranking-after-add-column.case`. What is left shows in
+`shared-ranking-needs-history-after-add-column.py`.

@@ -17,4 +17,4 @@ the references. With `decimal_handling_mode = 'string'` digits are a number, and
 **Tried in vain.** Always reading digits as a number misread some negative decimals in silence. Going by the column's last
 unambiguous string made the verdict depend on the order in which lanes decode, and a case failed now and then.
 
-**Cost.** A source of such decimals needs the option.
+**Cost.** A source of such decimals needs the option, so that part stays a known issue.

@@ -20,7 +20,8 @@ dispensable, so a replacement keeps state that lacks them. Such a view can still
 whenever it read a column that the stored copy lacks. And a tester found that a looser `WHERE` needed history if the subquery counts events.
 
 **What is left.** For that reason a view's subquery that reads a source gets no filter, unless the outer rows are events too. It can still fail
-for a row of a table or a group that `WHERE` excludes.
+for a row of a table or a group that `WHERE` excludes. Carrying the error as a value would avoid both, but a view that skips would then
+drop the whole outer row for one bad event, where today it drops only that pair.
 
 **Cost.** The conditions are computed twice. One is not used if it reads the time, another subquery, or a column of rows that a `LIMIT` or a ranking
 has chosen among ties. To change a `CASE` that guards such a subquery needs history.

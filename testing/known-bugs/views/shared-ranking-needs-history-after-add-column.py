@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""After ADD COLUMN, a view with a ranking in a WITH query that is used twice cannot be replaced without history.
+"""After ADD COLUMN, a view with a ranked join in a WITH query that is used twice cannot be replaced without history.
 
 Right: switching on_error = 'skip' on keeps the view's state. CONTROL=1 adds no column.
 """
 import os
 from rig import Short, bar
 
-QUERY = """WITH latest AS (SELECT DISTINCT ON (k) k, v FROM ev ORDER BY k, id DESC)
+QUERY = """WITH latest AS (SELECT DISTINCT ON (k) k, v FROM ev JOIN other USING (k) ORDER BY k, id DESC)
 SELECT a.k, a.v, b.v AS next FROM latest a LEFT JOIN latest b ON b.k = a.k + 1"""
 
 
@@ -14,9 +14,10 @@ def check(rig):
     rig.start_broker()
     sql, kafka = rig.cluster().up("--nodes", 1, "--shards", 8, "--no-warm-up").session(), rig.producer()
     kafka.create("ev")
-    sql.query(rig.source("ev", "id int, k int, v int"))
+    sql.query(rig.source("ev", "id int, k int"))
+    sql.query("CREATE TABLE other (k int, v int)")
     sql.query(f"CREATE MATERIALIZED VIEW pairs AS {QUERY}")
-    kafka.send("ev", None, b'{"id": 1, "k": 1, "v": 5}')
+    kafka.send("ev", None, b'{"id": 1, "k": 1}')
     sql.read("SELECT wait_for_offset('ev', 0, 0)")
     kafka.delete_before("ev", 1)
     if not os.environ.get("CONTROL"):

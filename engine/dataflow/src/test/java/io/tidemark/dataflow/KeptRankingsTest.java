@@ -24,7 +24,7 @@ class KeptRankingsTest {
   @Test
   void anAddedColumnDoesNotChangeTheRankingBelowASubquery() {
     create(COMPARED);
-    
+
     addColumn();
 
     assertThat(replays("WITH (on_error = 'skip') " + COMPARED)).isFalse();
@@ -40,7 +40,6 @@ class KeptRankingsTest {
     addColumn();
 
     assertThat(replays("WITH (on_error = 'skip') " + query)).isFalse();
-    
   }
 
   @Test

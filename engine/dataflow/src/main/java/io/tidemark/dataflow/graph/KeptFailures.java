@@ -1,10 +1,10 @@
 package io.tidemark.dataflow.graph;
 
-import io.tidemark.plan.KeptState;
-import io.tidemark.plan.EventNotes;
 import io.tidemark.dataflow.aggregate.FailedGroups;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.EventNotes;
+import io.tidemark.plan.KeptState;
 import io.tidemark.plan.KeptState.Proviso;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
@@ -87,9 +87,12 @@ record KeptFailures(
         .anyMatch(each -> canFail(each) || hasFailed(each));
   }
 
-  /** Returns an error for {@link KeptState#skipped}, which keeps only a count that cannot change. */
+  /**
+   * Returns an error for {@link KeptState#skipped}, which keeps only a count that cannot change.
+   */
   ViewError asExample(ViewError error) {
-    boolean lasts = !EventNotes.eventOf(error.example()).isEmpty() || !retracts(error.operator() - 1);
+    boolean lasts =
+        !EventNotes.eventOf(error.example()).isEmpty() || !retracts(error.operator() - 1);
     return lasts ? error : error.withRows(0);
   }
 

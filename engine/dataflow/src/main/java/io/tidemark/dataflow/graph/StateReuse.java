@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
-import io.tidemark.plan.EventNotes;
 import io.tidemark.plan.KeptState;
 import io.tidemark.plan.KeptState.Proviso;
 import io.tidemark.plan.Rel;
@@ -371,7 +370,9 @@ public final class StateReuse {
     List<ViewError> skipped =
         oldErrors.stream()
             .filter(error ->
-                SkippedRows.areKept(view) && error.isOfRows() && kept.containsValue(error.operator() - 1))
+                SkippedRows.areKept(view)
+                    && error.isOfRows()
+                    && kept.containsValue(error.operator() - 1))
             .map(failures::asExample)
             .toList();
     Map<RelationId, List<Long>> starts = new TreeMap<>(old.starts());

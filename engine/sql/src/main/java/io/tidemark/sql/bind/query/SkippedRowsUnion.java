@@ -1,21 +1,21 @@
 package io.tidemark.sql.bind.query;
 
-import io.tidemark.sql.logical.LogicalNodes;
-import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.ColumnIds;
-import io.tidemark.plan.SystemRelations;
-import java.util.Map;
 import io.tidemark.plan.EventNotes;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.ViewError;
 import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.logical.ColumnIds;
+import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Binds {@code tidemark.skipped_rows}, which is the union of each skipping view's own table. */
 final class SkippedRowsUnion {
@@ -30,7 +30,8 @@ final class SkippedRowsUnion {
       Relation table = SkippedRows.of(view.id());
       List<ColumnRef> own = binding.ids().next(table.types());
       branches.add(branch(view, new LogicalNode.Scan(table.id(), own), own));
-      List<ViewError> earlier = view.inheritance() == null ? List.of() : view.inheritance().skipped();
+      List<ViewError> earlier =
+          view.inheritance() == null ? List.of() : view.inheritance().skipped();
       long lasting = earlier.stream().mapToLong(ViewError::rows).sum();
       for (ViewError error : earlier) {
         List<ColumnRef> values = binding.ids().next(table.types());
@@ -38,7 +39,9 @@ final class SkippedRowsUnion {
         branches.add(
             branch(
                 view,
-                error.rows() > 0 ? example : LogicalNodes.cross(example, ifSomeAreUnlisted(view, lasting, binding.ids())),
+                error.rows() > 0
+                    ? example
+                    : LogicalNodes.cross(example, ifSomeAreUnlisted(view, lasting, binding.ids())),
                 values));
       }
     }
