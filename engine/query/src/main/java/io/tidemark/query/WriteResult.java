@@ -19,7 +19,7 @@ public record WriteResult(Kind kind, long number) {
     NEEDS_SCAN,
     /** The epoch or the memory has no room for it. It has not run, and may be sent again. */
     BUSY,
-    /** A large write is changing one of its tables. It has not run, and may be sent again. */
+    /** A large write is changing or has reserved one of its tables. It has not run, and may be sent again. */
     LOCKED,
     /** It goes on in later epochs, as the staged write with this number. */
     RUNNING,
@@ -44,6 +44,11 @@ public record WriteResult(Kind kind, long number) {
   public byte[] toBytes() {
     WireWriter out = new WireWriter();
     return (kind == Kind.DONE ? out : out.writeLong(-kind.ordinal())).writeLong(number).toBytes();
+  }
+
+  /** Returns whether the write has changed rows, or will. */
+  public boolean hasBegun() {
+    return kind == Kind.DONE || kind == Kind.RUNNING;
   }
 
   /** Returns the request that asks what has become of a write that was {@link Kind#RUNNING}. */

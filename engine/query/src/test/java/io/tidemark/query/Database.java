@@ -1,5 +1,6 @@
 package io.tidemark.query;
 
+import java.util.concurrent.atomic.AtomicReference;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.lane.DataflowPlan;
@@ -194,5 +195,15 @@ public final class Database {
   @SuppressWarnings("UnusedVariable") // All shards load in the same epoch.
   private Dataflow.Phase phase(RelationId view, int shard) {
     return view.value() >= firstNewId ? Dataflow.Phase.LOADING : Dataflow.Phase.LIVE;
+  }
+
+  /** Runs one request in an epoch of its own. */
+  WriteResult send(byte[] request, long timeMicros, WriteAdmission admission) {
+    AtomicReference<byte[]> result = new AtomicReference<>();
+    runEpoch(
+        new ArrayList<>(),
+        timeMicros,
+        target -> result.set(requests.write(request, null, target, admission)));
+    return WriteResult.of(result.get());
   }
 }

@@ -121,6 +121,10 @@ class StagedWritesTest {
     byte[] update = client.scan(upload(), "UPDATE %s SET n = n + 1".formatted(table));
     if (table.equals("keyed")) {
       commit(client.request("UPDATE keyed SET n = n + 100 WHERE id = 59000"));
+      byte[] overtaken = update;
+      assertThat(failureOf(() -> commit(overtaken))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+      assertHolds(table, "60000|270100");
+      update = client.scan(upload(), "UPDATE keyed SET n = n + 1");
     } else {
       commit(client.request("INSERT INTO bag VALUES (0, 100)"));
     }
@@ -169,7 +173,7 @@ class StagedWritesTest {
   }
 
   @Test
-  void aLongUpdateFollowsTheRowsThatALargeTransactionHasUpdated() {
+  void aLongUpdateConflictsWithALargeTransactionThatHasWrittenItsRows() {
     commit(client.request(upload(), LOAD.formatted("keyed", 1, 60_000)));
     byte[] update = client.scan(upload(), "UPDATE keyed SET n = n + 1 WHERE id <= 10");
     byte[] late = client.scan(upload(), "UPDATE keyed SET n = n + 1 WHERE id = 60000");
@@ -180,9 +184,9 @@ class StagedWritesTest {
     transaction.prepare().join();
     commit(transaction.request());
 
-    assertThat(commit(update).number()).isEqualTo(10);
+    assertThat(failureOf(() -> commit(update))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
     assertThat(failureOf(() -> commit(late))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
-    assertHolds("keyed", "60000|60010");
+    assertHolds("keyed", "60000|60000");
   }
 
   @Test

@@ -47,11 +47,6 @@ class WaitingPinsTest {
   }
 
   private WriteResult send(byte[] request) {
-    AtomicReference<byte[]> result = new AtomicReference<>();
-    database.runEpoch(
-        new ArrayList<>(),
-        timeMicros,
-        target -> result.set(database.requests.write(request, null, target, ADMISSION)));
-    return WriteResult.of(result.get());
+    return database.send(request, timeMicros, ADMISSION);
   }
 }

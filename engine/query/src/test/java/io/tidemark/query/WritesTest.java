@@ -209,16 +209,23 @@ class WritesTest {
   }
 
   @Test
-  void aLongUpdateFollowsARowThatATransactionHasUpdated() {
+  void aLongUpdateSeesNoHalfOfAnotherTransaction() {
+    String sell = "UPDATE stock SET n = n - 1 WHERE n > 0";
+    byte[] scanned = client.scan(Upload.none(), sell);
+    client.write("UPDATE stock SET n = 10 - n");
+    assertThat(failureOf(() -> database.commit(scanned))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(database.commit(client.scan(Upload.none(), sell))).isOne();
+    assertThat(stock()).containsExactly("1|0", "2|9");
+  }
+
+  @Test
+  void aLongUpdateDoesNotConflictWithWritesOfOtherRows() {
     byte[] scanned = client.scan(Upload.none(), "UPDATE stock SET n = n - 1");
     client.write("INSERT INTO stock VALUES (3, 0), (4, 0)");
-    client.write(transaction, "UPDATE stock SET id = 1, n = 20 WHERE id = 1");
-    client.write(transaction, "DELETE FROM stock WHERE id = 3");
-    database.commit(transaction.request());
-    client.write("UPDATE stock SET id = id + id / 4");
-    client.write("DELETE FROM stock WHERE id = 5");
+    client.write("DELETE FROM stock WHERE id = 3");
+    client.write("UPDATE stock SET id = 5 WHERE id = 4");
     assertThat(database.commit(scanned)).isEqualTo(2);
-    assertThat(stock()).containsExactly("1|19", "2|-1");
+    assertThat(stock()).containsExactly("1|9", "2|-1", "5|0");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.plan.Relation;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.futures.ClientFutures;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An INSERT, UPDATE, DELETE or TRUNCATE that is a transaction of its own. Its client has seen
- * nothing of it yet, so after a conflict it is bound and run again, at the newest epoch.
+ * nothing of it yet, so after a conflict it is bound and run again, at the newest epoch. A long one then reserves its table first.
  */
 final class LoneWrite implements Execution {
   /** It gives up after so many conflicts, and this much time. */
@@ -40,8 +41,10 @@ final class LoneWrite implements Execution {
   /** Whether it has proved too long for an epoch, and finds its rows as a query would. */
   private boolean scans;
 
-  /** Whether the attempt has ended by finding that out. */
-  private boolean needsScan;
+  /** Whether the attempt has only found that out, or only reserved the table. */
+  private boolean unfinished;
+
+  private @Nullable ReservedTable reserved;
 
   private int conflicts;
 
@@ -71,12 +74,13 @@ final class LoneWrite implements Execution {
   public Step next() {
     try {
       Step step = requireNonNull(attempt).next();
-      return step instanceof Step.Done && needsScan ? startAgain() : step;
+      return step instanceof Step.Done && unfinished ? startAgain() : step;
     } catch (SqlException e) {
       if (e.state() != SqlState.SERIALIZATION_FAILURE
           || (++conflicts >= LEAST_TRIES && System.nanoTime() - startNanos > LEAST_NANOS)) {
         throw e;
       }
+      giveTableBack();
       return startAgain();
     }
   }
@@ -88,16 +92,28 @@ final class LoneWrite implements Execution {
 
   @Override
   public void close() {
+    endAttempt();
+    giveTableBack();
+  }
+
+  private void endAttempt() {
     if (attempt != null) {
       attempt.close();
     }
   }
 
+  private void giveTableBack() {
+    if (reserved != null) {
+      reserved.close();
+      reserved = null;
+    }
+  }
+
   private Step startAgain() {
     session.changes().settleWithoutEffect();
-    close();
+    endAttempt();
     attempt = null;
-    needsScan = false;
+    unfinished = false;
     planning.startAgain();
     return new Step.Wait(ClientFutures.NOW);
   }
@@ -116,6 +132,9 @@ final class LoneWrite implements Execution {
   private Execution start(Vector[] values) {
     Statement.Write write = (Statement.Write) planning.plan().statement();
     Catalog catalog = planning.snapshot().catalog();
+    if (scans && conflicts > 0 && reserved == null) {
+      return reserve(write, (Relation.Table) catalog.get(write.table()));
+    }
     QueryContext context =
         Reads.context(planning.snapshot(), SessionCalls.withReadings(session, planning, values));
     Executor background = session.services().background();
@@ -132,15 +151,32 @@ final class LoneWrite implements Execution {
         request -> send(write, request));
   }
 
+  /** The next attempt gets an epoch after which no other has written the table. */
+  private Execution reserve(Statement.Write write, Relation.Table table) {
+    ReservedTable wanted = new ReservedTable(session.services().cluster(), table);
+    reserved = wanted;
+    planning.close();
+    return Pending.after(
+        session.changes().write(wanted.holder().reserve()),
+        _ -> {
+          wanted.keepAlive();
+          unfinished = true;
+          return Writes.done(write, 0);
+        });
+  }
+
   private Execution send(Statement.Write write, byte[] request) {
     planning.close();
     return Pending.after(
-        session.changes().write(request),
+        session.changes().write(reserved == null ? request : reserved.holder().sign(request)),
         result -> {
-          needsScan = Transaction.needsScan(result);
-          scans |= needsScan;
-          if (!needsScan) {
+          unfinished = Transaction.needsScan(result);
+          scans |= unfinished;
+          if (!unfinished) {
             session.changes().settle();
+            if (reserved != null && reserved.holder().table().id().equals(write.table())) {
+              reserved.used();
+            }
           }
           return Writes.done(write, Transaction.rowCount(result));
         });

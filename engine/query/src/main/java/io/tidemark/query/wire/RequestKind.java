@@ -14,6 +14,7 @@ public enum RequestKind {
   READ_CHANGED(16),
   CHANGE_ROWS(4),
   RUN_STATEMENT(5),
+  /** Only in the pieces that earlier releases have stored. */
   APPLY_SCANNED(32),
   STAGE(40),
   COMMIT_STAGED(41),
@@ -22,6 +23,10 @@ public enum RequestKind {
   /** The terms of a commit, which another request follows. */
   ON_TERMS(44),
   PIN_WAITS(48),
+  /** The token of a reservation, which its holder's request follows. */
+  AS_HOLDER(49),
+  RESERVE(50),
+  EXTEND_RESERVATION(51),
   BACKUP_PAGE(6);
 
   private static final List<RequestKind> ALL = List.of(values());

@@ -110,7 +110,7 @@ final class Constraints {
   }
 
   /** Returns what is now stored under the keys of some rows, and fails if any of them is gone. */
-  Batch currentVersions(Batch rows, ShardReader stored) {
+  private Batch currentVersions(Batch rows, ShardReader stored) {
     BytesVector keys = layout.keysOf(rows);
     Batch current =
         layout.newDecoder(Shape.whole(table.types()).needed()).decode(keys, get(stored, keys));
@@ -121,7 +121,7 @@ final class Constraints {
   }
 
   /** Compares rows without their weights. */
-  boolean areEqual(Batch some, Batch others) {
+  private boolean areEqual(Batch some, Batch others) {
     RowCodec codec = RowCodec.of(table.types());
     return Arrays.equals(
         codec.encodeBatch(new Batch(some.columns(), some.size())),

@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import java.util.List;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -20,7 +21,7 @@ import java.util.function.LongConsumer;
 /** Builds the requests of an UPDATE or DELETE that is a transaction of its own. */
 public final class EditRequests {
   private final Statement.Write write;
-  private final QueryContext context;
+  
   private final RowEdit edit;
   private final Upload upload;
   private final WriteBudget budget;
@@ -35,7 +36,7 @@ public final class EditRequests {
       LongConsumer memory,
       Upload upload) {
     this.write = write;
-    this.context = context;
+    
     this.upload = upload;
     edit = new RowEdit(write, table, context, Pace.unhurried());
     terms = Terms.of(table, context.epoch());
@@ -46,7 +47,11 @@ public final class EditRequests {
   /** Returns the request that runs the statement on the latest state. */
   static byte[] direct(Statement.Write write, Catalog catalog, QueryContext context) {
     Terms terms = Terms.of(TableChange.tableIn(catalog, write.table()), context.epoch());
-    return withStatement(terms.begin(RequestKind.RUN_STATEMENT), write, context).toBytes();
+    return terms
+        .begin(RequestKind.RUN_STATEMENT)
+        .writeBytes(Codec.encode(write))
+        .writeBytes(Bindings.encode(RowEdit.parametersOf(write), context))
+        .toBytes();
   }
 
   /** Works as {@link Transaction#scan} does. */
@@ -79,7 +84,7 @@ public final class EditRequests {
 
   private CompletableFuture<byte[]> finish() {
     if (upload.isEmpty()) {
-      return CompletableFuture.completedFuture(takeRequest(terms.begin(RequestKind.APPLY_SCANNED)));
+      return CompletableFuture.completedFuture(takeRequest(terms.begin(RequestKind.CHANGE_ROWS)));
     }
     sendAhead();
     return upload.finish().thenApply(_ -> upload.commit(Map.of(slot, write.table()), terms));
@@ -87,21 +92,15 @@ public final class EditRequests {
 
   private void sendAhead() {
     slot = upload.isEmpty() ? upload.newSlot() : slot;
-    upload.add(slot, takeRequest(RequestKind.APPLY_SCANNED.begin()));
+    upload.add(slot, takeRequest(RequestKind.CHANGE_ROWS.begin()));
   }
 
   private byte[] takeRequest(WireWriter out) {
-    found.writeTo(withStatement(out, write, context));
-    // The shard works these out itself.
-    var _ = edit.takeVacatedKeys();
+    new TableWrites(TableWrites.Mode.PLAIN, List.of(), found, edit.takeVacatedKeys()).writeTo(out);
     found.removed().discard();
     found.added().discard();
     return out.toBytes();
   }
 
-  private static WireWriter withStatement(
-      WireWriter out, Statement.Write write, QueryContext context) {
-    return out.writeBytes(Codec.encode(write))
-        .writeBytes(Bindings.encode(RowEdit.parametersOf(write), context));
-  }
+  
 }

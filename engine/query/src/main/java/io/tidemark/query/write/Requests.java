@@ -38,11 +38,7 @@ public final class Requests implements ShardRequests {
   @Override
   public byte[] write(
       byte[] request, @Nullable RelationId build, WriteTarget target, WriteAdmission admission) {
-    WriteResult result =
-        RequestKind.read(new WireReader(request)) == RequestKind.PIN_WAITS
-            ? WaitingPins.note(target)
-            : ShardWrites.write(request, build, target, admission);
-    return result.toBytes();
+    return ShardWrites.write(request, build, target, admission).toBytes();
   }
 
   @Override

@@ -33,8 +33,7 @@ record Resolver(
   /** Nor does one whose expressions take longer. */
   private static final Duration STATEMENT_TIME = Duration.ofMillis(100);
 
-  /** A long statement starts again if the rows that others have updated take it longer. */
-  private static final Duration CATCHING_UP_TIME = Duration.ofMillis(500);
+  
 
   /** The change that some writes make, up to so many of their proposed rows. */
   record Part(Resolved resolved, long mergedRows) {}
@@ -113,38 +112,20 @@ record Resolver(
    */
   Resolved statement(WireReader in) {
     ShardReader shard = new MeteredReader(target.shard(), admission);
-    RowEdit edit = readEdit(in, shard, STATEMENT_TIME);
+    Statement.Write write = Codec.decode(in.readBytes(), Statement.Write.class);
+    Bindings bindings = Bindings.decode(RowEdit.parametersOf(write), in.readBytes());
+    RowEdit edit =
+        new RowEdit(
+            write,
+            tables.apply(write.table()),
+            bindings.contextOn(new OneShard(shard)),
+            new Pace(admission::elapsedNanos, STATEMENT_TIME));
     TableChange change = new TableChange(edit.table(), editBudget());
     edit.applyTo(shard, change);
     return new Resolved(change, edit.takeVacatedKeys());
   }
 
-  /** Reads the rows that a long statement has found, and brings them up to date. */
-  Resolved scanned(WireReader in) {
-    RowEdit edit = readEdit(in, target.shard(), CATCHING_UP_TIME);
-    TableChange scanned = TableChange.readFrom(in, tables);
-    RelationId table = edit.table().id();
-    // The row that has such a key now is another, and the one that was found may live on elsewhere.
-    requireNo(
-        new WriteHistory(target, table)
-            .mayBeVacated(
-                WrittenKeys.hashes(edit.table(), scanned.removed()), terms.of(table).sinceEpoch()));
-    try {
-      return new Resolved(edit.bringUpToDate(scanned, target.shard()), edit.takeVacatedKeys());
-    } catch (MeteredReader.TooLong _) {
-      throw Constraints.conflict();
-    }
-  }
-
-  private RowEdit readEdit(WireReader in, ShardReader shard, Duration time) {
-    Statement.Write write = Codec.decode(in.readBytes(), Statement.Write.class);
-    Bindings bindings = Bindings.decode(RowEdit.parametersOf(write), in.readBytes());
-    return new RowEdit(
-        write,
-        tables.apply(write.table()),
-        bindings.contextOn(new OneShard(shard)),
-        new Pace(admission::elapsedNanos, time));
-  }
+  
 
   private static WriteBudget editBudget() {
     return new WriteBudget(bytes -> {

@@ -37,7 +37,7 @@ final class RowEdit {
   private final RowTest test;
   private final @Nullable Formula newRow;
   private final Pace pace;
-  private final Constraints constraints;
+  
   private final StoredLayout layout;
   private final RowBuffer run;
   private final RowBuffer matches;
@@ -63,7 +63,7 @@ final class RowEdit {
             ? new Formula(execution, wholeRow(update, table))
             : null;
     this.pace = pace;
-    constraints = new Constraints(table);
+    
     layout = StoredLayout.of(table);
     Shape shape = Shape.whole(table.types());
     run = new RowBuffer(shape);
@@ -135,34 +135,7 @@ final class RowEdit {
     return reached;
   }
 
-  /**
-   * Returns the change that a scan of an earlier epoch has found, with the statement run again on
-   * the rows that others have updated since. So no update is lost.
-   *
-   * @throws SqlException if a row is gone, since it may live on under another key
-   */
-  TableChange bringUpToDate(TableChange scanned, ShardReader shard) {
-    if (table.primaryKey().isEmpty()) {
-      constraints.checkUnchanged(scanned.removed(), shard);
-      return scanned;
-    }
-    TableChange change = new TableChange(table, new WriteBudget());
-    Batch seen = scanned.removed().whole();
-    Batch planned = scanned.added().whole();
-    RowBuffer before = new RowBuffer(Shape.whole(table.types()));
-    RowBuffer after = new RowBuffer(Shape.whole(table.types()));
-    for (int from = 0; from < seen.size(); from += Constraints.FETCHED_ROWS) {
-      int to = Math.min(seen.size(), from + Constraints.FETCHED_ROWS);
-      Batch current = constraints.currentVersions(copy(seen, from, to, before), shard);
-      if (constraints.areEqual(before.batch(), current)) {
-        gather(current, newRow == null ? null : copy(planned, from, to, after), change);
-      } else {
-        var _ = edit(current, 0, change, () -> true);
-      }
-    }
-    handOver(change);
-    return change;
-  }
+  
 
   private int edit(Batch rows, int first, TableChange change, BooleanSupplier hasRoom) {
     Pace.Run some =

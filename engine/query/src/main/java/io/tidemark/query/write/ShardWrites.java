@@ -46,7 +46,7 @@ public final class ShardWrites {
       byte[] request, @Nullable RelationId build, WriteTarget target, WriteAdmission admission) {
     ShardWrites writes = new ShardWrites(target, admission);
     try {
-      WriteResult result = writes.run(request, build);
+      WriteResult result = writes.run(new WireReader(request), request.length, build, Reservation.NO_HOLDER);
       writes.area.save();
       return result;
     } catch (SqlException e) {
@@ -63,11 +63,13 @@ public final class ShardWrites {
     writes.area.save();
   }
 
-  private WriteResult run(byte[] request, @Nullable RelationId build) {
-    WireReader in = new WireReader(request);
+  private WriteResult run(WireReader in, int bytes, @Nullable RelationId build, long holder) {
     return switch (RequestKind.read(in)) {
-      case ON_TERMS -> commit(Terms.readFrom(in), in, build);
-      case STAGE -> staged.stage(in, request.length);
+      case AS_HOLDER -> run(in, bytes, build, in.readLong());
+      case ON_TERMS -> commit(Terms.readFrom(in), in, build, holder);
+      case EXTEND_RESERVATION -> Reservation.extend(target, holder, in);
+      case PIN_WAITS -> WaitingPins.note(target);
+      case STAGE -> staged.stage(in, bytes);
       case AWAIT_STAGED -> staged.await(in);
       case DISCARD_STAGED -> staged.discard(in);
       default -> throw noWrite();
@@ -75,9 +77,13 @@ public final class ShardWrites {
   }
 
   /** All requests that change rows pass through here. */
-  private WriteResult commit(Terms terms, WireReader in, @Nullable RelationId build) {
+  private WriteResult commit(Terms terms, WireReader in, @Nullable RelationId build, long holder) {
     RequestKind kind = RequestKind.read(in);
-    if (!terms.check(target, area)) {
+    List<Reservation> reservations =
+        terms.all().stream().map(term -> new Reservation(target, term.table())).toList();
+    // A transaction with DDL goes ahead, since it is given up if its writes are late.
+    if (!terms.check(target, area)
+        || (build == null && reservations.stream().anyMatch(each -> each.keepsOut(holder)))) {
       if (kind == RequestKind.COMMIT_STAGED) {
         staged.touch(in.readLong());
       }
@@ -107,14 +113,18 @@ public final class ShardWrites {
                   () -> WriteResult.NEEDS_SCAN,
                   terms,
                   build);
-          case APPLY_SCANNED ->
-              apply(
-                  () -> List.of(resolver.scanned(in)), () -> WriteResult.NEEDS_SCAN, terms, build);
+          case RESERVE -> {
+            reservations.forEach(reservation -> reservation.take(holder));
+            yield WriteResult.done(0);
+          }
           case COMMIT_STAGED -> staged.commit(in, terms, build);
           default -> throw noWrite();
         };
     if (build != null && !result.equals(WriteResult.BUSY)) {
       terms.closeTables(target, build);
+    }
+    if (holder != Reservation.NO_HOLDER && kind != RequestKind.RESERVE && result.hasBegun()) {
+      reservations.forEach(reservation -> reservation.giveBack(holder));
     }
     return result;
   }

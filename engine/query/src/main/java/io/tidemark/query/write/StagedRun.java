@@ -176,25 +176,18 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
   /** Adds a piece's steps, and returns whether those were its last. */
   private boolean check(WireReader request, RelationId id, WriteAdmission admission) {
     Relation.Table table = TableChange.tableIn(target.catalog(), id);
-    Resolver resolver = new Resolver(target, admission, write.terms, _ -> table);
-    Resolved resolved;
-    long unmergedRows = 0;
-    if (RequestKind.read(request) == RequestKind.APPLY_SCANNED) {
-      resolved = resolver.scanned(request);
-    } else {
-      TableWrites writes = TableWrites.readFrom(request, _ -> table);
-      if (writes.mode() == TableWrites.Mode.TRUNCATING) {
-        write.truncatedUpTo = removeNextRows(table, this::store);
-        return write.truncatedUpTo == null;
-      }
-      Resolver.Part part = resolver.partOf(writes, write.mergedRows);
-      resolved = part.resolved();
-      unmergedRows = writes.proposedRows() - part.mergedRows();
-      write.mergedRows = unmergedRows == 0 ? 0 : part.mergedRows();
+    TableWrites writes = TableWrites.readPiece(request, table);
+    if (writes.mode() == TableWrites.Mode.TRUNCATING) {
+      write.truncatedUpTo = removeNextRows(table, this::store);
+      return write.truncatedUpTo == null;
     }
-    resolved.change().checkUnique(target.shard());
-    addSteps(resolved);
-    return unmergedRows == 0;
+    Resolver.Part part =
+        new Resolver(target, admission, write.terms, _ -> table).partOf(writes, write.mergedRows);
+    boolean isLast = part.mergedRows() == writes.proposedRows();
+    write.mergedRows = isLast ? 0 : part.mergedRows();
+    part.resolved().change().checkUnique(target.shard());
+    addSteps(part.resolved());
+    return isLast;
   }
 
   /** Makes steps that remove a piece's worth of rows. Returns the last key, or null at the end. */

@@ -47,6 +47,19 @@ record TableWrites(Mode mode, List<Proposals> proposals, TableChange change, lon
         mode, proposals, change, LongStream.generate(in::readLong).limit(vacated).toArray());
   }
 
+  /** Reads one of the {@link #pieces} of a table. */
+  static TableWrites readPiece(WireReader in, Relation.Table table) {
+    if (RequestKind.read(in) != RequestKind.APPLY_SCANNED) {
+      return readFrom(in, _ -> table);
+    }
+    // Earlier releases stored a long statement, and its parameters, before the rows that it found.
+    var _ = in.readBytes();
+    var _ = in.readBytes();
+    TableChange change = TableChange.readFrom(in, _ -> table);
+    return new TableWrites(
+        Mode.PLAIN, List.of(), change, WrittenKeys.hashes(table, change.removed()));
+  }
+
   /** Returns whether a request is one of the {@link #pieces} that remove all rows. */
   static boolean truncates(byte[] piece) {
     WireReader in = new WireReader(piece);

@@ -64,7 +64,7 @@ public interface Transaction {
 
   /**
    * Finds the rows of such a statement as a query would, and builds a request with only those. That
-   * fails with 40001 if one of them has been deleted by the time it runs.
+   * fails with 40001 if one of them has been written by the time it runs.
    */
   static CompletableFuture<byte[]> scan(
       Statement.Write write,

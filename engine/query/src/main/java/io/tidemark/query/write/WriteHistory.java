@@ -33,7 +33,7 @@ final class WriteHistory {
 
   WriteHistory(WriteTarget target, RelationId table) {
     this.target = target;
-    entries = new Entries(target.shard(), new TableId(table, PART, false));
+    entries = entriesOf(target, table);
     vacated = new KeyLog(entries, 1);
     rewritten = new KeyLog(entries, 2);
     added = new KeyLog(entries, 3);
@@ -44,6 +44,11 @@ final class WriteHistory {
       closingBuild = in.readInt();
       logs().forEach(log -> log.readFrom(in));
     }
+  }
+
+  /** Returns what is stored beside a table's rows. Each key starts with a byte for its kind. */
+  static Entries entriesOf(WriteTarget target, RelationId table) {
+    return new Entries(target.shard(), new TableId(table, PART, false));
   }
 
   boolean hasChangedSince(long epoch) {
