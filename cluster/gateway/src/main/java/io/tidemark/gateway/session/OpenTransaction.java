@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.gateway.planning.Plan;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Capacity;
@@ -135,6 +136,11 @@ public final class OpenTransaction implements AutoCloseable {
       ddl = new PendingDdl(epoch.catalog());
     }
     ddl.add(statement);
+  }
+
+  /** Returns whether a statement can run only once the DDL before it has taken effect. */
+  boolean mustPrecede(Plan plan, boolean inBlock) {
+    return requireNonNull(ddl).mustPrecede(plan, writes, inBlock);
   }
 
   /** Returns the catalog that a write runs with, in which the transaction's own tables exist. */

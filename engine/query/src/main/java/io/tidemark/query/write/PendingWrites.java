@@ -1,5 +1,7 @@
 package io.tidemark.query.write;
 
+import io.tidemark.query.Cursor;
+import io.tidemark.plan.Rel;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
@@ -119,6 +121,39 @@ public final class PendingWrites implements Transaction {
   }
 
   @Override
+  public boolean hasWritten(RelationId id) {
+    PendingTable table = tables.get(id);
+    return table != null && !table.isEmpty();
+  }
+
+  @Override
+  public boolean canShow(RelationId id) {
+    PendingTable table = tables.get(id);
+    return table == null || table.canShow();
+  }
+
+  @Override
+  public CompletableFuture<Supplier<Cursor>> read(
+      Rel plan, Catalog catalog, QueryContext context, Executor executor) {
+    return StatementRun.start(
+        executor,
+        run -> {
+          OwnRows own = new OwnRows(catalog);
+          CompletableFuture<?> shown = CompletableFuture.completedFuture(own);
+          for (RelationId id : Rels.scanned(plan)) {
+            PendingTable table = tables.get(id);
+            if (table != null && !table.isEmpty()) {
+              shown =
+                  shown
+                      .thenCompose(_ -> table.catchUp(context, run))
+                      .thenRun(() -> own.add(table.writes()));
+            }
+          }
+          return shown.thenApply(_ -> own.prepare(plan, context));
+        });
+  }
+
+  @Override
   public void insert(Relation.Table table, Batch rows) {
     pending(table).insert(rows);
   }
@@ -188,8 +223,7 @@ public final class PendingWrites implements Transaction {
   private CompletableFuture<Long> insertQuery(
       Statement.Insert insert, Catalog catalog, QueryContext context, StatementRun run) {
     for (RelationId read : RelationsRead.all(insert.rows(), catalog)) {
-      PendingTable written = tables.get(read);
-      if (written != null && !written.isEmpty()) {
+      if (hasWritten(read)) {
         throw SqlException.unsupported(
             "reading \"%s\" after writing it in the same transaction"
                 .formatted(catalog.get(read).name()));
