@@ -38,8 +38,7 @@ final class WriteTimers {
   private final Map<RelationId, Long> sinceNanos = new HashMap<>();
   private final Map<Asker, Long> askedNanos = new HashMap<>();
 
-  /** The processes of each waiting transaction's gateway, of which one has its writes. */
-  private final Map<RelationId, Set<Long>> owners = new HashMap<>();
+  
 
   private record Asker(long client, long sequence) {
     Asker(RequestId id) {
@@ -61,12 +60,14 @@ final class WriteTimers {
     List<Build> waiting =
         state.history().newestCatalog().builds().stream().filter(Build::awaitsWrites).toList();
     sinceNanos.keySet().retainAll(waiting.stream().map(Build::id).toList());
-    owners.keySet().retainAll(sinceNanos.keySet());
+    
     // It may be the transaction's own write, or one that this has to wait for.
     boolean writing = state.history().latest().errors().stream().anyMatch(ViewError::isLargeWrite);
     List<CommitLogRecord> records = orphaned(state);
     for (Build build : waiting) {
-      boolean isHeard = isOwnerAmong(heard, build, state.requestOf(build).gateway());
+      // A gateway that has restarted is heard again, but has lost the writes.
+      long owner = state.requestOf(build).id().client();
+      boolean isHeard = heard.stream().anyMatch(status -> status.incarnation() == owner);
       if (writing && isHeard) {
         sinceNanos.remove(build.id());
       }
@@ -79,16 +80,7 @@ final class WriteTimers {
     return records;
   }
 
-  /** A gateway that has restarted is heard again, but has lost the writes. */
-  private boolean isOwnerAmong(List<GatewayStatus> heard, Build build, NodeId gateway) {
-    Set<Long> processes =
-        heard.stream()
-            .filter(status -> status.gateway().equals(gateway))
-            .map(GatewayStatus::incarnation)
-            .collect(Collectors.toSet());
-    return !processes.isEmpty()
-        && !Collections.disjoint(processes, owners.computeIfAbsent(build.id(), _ -> processes));
-  }
+  
 
   /** Ends the backfills of transactions whose writes have died with their gateway. */
   private List<CommitLogRecord> orphaned(ClusterState state) {

@@ -21,11 +21,12 @@ final class CoordinatorCommands {
   private final Supplier<CoordinatorList> roster;
   private final Requester requester;
 
-  CoordinatorCommands(Platform platform, Loop loop, Supplier<CoordinatorList> roster) {
+  /** Requests bear the heartbeats' incarnation, so that the log tells which process has asked. */
+  CoordinatorCommands(Platform platform, Loop loop, Supplier<CoordinatorList> roster, long incarnation) {
     this.platform = platform;
     this.loop = loop;
     this.roster = roster;
-    requester = new Requester(platform, Duration.ofMillis(300));
+    requester = new Requester(platform, incarnation, Duration.ofMillis(300));
   }
 
   <T> CompletableFuture<T> run(Command command, Class<T> resultType, Outcome.Failed onSilence) {

@@ -49,6 +49,10 @@ final class Lease {
     this.renewedNanos = platform.clock().nanos();
   }
 
+  long incarnation() {
+    return incarnation;
+  }
+
   Snapshot.Hold hold(long epoch) {
     held.merge(epoch, 1, Integer::sum);
     AtomicBoolean closed = new AtomicBoolean();

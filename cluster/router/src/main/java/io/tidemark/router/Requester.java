@@ -47,9 +47,9 @@ final class Requester {
     }
   }
 
-  Requester(Platform platform, Duration resendAfter) {
+  Requester(Platform platform, long client, Duration resendAfter) {
     this.clock = platform.clock();
-    this.client = platform.newRandom().nextLong();
+    this.client = client;
     this.resendNanos = resendAfter.toNanos();
   }
 

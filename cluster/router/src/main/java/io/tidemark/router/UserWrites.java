@@ -47,7 +47,7 @@ final class UserWrites {
     this.feed = feed;
     this.visibility = visibility;
     this.onUse = onUse;
-    requester = new Requester(platform, Duration.ofSeconds(1));
+    requester = new Requester(platform, platform.newRandom().nextLong(), Duration.ofSeconds(1));
   }
 
   CompletableFuture<byte[]> write(

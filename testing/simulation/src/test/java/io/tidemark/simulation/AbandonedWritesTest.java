@@ -1,5 +1,7 @@
 package io.tidemark.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNetwork.Envelope;
@@ -71,8 +73,9 @@ class AbandonedWritesTest {
     assertThat(prices()).isEmpty();
   }
 
-  @Test
-  void aGatewaysNewProcessDoesNotKeepTheOldOnesTransactionAlive() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGatewaysNewProcessDoesNotKeepTheOldOnesTransactionAlive(boolean newLeader) {
     SimulatedNode gateway = simulation.nodes().get(1);
     loseWrites();
     var _ =
@@ -84,8 +87,9 @@ class AbandonedWritesTest {
             new CompletableFuture<>());
     simulation.await("its sending", Duration.ofSeconds(5), () -> !writes.isEmpty());
     simulation.runFor(Duration.ofSeconds(1));
-    gateway.kill();
-    gateway.start();
+    List<SimulatedNode> restarted = newLeader ? simulation.nodes().subList(0, 3) : List.of(gateway);
+    restarted.forEach(SimulatedNode::kill);
+    restarted.forEach(SimulatedNode::start);
     simulation.runFor(Duration.ofSeconds(12));
     assertThat(await(cluster.sessionOn(gateway).latest()).catalog().builds()).isEmpty();
   }
