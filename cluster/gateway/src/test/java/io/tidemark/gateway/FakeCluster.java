@@ -52,6 +52,7 @@ final class FakeCluster implements Cluster {
   final AtomicInteger holds = new AtomicInteger();
   volatile @Nullable Sessions sessions;
   final AtomicInteger pinCount = new AtomicInteger();
+  final Set<PinClaim> claims = ConcurrentHashMap.newKeySet();
   volatile CompletableFuture<Void> pinOutcome = CompletableFuture.completedFuture(null);
   volatile List<ViewError> errors = List.of();
   volatile Set<RelationId> fresh = Set.of();
@@ -121,6 +122,24 @@ final class FakeCluster implements Cluster {
     pins.put(snapshot.epoch(), snapshot);
     pinCount.incrementAndGet();
     return pinOutcome.thenRunAsync(() -> {});
+  }
+
+  @Override
+  public PinClaim claim(long number) {
+    PinClaim claim =
+        new PinClaim() {
+          @Override
+          public boolean stands() {
+            return claims.contains(this);
+          }
+
+          @Override
+          public void close() {
+            claims.remove(this);
+          }
+        };
+    claims.add(claim);
+    return claim;
   }
 
   @Override

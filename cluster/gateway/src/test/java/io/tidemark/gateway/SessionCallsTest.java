@@ -105,6 +105,21 @@ class SessionCallsTest extends GatewayFixture {
   }
 
   @Test
+  void aSessionKeepsItsPinWhateverAnotherReleases() throws Exception {
+    String pin = client.value("SELECT pin_epoch()");
+    try (WireClient other = connect()) {
+      assertThat(other.value("SELECT release_epoch(" + pin + ")")).isEqualTo("t");
+      other.query("SELECT pin_epoch()");
+    }
+    client.query("SET read_epoch = " + pin);
+    assertThat(client.value("SELECT current_epoch()")).isEqualTo(pin);
+
+    client.query("SELECT release_epoch(" + pin + ")");
+    assertThat(client.query("SELECT current_epoch()")).contains("ERROR 72000");
+    until(cluster.claims::isEmpty);
+  }
+
+  @Test
   void anEpochIsPinnedOnlyIfAllOfItCanBeRead() throws Exception {
     for (ViewError passing :
         List.of(

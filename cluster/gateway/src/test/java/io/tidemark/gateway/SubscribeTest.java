@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.query.write.WaitingPins;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.Catalog;
@@ -115,6 +116,14 @@ class SubscribeTest extends GatewayFixture {
     cluster.epoch.incrementAndGet();
     untilCommit(client);
     assertThat(cluster.pinCount).hasValue(0);
+  }
+
+  @Test
+  void aPinThatWaitsForALargeWriteTellsTheShard() throws Exception {
+    cluster.errors = List.of(ViewError.largeWrites(FakeCluster.NOTES.id(), 1));
+    client.message('Q', "SUBSCRIBE numbers PIN EVERY '1min'").send();
+    until(() -> cluster.epoch.incrementAndGet() > 0 && !cluster.writes.isEmpty());
+    assertThat(cluster.writes.getFirst()).isEqualTo(WaitingPins.request());
   }
 
   @Test

@@ -82,10 +82,17 @@ public interface Cluster {
    */
   CompletableFuture<Void> pin(Snapshot snapshot, int mostEpochs);
 
-  /** Pins it as an administrator may. */
-  default CompletableFuture<Void> pin(Snapshot snapshot) {
-    return pin(snapshot, Command.Pin.MAX_EPOCHS);
+  /** Keeps a pinned epoch readable on this gateway. */
+  interface PinClaim extends Snapshot.Hold {
+    /** Returns false once it has been closed, or has lapsed. */
+    boolean stands();
   }
+
+  /**
+   * Keeps an epoch that has just been pinned readable for the ten minutes that were promised, even
+   * if somebody else releases the pin.
+   */
+  PinClaim claim(long epoch);
 
   /** Gives a pin back, and returns whether there was one. */
   CompletableFuture<Boolean> release(long epoch);

@@ -174,6 +174,11 @@ public final class ClusterClient implements Cluster {
   }
 
   @Override
+  public PinClaim claim(long epoch) {
+    return lease.claim(epoch);
+  }
+
+  @Override
   public CompletableFuture<Boolean> release(long epoch) {
     return commands
         .run(new Command.Release(epoch), Long.class, Outcomes.UNKNOWN)

@@ -1,5 +1,7 @@
 package io.tidemark.router;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
 import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Channel;
@@ -23,6 +25,8 @@ final class Lease {
   /** Short queries register nothing, and have at least this long to read their epoch. */
   private static final long SHORT_QUERY_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long PROMISED_PIN_NANOS = Duration.ofMinutes(10).toNanos();
+
   private static final long OVERDUE_NANOS = Duration.ofMillis(250).toNanos();
 
   private final Platform platform;
@@ -30,6 +34,7 @@ final class Lease {
   private final EpochFeed feed;
   private final long incarnation;
   private final Map<Long, Integer> held = new ConcurrentHashMap<>();
+  private final Set<Claim> claims = ConcurrentHashMap.newKeySet();
 
   /** When each pin that has been looked up was last asked for, or known to stand. */
   private final SortedMap<Long, Long> pinNanos = new TreeMap<>();
@@ -40,6 +45,25 @@ final class Lease {
   private volatile long confirmingEpoch;
 
   private record Sample(long atNanos, long epoch) {}
+
+  private final class Claim implements Cluster.PinClaim {
+    final long epoch;
+    final long sinceNanos = platform.clock().nanos();
+
+    Claim(long epoch) {
+      this.epoch = epoch;
+    }
+
+    @Override
+    public boolean stands() {
+      return claims.contains(this);
+    }
+
+    @Override
+    public void close() {
+      claims.remove(this);
+    }
+  }
 
   Lease(Platform platform, Supplier<CoordinatorList> roster, EpochFeed feed) {
     this.platform = platform;
@@ -73,6 +97,14 @@ final class Lease {
     }
   }
 
+  /** Works as {@link Cluster#claim} does. */
+  Cluster.PinClaim claim(long pin) {
+    Claim claim = new Claim(pin);
+    claims.add(claim);
+    follow(pin);
+    return claim;
+  }
+
   boolean isHolding() {
     return !held.isEmpty();
   }
@@ -92,6 +124,13 @@ final class Lease {
     }
   }
 
+  /** These count as held, so that operators see who keeps them. */
+  private Stream<Long> onlyClaimed(@Nullable EpochSnapshot newest) {
+    return claims.stream()
+        .map(claim -> claim.epoch)
+        .filter(epoch -> newest != null && !newest.pinned().contains(epoch));
+  }
+
   synchronized void renew() {
     long now = platform.clock().nanos();
     renewedNanos = now;
@@ -99,6 +138,8 @@ final class Lease {
     if (newest != null) {
       newest.pinned().forEach(pin -> pinNanos.replace(pin, now));
     }
+    claims.removeIf(claim -> now - claim.sinceNanos > PROMISED_PIN_NANOS);
+    claims.forEach(claim -> pinNanos.put(claim.epoch, now));
     pinNanos.values().removeIf(nanos -> now - nanos > SHORT_QUERY_NANOS);
     ToCoordinator.Knowledge knowledge = feed.knowledge(newest);
     if (knowledge.epoch() > 0) {
@@ -115,7 +156,8 @@ final class Lease {
             ++sequence,
             knowledge,
             floor,
-            Stream.concat(Stream.of(confirmingEpoch), held.keySet().stream())
+            Stream.of(Stream.of(confirmingEpoch), held.keySet().stream(), onlyClaimed(newest))
+.flatMap(epochs -> epochs)
                 .filter(epoch -> epoch > 0)
                 .distinct()
                 .sorted()

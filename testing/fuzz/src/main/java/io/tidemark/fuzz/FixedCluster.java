@@ -122,6 +122,19 @@ final class FixedCluster implements Cluster, Snapshot {
   }
 
   @Override
+  public PinClaim claim(long epoch) {
+    return new PinClaim() {
+      @Override
+      public boolean stands() {
+        return false;
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
   public CompletableFuture<Boolean> release(long epoch) {
     return completedFuture(true);
   }

@@ -77,7 +77,7 @@ class BoundsTest {
     underLoad(Duration.ofMillis(400));
 
     assertFails(this::pin, SqlState.INSUFFICIENT_RESOURCES);
-    await(session().cluster().pin(pins.getLast()));
+    await(session().pin(pins.getLast()));
     await(session().cluster().release(pins.getFirst().epoch()));
     assertThat(pin().epoch()).isGreaterThan(pins.getLast().epoch());
   }
@@ -187,7 +187,7 @@ class BoundsTest {
 
   private Snapshot pin() {
     Snapshot snapshot = await(session().latest());
-    await(session().cluster().pin(snapshot));
+    await(session().pin(snapshot));
     return snapshot;
   }
 

@@ -189,7 +189,7 @@ final class Clients {
         session
             .latest()
             .thenCompose(snapshot ->
-                session.cluster().pin(snapshot).thenRun(() -> pins.add(snapshot.epoch())))
+                session.pin(snapshot).thenRun(() -> pins.add(snapshot.epoch())))
             .exceptionallyCompose(failure ->
                 isRefusalForFullDisk(failure)
                     ? CompletableFuture.completedFuture(null)

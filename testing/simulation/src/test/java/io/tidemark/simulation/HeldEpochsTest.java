@@ -42,7 +42,7 @@ class HeldEpochsTest {
   void aPinThatIsReleasedBeforeTheNextHeartbeatIsKept() {
     write(1);
     Snapshot pin = await(other.latest());
-    await(other.cluster().pin(pin));
+    await(other.pin(pin));
     write(40);
 
     Snapshot read = await(reader.cluster().pinned(pin.epoch()));

@@ -1,5 +1,7 @@
 package io.tidemark.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.tidemark.router.Cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.Simulation;
@@ -14,9 +16,7 @@ class PinLifeTest {
 
   @Test
   void aPinLapsesOnlyOnceItIsOldAndNoLongerRead() {
-    SimulatedCluster cluster = new SimulatedCluster(simulation, 3, new Bank().logs);
-    simulation.runFor(Duration.ofSeconds(5));
-    Session session = cluster.sessionOn(simulation.nodes().getLast());
+    Session session = start();
     pin(session);
     Snapshot read = pin(session);
     assertThat(pinned(session)).hasSize(2);
@@ -35,15 +35,52 @@ class PinLifeTest {
     assertThat(pinned(session)).isEmpty();
   }
 
+  @Test
+  void aClaimKeepsAReleasedPinReadableForTheTimeThatWasPromised() {
+    Session session = start();
+    await(session.define("CREATE TABLE t (n int)"));
+    Snapshot pin = pin(session);
+    Cluster.PinClaim claim = session.cluster().claim(pin.epoch());
+    await(session.cluster().release(pin.epoch()));
+    await(session.define("DROP TABLE t"));
+
+    simulation.runFor(Duration.ofSeconds(595));
+    assertThat(claim.stands()).isTrue();
+    assertThat(await(session.query("SELECT count(*) FROM t", pin))).containsExactly("0");
+    assertThat(query(session, "SELECT epoch FROM tidemark.pins")).contains("" + pin.epoch());
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(claim.stands()).isFalse();
+    assertThat(query(session, "SELECT epoch FROM tidemark.pins")).isEmpty();
+  }
+
+  @Test
+  void aUserWhoseShareIsUsedUpCannotKeepAPinAliveByTakingItAgain() {
+    Session session = start();
+    Snapshot first = pin(session);
+    pin(session);
+    await(session.cluster().pin(first, 2));
+    assertThatThrownBy(() -> await(session.cluster().pin(first, 1)))
+        .hasMessageContaining("this user's limit");
+  }
+
+  private Session start() {
+    SimulatedCluster cluster = new SimulatedCluster(simulation, 3, new Bank().logs);
+    simulation.runFor(Duration.ofSeconds(5));
+    return cluster.sessionOn(simulation.nodes().getLast());
+  }
+
   private Snapshot pin(Session session) {
     Snapshot snapshot = await(session.latest());
-    await(session.cluster().pin(snapshot));
+    await(session.pin(snapshot));
     simulation.runFor(Duration.ofSeconds(2));
     return snapshot;
   }
 
   private List<String> pinned(Session session) {
-    String sql = "SELECT epoch FROM tidemark.pins WHERE holder = 'pin_epoch()'";
+    return query(session, "SELECT epoch FROM tidemark.pins WHERE holder = 'pin_epoch()'");
+  }
+
+  private List<String> query(Session session, String sql) {
     return await(session.latest().thenCompose(snapshot -> session.query(sql, snapshot)));
   }
 

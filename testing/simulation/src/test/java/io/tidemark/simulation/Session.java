@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import io.tidemark.protocol.Command;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
@@ -46,6 +47,11 @@ final class Session {
   Session(Cluster cluster, Loop loop) {
     this.cluster = cluster;
     this.loop = loop;
+  }
+
+  /** Pins an epoch as an administrator may. */
+  CompletableFuture<Void> pin(Snapshot epoch) {
+    return cluster().pin(epoch, Command.Pin.MAX_EPOCHS);
   }
 
   Cluster cluster() {

@@ -81,7 +81,7 @@ class SwitchTest {
               .getFirst();
       victim = simulation.node(new NodeId(name));
       before = await(session.latest());
-      await(session.cluster().pin(before));
+      await(session.pin(before));
     }
 
     Duration timeReplacement() {

@@ -203,7 +203,7 @@ final class SessionCalls {
           var _ = cluster.release(epoch.epoch());
         },
         _ -> {
-          session.pins().taken(epoch.epoch());
+          session.pins().taken(epoch);
           return sequel.apply(epoch.epoch());
         });
   }
@@ -257,8 +257,7 @@ final class SessionCalls {
     if (pin.isEmpty()) {
       return cluster.waitForOffset(source, partition, offset);
     }
-    return cluster
-        .pinned(pin.getAsLong())
+    return session.pins().find(pin.getAsLong())
         .thenAccept(epoch -> {
           if (!epoch.contains(source, partition, offset)) {
             throw new SqlException(

@@ -73,6 +73,7 @@ public record Subscribing(
     Subscription subscription =
         new Subscription(
             session.services()::pin,
+ session.services()::holdLargeWritesBack,
             request,
             pinEvery(statement),
             stalenessCheck(settings.maxStaleness()),
@@ -86,8 +87,7 @@ public record Subscribing(
     if (statement.after() != null) {
       subscription.resume(
           feeds,
-          cluster
-              .pinned(statement.after())
+          session.pins().find(statement.after())
               .thenApply(pinned -> {
                 if (restriction != null) {
                   restriction.requireGrantsIn(pinned.catalog());

@@ -110,12 +110,7 @@ public final class Planning implements AutoCloseable {
     }
     if (++polls % WaitingPins.REPEAT.dividedBy(TableWaits.POLL) == 0
         && TableWaits.pinWaitsForWrites(plan(), snapshot())) {
-      // If this fails, the next one may not.
-      var _ =
-          session
-              .services()
-              .cluster()
-              .write(WaitingPins.request(), new CompletableFuture<>(), Duration.ZERO);
+      session.services().holdLargeWritesBack();
     }
     startAgain();
     session.waiter().pause(TableWaits.POLL);

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.session;
 
+import java.time.Duration;
+import io.tidemark.query.write.WaitingPins;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.admission.LongStatementQueue;
 import io.tidemark.gateway.planning.PlanCache;
@@ -31,6 +33,11 @@ public record Services(
   /** Pins an epoch, within this user's share of the pins. */
   public CompletableFuture<Void> pin(Snapshot epoch) {
     return cluster.pin(epoch, capacity.shareOf(Command.Pin.MAX_EPOCHS));
+  }
+
+  /** Tells the shard of users' tables that a pin waits. If this fails, the next call may not. */
+  public void holdLargeWritesBack() {
+    var _ = cluster.write(WaitingPins.request(), new CompletableFuture<>(), Duration.ZERO);
   }
 
   /** Returns these as one user's session has them. */

@@ -43,7 +43,7 @@ public final class Session implements AutoCloseable {
   private final OpenTransaction transaction;
   private final Capacity.Account texts;
   private final Activity activity = new Activity();
-  private final OwnPins pins = new OwnPins();
+  private final OwnPins pins;
   private Status status = Status.IMPLICIT;
   private int blocksEnded;
   private boolean admitted;
@@ -59,6 +59,7 @@ public final class Session implements AutoCloseable {
     changes = new ChangeSender(services, principal, variables);
     statements = new PreparedStatements(services.capacity());
     transaction = new OpenTransaction(services);
+    pins = new OwnPins(services.cluster());
     texts = services.capacity().newAccount();
   }
 
@@ -146,7 +147,7 @@ public final class Session implements AutoCloseable {
     boolean queued = usesShards && !admitted;
     admitted = true;
     return pin.isPresent()
-        ? withPresentRights(services.cluster().pinned(pin.getAsLong()))
+        ? withPresentRights(pins.find(pin.getAsLong()))
         : confirmations.next(queued);
   }
 
@@ -245,5 +246,6 @@ public final class Session implements AutoCloseable {
     rollBack();
     textDone();
     statements.close();
+    pins.close();
   }
 }

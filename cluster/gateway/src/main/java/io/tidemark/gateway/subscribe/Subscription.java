@@ -1,5 +1,7 @@
 package io.tidemark.gateway.subscribe;
 
+import io.tidemark.plan.ViewError;
+import io.tidemark.query.write.WaitingPins;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.futures.ClientFutures;
@@ -24,8 +26,12 @@ import org.jspecify.annotations.Nullable;
 public final class Subscription implements AutoCloseable {
   private static final Duration STALENESS_CHECKS = Duration.ofMillis(250);
 
+  /** Until a pin is this old, its client can still resume from it after a long load. */
+  private static final Duration AMPLE_PIN_AGE = Duration.ofMinutes(5);
+
   private final Mailbox mailbox = new Mailbox();
   private final Function<Snapshot, CompletableFuture<Void>> pin;
+  private final Runnable holdLargeWritesBack;
   private final SubscriptionRequest request;
   private final @Nullable Duration pinEvery;
   private final @Nullable BiConsumer<List<RelationId>, Snapshot> checkStaleness;
@@ -40,6 +46,9 @@ public final class Subscription implements AutoCloseable {
   private @Nullable CompletableFuture<Void> pinning;
   private long pinDueNanos = System.nanoTime();
 
+  /** From when on a pin that is due has large writes give way. */
+  private long urgentNanos = pinDueNanos + WaitingPins.REPEAT.toNanos();
+
   /**
    * Makes a subscription that has not started.
    *
@@ -48,11 +57,13 @@ public final class Subscription implements AutoCloseable {
    */
   public Subscription(
       Function<Snapshot, CompletableFuture<Void>> pin,
-      SubscriptionRequest request,
+ Runnable holdLargeWritesBack,
+ SubscriptionRequest request,
       @Nullable Duration pinEvery,
       @Nullable BiConsumer<List<RelationId>, Snapshot> checkStaleness,
       Consumer<Catalog> checkRights) {
     this.pin = pin;
+    this.holdLargeWritesBack = holdLargeWritesBack;
     this.request = request;
     this.pinEvery = pinEvery;
     this.checkStaleness = checkStaleness;
@@ -146,14 +157,22 @@ public final class Subscription implements AutoCloseable {
       checkStaleness.accept(reads, epoch);
     }
     committed = epoch;
-    if (pinEvery != null
-        && System.nanoTime() - pinDueNanos >= 0
-        && epoch.whyUnfinished().isEmpty()) {
-      pinning = pin.apply(epoch);
+    if (pinEvery != null && System.nanoTime() - pinDueNanos >= 0) {
+      tryToPin(epoch);
     }
     chunksSent = 0;
     scanned = false;
     mailbox.removeFirst();
+  }
+
+  private void tryToPin(Snapshot epoch) {
+    if (epoch.whyUnfinished().isEmpty()) {
+      pinning = pin.apply(epoch);
+    } else if (System.nanoTime() - urgentNanos >= 0
+        && epoch.errors().stream().anyMatch(ViewError::isLargeWrite)) {
+      urgentNanos = System.nanoTime() + WaitingPins.REPEAT.toNanos();
+      holdLargeWritesBack.run();
+    }
   }
 
   /** An epoch that could not be pinned, as after a long backlog, leaves that to the next. */
@@ -168,6 +187,7 @@ public final class Subscription implements AutoCloseable {
     }
     if (!outcome.isCompletedExceptionally()) {
       pinDueNanos = System.nanoTime() + requireNonNull(pinEvery).toNanos();
+      urgentNanos = System.nanoTime() + AMPLE_PIN_AGE.toNanos();
     }
     return !outcome.isCompletedExceptionally();
   }
