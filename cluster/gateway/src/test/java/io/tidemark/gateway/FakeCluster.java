@@ -69,6 +69,7 @@ final class FakeCluster implements Cluster {
   volatile Duration staleness = Duration.ZERO;
   volatile Pressure pressure = Pressure.NONE;
   volatile boolean cutOff;
+  final AtomicInteger refusedConfirmations = new AtomicInteger();
 
   /** Gets the answer to the next confirmation, to deliver when it likes. */
   final AtomicReference<CompletableFuture<Runnable>> interceptor = new AtomicReference<>();
@@ -88,6 +89,7 @@ final class FakeCluster implements Cluster {
   @Override
   public void confirm(Executor executor, Confirmation callback) {
     if (cutOff) {
+      refusedConfirmations.incrementAndGet();
       executor.execute(
           () -> callback.failed(new SqlException(SqlState.CANNOT_CONNECT_NOW, "cut off")));
     } else {

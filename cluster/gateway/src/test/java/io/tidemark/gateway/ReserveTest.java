@@ -126,13 +126,21 @@ class ReserveTest extends GatewayFixture {
   }
 
   @Test
-  void anOpenTransactionFailsWhereItsGatewayCannotHearOfRevocations() throws IOException {
+  void anOpenTransactionWaitsWhileItsGatewayCannotHearOfRevocations() throws Exception {
     WireClient reader = reader();
     reader.query("BEGIN; SELECT count(*) FROM numbers");
+    String epoch = reader.value("SELECT current_epoch()");
 
     cluster.cutOff = true;
+    reader.message('Q', "SELECT current_epoch()").send();
+    until(() -> cluster.refusedConfirmations.get() > 1);
+    cluster.cutOff = false;
+    assertThat(reader.untilReady()).anyMatch(line -> line.endsWith(epoch)).endsWith("ready T");
 
-    assertThat(reader.query("SELECT count(*) FROM numbers")).contains("ERROR 57P03");
+    reader.query("SET statement_timeout = 300");
+    cluster.cutOff = true;
+    assertThat(reader.query("SELECT count(*) FROM numbers"))
+        .containsExactly("ERROR 57014", "ready E");
   }
 
   private static WireClient logIn(WireClient client) {

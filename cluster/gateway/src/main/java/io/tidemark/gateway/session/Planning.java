@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the epoch and the plan for one statement of a text. It may have to wait for both. */
 public final class Planning implements AutoCloseable {
+  private static final Duration LONGEST_CUT = Duration.ofMinutes(10);
+
   private final Session session;
   private final int index;
   private final boolean runs;
@@ -37,6 +39,7 @@ public final class Planning implements AutoCloseable {
   /** When it first met the lock that it waits for. */
   private OptionalLong lockedNanos = OptionalLong.empty();
 
+  private OptionalLong cutOffNanos = OptionalLong.empty();
   private @Nullable CompletableFuture<?> turn;
   private @Nullable CompletableFuture<?> earlyCommit;
 
@@ -240,6 +243,11 @@ public final class Planning implements AutoCloseable {
     if (!session.waiter().isReady(snapshot)) {
       return null;
     }
+    if (snapshot.isCompletedExceptionally() && outwaits(snapshot.exceptionNow())) {
+      startAgain();
+      session.waiter().pause(TableWaits.POLL);
+      return null;
+    }
     PendingDdl ddl = session.transaction().ddl();
     Catalog catalog = ddl == null ? snapshot().catalog() : ddl.catalog();
     // Where a script is run from must not move a view's rows to other days.
@@ -248,6 +256,19 @@ public final class Planning implements AutoCloseable {
         session.variables().current().isZoneChosen()
             ? zone()
             : template.zoneOfReplaced(catalog).orElse(zone()));
+  }
+
+  /**
+   * An error would cost a transaction its epoch. So where its user's rights cannot be confirmed, a
+   * statement waits for as long as that epoch is kept.
+   */
+  private boolean outwaits(Throwable failure) {
+    if (session.transaction().heldEpoch() == null
+        || ClientFutures.forClient(failure).state() != SqlState.CANNOT_CONNECT_NOW) {
+      return false;
+    }
+    cutOffNanos = OptionalLong.of(cutOffNanos.orElseGet(System::nanoTime));
+    return System.nanoTime() - cutOffNanos.getAsLong() < LONGEST_CUT.toNanos();
   }
 
   /** A large scan waits for others before it takes its epoch, which costs every worker to keep. */
