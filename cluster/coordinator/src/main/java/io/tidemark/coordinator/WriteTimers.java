@@ -8,18 +8,15 @@ import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.runtime.Clock;
-import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Gives up transactions with DDL whose writes do not come, since they are in others' way. */
 final class WriteTimers {
@@ -37,8 +34,6 @@ final class WriteTimers {
   private final Clock clock;
   private final Map<RelationId, Long> sinceNanos = new HashMap<>();
   private final Map<Asker, Long> askedNanos = new HashMap<>();
-
-  
 
   private record Asker(long client, long sequence) {
     Asker(RequestId id) {
@@ -60,7 +55,7 @@ final class WriteTimers {
     List<Build> waiting =
         state.history().newestCatalog().builds().stream().filter(Build::awaitsWrites).toList();
     sinceNanos.keySet().retainAll(waiting.stream().map(Build::id).toList());
-    
+
     // It may be the transaction's own write, or one that this has to wait for.
     boolean writing = state.history().latest().errors().stream().anyMatch(ViewError::isLargeWrite);
     List<CommitLogRecord> records = orphaned(state);
@@ -79,8 +74,6 @@ final class WriteTimers {
     }
     return records;
   }
-
-  
 
   /** Ends the backfills of transactions whose writes have died with their gateway. */
   private List<CommitLogRecord> orphaned(ClusterState state) {

@@ -35,9 +35,9 @@ import io.tidemark.plan.Relation;
 import io.tidemark.router.Cluster;
 import io.tidemark.runtime.Affinity;
 import io.tidemark.runtime.Linux;
+import io.tidemark.runtime.system.SystemClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
@@ -106,11 +106,7 @@ public final class Gateway implements AutoCloseable {
       List<Integer> cpus = Affinity.part(limits.cpus(), states.size(), threads);
       loop.execute(() -> Affinity.confineTo(cpus));
       Admission admission =
-          new Admission(
-              System::nanoTime,
-              ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
-              cluster::pressure,
-              limits.cpusWhileBehind() / threads);
+          new Admission(new SystemClock(), cluster::pressure, limits.cpusWhileBehind() / threads);
       LongStatementQueue turns = new LongStatementQueue(loop, cluster::pressure);
       Services services =
           new Services(

@@ -7,6 +7,7 @@ import io.tidemark.gateway.admission.RetryPace;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Pressure;
 import io.tidemark.router.Snapshot;
+import io.tidemark.runtime.Clock;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
@@ -26,8 +27,7 @@ class AdmissionTest {
   private long nanos;
   private long cpuNanos;
   private long socketNanos;
-  private final Admission admission =
-      new Admission(() -> nanos, () -> cpuNanos, cluster::pressure, 0.5);
+  private final Admission admission = new Admission(new FakeClock(), cluster::pressure, 0.5);
   private final List<Cluster.Confirmation> arriving = new ArrayList<>();
   private long answerNanos = 20 * MICRO;
   private boolean clientsAskAgain;
@@ -129,6 +129,23 @@ class AdmissionTest {
       arriving.clear();
       long restNanos = admission.serve();
       nanos += restNanos == Admission.EMPTY ? MICRO : restNanos;
+    }
+  }
+
+  private final class FakeClock implements Clock {
+    @Override
+    public long nanos() {
+      return nanos;
+    }
+
+    @Override
+    public long wallMillis() {
+      return 0;
+    }
+
+    @Override
+    public long threadCpuNanos() {
+      return cpuNanos;
     }
   }
 

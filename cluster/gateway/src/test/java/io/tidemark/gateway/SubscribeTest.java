@@ -1,6 +1,5 @@
 package io.tidemark.gateway;
 
-import io.tidemark.query.write.WaitingPins;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.Catalog;
@@ -8,6 +7,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
 import io.tidemark.plan.ViewError;
+import io.tidemark.query.write.WaitingPins;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;

@@ -3,7 +3,6 @@ package io.tidemark.router;
 import io.tidemark.plan.SessionOrder;
 import io.tidemark.plan.SessionRow;
 import io.tidemark.plan.Statement;
-import io.tidemark.protocol.Command;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;

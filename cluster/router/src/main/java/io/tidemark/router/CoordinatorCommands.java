@@ -22,7 +22,8 @@ final class CoordinatorCommands {
   private final Requester requester;
 
   /** Requests bear the heartbeats' incarnation, so that the log tells which process has asked. */
-  CoordinatorCommands(Platform platform, Loop loop, Supplier<CoordinatorList> roster, long incarnation) {
+  CoordinatorCommands(
+      Platform platform, Loop loop, Supplier<CoordinatorList> roster, long incarnation) {
     this.platform = platform;
     this.loop = loop;
     this.roster = roster;

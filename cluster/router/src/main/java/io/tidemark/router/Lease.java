@@ -1,7 +1,5 @@
 package io.tidemark.router;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Channel;
@@ -10,12 +8,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a gateway needs kept readable, as its heartbeats tell the coordinators. Safe from any
@@ -157,7 +157,7 @@ final class Lease {
             knowledge,
             floor,
             Stream.of(Stream.of(confirmingEpoch), held.keySet().stream(), onlyClaimed(newest))
-.flatMap(epochs -> epochs)
+                .flatMap(epochs -> epochs)
                 .filter(epoch -> epoch > 0)
                 .distinct()
                 .sorted()

@@ -68,6 +68,7 @@ class RequesterTest {
   private static Requester newRequester() {
     SimulatedNode gateway = new Simulation(1).addNode(new NodeId("gateway"), _ -> {});
     gateway.start();
-    return new Requester(gateway.platform(), gateway.platform().newRandom().nextLong(), Duration.ofSeconds(1));
+    return new Requester(
+        gateway.platform(), gateway.platform().newRandom().nextLong(), Duration.ofSeconds(1));
   }
 }

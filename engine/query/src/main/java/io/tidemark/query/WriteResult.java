@@ -19,7 +19,10 @@ public record WriteResult(Kind kind, long number) {
     NEEDS_SCAN,
     /** The epoch or the memory has no room for it. It has not run, and may be sent again. */
     BUSY,
-    /** A large write is changing or has reserved one of its tables. It has not run, and may be sent again. */
+    /**
+     * A large write is changing or has reserved one of its tables. It has not run, and may be sent
+     * again.
+     */
     LOCKED,
     /** It goes on in later epochs, as the staged write with this number. */
     RUNNING,

@@ -1,6 +1,5 @@
 package io.tidemark.query;
 
-import java.util.concurrent.atomic.AtomicReference;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.lane.DataflowPlan;
@@ -28,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 

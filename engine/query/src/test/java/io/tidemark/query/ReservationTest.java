@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.plan.Relation;
 import io.tidemark.query.write.Reservation;
 import io.tidemark.query.write.Upload;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

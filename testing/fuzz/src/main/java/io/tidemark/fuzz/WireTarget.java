@@ -20,6 +20,7 @@ import io.tidemark.gateway.wire.Connection;
 import io.tidemark.gateway.wire.LoopState;
 import io.tidemark.gateway.wire.OpenSessions;
 import io.tidemark.plan.Password;
+import io.tidemark.runtime.system.SystemClock;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -138,8 +139,7 @@ final class WireTarget {
     LongStatementQueue turns = new LongStatementQueue(loop, CLUSTER::pressure);
     return new Services(
         CLUSTER,
-        new QueryBatcher(
-            CLUSTER, loop, new Admission(System::nanoTime, System::nanoTime, CLUSTER::pressure, 1)),
+        new QueryBatcher(CLUSTER, loop, new Admission(new SystemClock(), CLUSTER::pressure, 1)),
         new PlanCache(loop),
         turns,
         capacity,

@@ -188,8 +188,8 @@ final class Clients {
     referee.allowOnly(
         session
             .latest()
-            .thenCompose(snapshot ->
-                session.pin(snapshot).thenRun(() -> pins.add(snapshot.epoch())))
+            .thenCompose(
+                snapshot -> session.pin(snapshot).thenRun(() -> pins.add(snapshot.epoch())))
             .exceptionallyCompose(failure ->
                 isRefusalForFullDisk(failure)
                     ? CompletableFuture.completedFuture(null)

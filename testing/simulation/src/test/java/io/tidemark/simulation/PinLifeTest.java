@@ -1,10 +1,10 @@
 package io.tidemark.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tidemark.router.Cluster;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.Simulation;
+import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
 import java.time.Duration;
 import java.util.List;

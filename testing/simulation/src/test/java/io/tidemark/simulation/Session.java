@@ -1,9 +1,9 @@
 package io.tidemark.simulation;
 
-import io.tidemark.protocol.Command;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
+import io.tidemark.protocol.Command;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.Step;

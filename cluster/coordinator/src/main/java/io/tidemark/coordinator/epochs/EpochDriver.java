@@ -66,7 +66,7 @@ public final class EpochDriver {
   private final long firstVersion;
 
   /** Oldest first. The last is open, and the others wait for their commit. */
-  private final Deque<Epoch> epochs = new ArrayDeque<>();
+  private final Deque<UncommittedEpoch> epochs = new ArrayDeque<>();
 
   /** That of the newest placement. */
   private Assignment assignment;
@@ -93,47 +93,6 @@ public final class EpochDriver {
 
     /** Returns the time of day, as far as a majority of the coordinators has come. */
     long agreedWallMillis();
-  }
-
-  private static final class Epoch {
-    final EpochPlanner.Planned planned;
-    final ToWorker.Barrier opener;
-    final Assignment assignment;
-
-    /** Its members, and those of the epoch that its barrier closes. */
-    final List<NodeId> addressees;
-
-    /**
-     * As of the same moment as its catalog, so that a backup of it has both or neither of a RESUME.
-     */
-    final SortedMap<RelationId, String> stoppedSources;
-
-    final long openedNanos;
-    long closedNanos;
-    long sealedNanos;
-    long timeMicros;
-
-    /** Empty until all members have sealed it. */
-    List<EpochResult> results = List.of();
-
-    Epoch(
-        EpochPlanner.Planned planned,
-        ToWorker.Barrier opener,
-        Assignment assignment,
-        List<NodeId> addressees,
-        SortedMap<RelationId, String> stoppedSources,
-        long openedNanos) {
-      this.stoppedSources = stoppedSources;
-      this.assignment = assignment;
-      this.addressees = addressees;
-      this.planned = planned;
-      this.opener = opener;
-      this.openedNanos = openedNanos;
-    }
-
-    long number() {
-      return planned.plan().stamp().epoch();
-    }
   }
 
   public EpochDriver(
@@ -227,7 +186,7 @@ public final class EpochDriver {
 
   /** Returns whether the open epoch may stay open for long. */
   public boolean isResting() {
-    Epoch open = epochs.peekLast();
+    UncommittedEpoch open = epochs.peekLast();
     return open != null
         && open.opener.resting()
         && cadence.isQuiet()
@@ -251,7 +210,7 @@ public final class EpochDriver {
   /** Describes what the next step waits for. */
   public StallDetector.Holdup holdup() {
     List<NodeId> inSync = commits.replicas().inSyncNodes();
-    Epoch due = epochs.peekFirst();
+    UncommittedEpoch due = epochs.peekFirst();
     long overdueNanos = overdueNanos();
     if (overdueNanos == 0) {
       return new StallDetector.Holdup(0, 0, inSync.size(), new TreeMap<>(), List.of());
@@ -320,7 +279,7 @@ public final class EpochDriver {
     return epochs.isEmpty() || lacking.isEmpty();
   }
 
-  private boolean isTimeToClose(Epoch open) {
+  private boolean isTimeToClose(UncommittedEpoch open) {
     long inFlight = open.number() - 1 - state.history().latest().epoch();
     long ageNanos = clock.nanos() - open.openedNanos;
     if (lastClosed) {
@@ -334,20 +293,15 @@ public final class EpochDriver {
   }
 
   /** Returns whether anything has come since the open epoch began that needs epochs. */
-  private boolean isStirring(Epoch open) {
+  private boolean isStirring(UncommittedEpoch open) {
     // Otherwise the first epoch after a rest could only show that it is as fresh as the last.
     watch.follow(state.history().newestCatalog());
     return windingDown
         || isAwaited(open)
         || (open.opener.resting() && workers.haveEventsIn(open.planned.plan().stamp()))
-        || (hasDiskRoom(open)
+        || (open.hasDiskRoom()
             && (!commits.replicas().unsettled().isEmpty()
                 || open.planned.plan().feeds().stream().anyMatch(this::hasUnread)));
-  }
-
-  /** On a full disk no epoch reads anything, and each takes some of the reserve. */
-  private static boolean hasDiskRoom(Epoch epoch) {
-    return epoch.planned.plan().eventBudget() > 0;
   }
 
   private boolean hasUnread(EpochPlan.Feed feed) {
@@ -358,7 +312,7 @@ public final class EpochDriver {
             || !Offsets.behind(feed.starts(), found.ends()).isEmpty());
   }
 
-  private boolean isAwaited(Epoch open) {
+  private boolean isAwaited(UncommittedEpoch open) {
     return planner.isOutdated()
         || open.assignment.version() != assignment.version()
         || readers.anyRests()
@@ -369,7 +323,7 @@ public final class EpochDriver {
 
   private void sendBarrier() {
     timeMicros = Math.max(timeMicros + 1, commits.agreedWallMillis() * 1000);
-    Epoch closing = epochs.peekLast();
+    UncommittedEpoch closing = epochs.peekLast();
     if (closing != null) {
       closing.closedNanos = clock.nanos();
       closing.timeMicros = timeMicros;
@@ -392,7 +346,7 @@ public final class EpochDriver {
             cadence.isQuiet() && !lastClosed,
             Duration.ofNanos(cadence.lengthNanos(timings(), pacing)));
     epochs.add(
-        new Epoch(
+        new UncommittedEpoch(
             planned,
             barrier,
             assignment,
@@ -420,7 +374,7 @@ public final class EpochDriver {
 
   private void resendBarriers() {
     resentNanos = clock.nanos();
-    for (Epoch epoch : epochs) {
+    for (UncommittedEpoch epoch : epochs) {
       if (resentNanos - epoch.openedNanos > timings().resend().toNanos()) {
         broadcast.repeat(unopened(epoch), epoch.opener);
       }
@@ -428,7 +382,7 @@ public final class EpochDriver {
   }
 
   /** Returns the workers whose reports show that they lack an epoch's barrier. */
-  private List<NodeId> unopened(Epoch epoch) {
+  private List<NodeId> unopened(UncommittedEpoch epoch) {
     return epoch.addressees.stream()
         .filter(node -> {
           Work work = workers.work(node, generation);
@@ -441,7 +395,7 @@ public final class EpochDriver {
     return assignment.grid().timings();
   }
 
-  private boolean tryCommit(Epoch epoch) {
+  private boolean tryCommit(UncommittedEpoch epoch) {
     if (epoch.results.isEmpty()) {
       List<Placement.Member> members = epoch.assignment.members();
       if (!sealing.allMatch(members, member -> result(member, epoch) != null)) {
@@ -479,7 +433,7 @@ public final class EpochDriver {
     pacing.trailing(next.lagMillis(), timings(), clock.nanos());
     proposedNanos = clock.nanos();
     cadence.committed(proposedNanos - epoch.closedNanos, timings());
-    if ((!next.builds().isEmpty() && hasDiskRoom(epoch))
+    if ((!next.builds().isEmpty() && epoch.hasDiskRoom())
         || ViewError.withSuspensions(next.errors(), epoch.planned.catalog()).stream()
             .anyMatch(ViewError::passes)
         || epoch.results.stream()
@@ -499,7 +453,7 @@ public final class EpochDriver {
     watch.noteAccess(cutOffs.include(self), cutOffs.reaching());
   }
 
-  private @Nullable EpochResult result(Placement.Member member, Epoch epoch) {
+  private @Nullable EpochResult result(Placement.Member member, UncommittedEpoch epoch) {
     Work work = workers.work(member.node(), generation);
     return work == null
         ? null

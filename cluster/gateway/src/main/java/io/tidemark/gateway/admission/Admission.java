@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Pressure;
 import io.tidemark.router.Snapshot;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.CpuShare;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
@@ -12,7 +14,6 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,39 +38,29 @@ public final class Admission {
   /** After this long, the loop sends its answers and looks at its sockets again. */
   private static final long SLICE_NANOS = 1_000_000;
 
-  /**
-   * Both the burst that is free and the most that can be owed, so that a spike is soon forgotten.
-   */
-  private static final long SLACK_NANOS = Duration.ofMillis(50).toNanos();
-
   private static final long MAX_REST_NANOS = Duration.ofMillis(20).toNanos();
   private static final long STRAINED_REST_NANOS = Duration.ofMillis(2).toNanos();
 
   /** Statements that were confirmed together. */
   private record Group(long sinceNanos, Iterator<Cluster.Confirmation> statements) {}
 
-  private final LongSupplier clock;
-  private final LongSupplier cpuClock;
+  private final Clock clock;
   private final Supplier<Pressure> pressure;
   private final double cpuBudget;
   private final Queue<Group> waiting = new ArrayDeque<>();
   private @Nullable Snapshot confirmed;
   private Snapshot.@Nullable Hold hold;
 
-  /** The CPU time that has been counted, or -1 while ingest is not behind. */
-  private long countedCpuNanos = -1;
+  /** Null while ingest is not behind. */
+  private @Nullable CpuShare share;
 
-  /** Until when the budget has been used up. */
-  private long paidUntilNanos;
+  private long countedCpuNanos;
 
   /**
-   * Makes the queue of a loop that may use {@code cpuBudget} of a CPU while ingest is behind.
-   *
-   * @param cpuClock all the CPU time that the loop has used, most of which goes to its sockets
+   * Makes the queue of a loop that may use {@code cpuBudget} of a CPU while ingest is behind. All
+   * of its CPU time counts, since most goes to its sockets.
    */
-  public Admission(
-      LongSupplier clock, LongSupplier cpuClock, Supplier<Pressure> pressure, double cpuBudget) {
-    this.cpuClock = cpuClock;
+  public Admission(Clock clock, Supplier<Pressure> pressure, double cpuBudget) {
     this.clock = clock;
     this.pressure = pressure;
     this.cpuBudget = Math.min(1, cpuBudget);
@@ -82,7 +73,7 @@ public final class Admission {
       confirmed = epoch;
       hold = epoch.hold();
     }
-    waiting.add(new Group(clock.getAsLong(), statements.iterator()));
+    waiting.add(new Group(clock.nanos(), statements.iterator()));
   }
 
   /**
@@ -92,7 +83,7 @@ public final class Admission {
    */
   public long serve() {
     Pressure now = pressure.get();
-    long startNanos = clock.getAsLong();
+    long startNanos = clock.nanos();
     long nanos = startNanos;
     long owedNanos = owed(now, startNanos);
     for (Group group = waiting.peek(); group != null; group = waiting.peek()) {
@@ -109,7 +100,7 @@ public final class Admission {
       } else {
         group.statements.next().confirmed(requireNonNull(confirmed));
       }
-      nanos = clock.getAsLong();
+      nanos = clock.nanos();
     }
     release();
     return EMPTY;
@@ -118,17 +109,17 @@ public final class Admission {
   /** Returns how long the loop must rest to be within its budget again. */
   private long owed(Pressure now, long nowNanos) {
     if (now == Pressure.NONE || cpuBudget == 1) {
-      countedCpuNanos = -1;
+      share = null;
       return 0;
     }
-    long cpuNanos = cpuClock.getAsLong();
-    long owedNanos =
-        countedCpuNanos < 0
-            ? 0
-            : paidUntilNanos - nowNanos + (long) ((cpuNanos - countedCpuNanos) / cpuBudget);
+    long cpuNanos = clock.threadCpuNanos();
+    if (share == null) {
+      share = new CpuShare(cpuBudget, nowNanos);
+    } else {
+      share.spend(cpuNanos - countedCpuNanos, nowNanos);
+    }
     countedCpuNanos = cpuNanos;
-    paidUntilNanos = nowNanos + Math.clamp(owedNanos, -SLACK_NANOS, SLACK_NANOS);
-    return paidUntilNanos - nowNanos;
+    return share.owedNanos(nowNanos);
   }
 
   private void release() {

@@ -51,13 +51,17 @@ public final class Capacity {
   }
 
   /** Returns how much of a whole this user may fill. */
-  public int shareOf(int whole) {
-    return isAdministrator.getAsBoolean() ? whole : whole - whole / RESERVED_PART;
+  public long shareOf(long whole) {
+    return isAdministrator.getAsBoolean() ? whole : unreserved(whole);
   }
 
+  /** Looks the user up only where that matters. */
   private boolean exceeds(long amount, long whole) {
-    return amount > whole
-        || (amount > whole - whole / RESERVED_PART && !isAdministrator.getAsBoolean());
+    return amount > unreserved(whole) && amount > shareOf(whole);
+  }
+
+  private static long unreserved(long whole) {
+    return whole - whole / RESERVED_PART;
   }
 
   /** Counts a transaction at an epoch, or refuses it. Call {@link #leaveEpoch} afterwards. */

@@ -1,10 +1,10 @@
 package io.tidemark.gateway.execution;
 
 import io.tidemark.gateway.admission.CostlyCursor;
-import io.tidemark.router.Snapshot;
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.Step;
+import io.tidemark.router.Snapshot;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.plan.Relation;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.Step;
@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An INSERT, UPDATE, DELETE or TRUNCATE that is a transaction of its own. Its client has seen
- * nothing of it yet, so after a conflict it is bound and run again, at the newest epoch. A long one then reserves its table first.
+ * nothing of it yet, so after a conflict it is bound and run again, at the newest epoch. A long one
+ * then reserves its table first.
  */
 final class LoneWrite implements Execution {
   /** It gives up after so many conflicts, and this much time. */

@@ -1,17 +1,15 @@
 package io.tidemark.gateway.execution;
 
-import java.util.concurrent.Executor;
-import io.tidemark.query.write.Transaction;
-import io.tidemark.gateway.session.OpenTransaction;
-import io.tidemark.plan.Rel;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.CostlyCursor;
+import io.tidemark.gateway.session.OpenTransaction;
 import io.tidemark.gateway.session.PendingDdl;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogSchema;
+import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
@@ -19,6 +17,7 @@ import io.tidemark.plan.postgres.CatalogRows;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.planning.PreparedQuery;
+import io.tidemark.query.write.Transaction;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
@@ -28,6 +27,7 @@ import io.tidemark.types.Vector;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +41,14 @@ final class Reads {
     PendingDdl ddl = session.transaction().ddl();
     Restriction restriction =
         Restriction.of(session.services().cluster(), session.user(), planning.plan());
-    if (ddl != null && restriction == null && !query.reads().isEmpty() && !planning.plan().readsOnlyDefinitions()) {
+    if (ddl != null
+        && restriction == null
+        && !query.reads().isEmpty()
+        && !planning.plan().readsOnlyDefinitions()) {
       return openAfterDdl(session, planning, parameters);
     }
-    if (session.transaction().hasWritten() && !query.reads().stream().allMatch(id -> CatalogSchema.find(id).isPresent())) {
+    if (session.transaction().hasWritten()
+        && !query.reads().stream().allMatch(id -> CatalogSchema.find(id).isPresent())) {
       throw SqlException.unsupported("a read after a write in the same transaction");
     }
     checkStaleness(query.reads(), snapshot, session.variables().current().maxStaleness());
@@ -71,7 +75,7 @@ final class Reads {
 
   /** Opens a query that sees the transaction's own tables and writes. */
   private static Cursor openAfterDdl(Session session, Planning planning, Vector[] parameters) {
-        Snapshot snapshot = planning.snapshot();
+    Snapshot snapshot = planning.snapshot();
     OpenTransaction transaction = session.transaction();
     Catalog catalog = transaction.catalogForWrites(snapshot);
     Rel plan = planning.plan().rows(catalog);
@@ -85,11 +89,13 @@ final class Reads {
     Executor background = session.services().background();
     return new LateCursor(
         Writes.startOn(
-            background, () -> writes.read(plan, catalog, context(snapshot, parameters), background)),
+            background,
+            () -> writes.read(plan, catalog, context(snapshot, parameters), background)),
         snapshot);
   }
 
-  static Cursor open( PreparedQuery query,
+  static Cursor open(
+      PreparedQuery query,
       Snapshot snapshot,
       Vector[] parameters,
       @Nullable Restriction restriction) {

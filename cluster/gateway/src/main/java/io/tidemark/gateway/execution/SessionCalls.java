@@ -257,7 +257,9 @@ final class SessionCalls {
     if (pin.isEmpty()) {
       return cluster.waitForOffset(source, partition, offset);
     }
-    return session.pins().find(pin.getAsLong())
+    return session
+        .pins()
+        .find(pin.getAsLong())
         .thenAccept(epoch -> {
           if (!epoch.contains(source, partition, offset)) {
             throw new SqlException(

@@ -73,7 +73,7 @@ public record Subscribing(
     Subscription subscription =
         new Subscription(
             session.services()::pin,
- session.services()::holdLargeWritesBack,
+            session.services()::holdLargeWritesBack,
             request,
             pinEvery(statement),
             stalenessCheck(settings.maxStaleness()),
@@ -87,7 +87,9 @@ public record Subscribing(
     if (statement.after() != null) {
       subscription.resume(
           feeds,
-          session.pins().find(statement.after())
+          session
+              .pins()
+              .find(statement.after())
               .thenApply(pinned -> {
                 if (restriction != null) {
                   restriction.requireGrantsIn(pinned.catalog());

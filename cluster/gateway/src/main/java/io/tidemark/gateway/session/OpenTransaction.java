@@ -1,9 +1,9 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.gateway.planning.Plan;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.write.TablesRead;

@@ -1,18 +1,17 @@
 package io.tidemark.gateway.session;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.plan.SkippedRows;
-import io.tidemark.query.planning.PreparedQuery;
-import io.tidemark.query.write.Transaction;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Principal;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
+import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
 import io.tidemark.plan.User;
+import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.query.planning.RelationsRead;
+import io.tidemark.query.write.Transaction;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The CREATE, ALTER and DROP statements of a transaction, and the catalog as they would leave it.
@@ -119,10 +119,13 @@ public final class PendingDdl {
       return false;
     }
     return (inBlock && !queried)
-        || !RelationsRead.all(plan.rows(catalog), catalog).stream().allMatch(id -> canShow(id, writes));
+        || !RelationsRead.all(plan.rows(catalog), catalog).stream()
+            .allMatch(id -> canShow(id, writes));
   }
 
-  /** Returns whether a query can see a relation as the commit will leave it, if it can its inputs. */
+  /**
+   * Returns whether a query can see a relation as the commit will leave it, if it can its inputs.
+   */
   private boolean canShow(RelationId id, @Nullable Transaction writes) {
     return !lacksRows(id)
         && SkippedRows.viewOf(id).isEmpty()

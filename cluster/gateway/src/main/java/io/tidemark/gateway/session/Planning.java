@@ -138,11 +138,13 @@ public final class Planning implements AutoCloseable {
       if (!advance()) {
         return false;
       }
-      if (statementCount == 0 || session.transaction().ddl() == null || !session.transaction().mustPrecede(plan(), session.inBlock())) {
+      if (statementCount == 0
+          || session.transaction().ddl() == null
+          || !session.transaction().mustPrecede(plan(), session.inBlock())) {
         return true;
       }
       if (session.inBlock()) {
-        
+
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "a query after CREATE, ALTER or DROP, the use of a relation after ADD COLUMN, or a view"

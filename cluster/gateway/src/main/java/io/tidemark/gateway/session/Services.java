@@ -1,7 +1,5 @@
 package io.tidemark.gateway.session;
 
-import java.time.Duration;
-import io.tidemark.query.write.WaitingPins;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.admission.LongStatementQueue;
 import io.tidemark.gateway.planning.PlanCache;
@@ -9,8 +7,10 @@ import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.plan.Principal;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.Command;
+import io.tidemark.query.write.WaitingPins;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -32,7 +32,7 @@ public record Services(
     Function<Relation.Source, CompletableFuture<?>> validateSource) {
   /** Pins an epoch, within this user's share of the pins. */
   public CompletableFuture<Void> pin(Snapshot epoch) {
-    return cluster.pin(epoch, capacity.shareOf(Command.Pin.MAX_EPOCHS));
+    return cluster.pin(epoch, (int) capacity.shareOf(Command.Pin.MAX_EPOCHS));
   }
 
   /** Tells the shard of users' tables that a pin waits. If this fails, the next call may not. */

@@ -1,13 +1,13 @@
 package io.tidemark.gateway.subscribe;
 
-import io.tidemark.plan.ViewError;
-import io.tidemark.query.write.WaitingPins;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.ViewError;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.Step;
+import io.tidemark.query.write.WaitingPins;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
@@ -57,8 +57,8 @@ public final class Subscription implements AutoCloseable {
    */
   public Subscription(
       Function<Snapshot, CompletableFuture<Void>> pin,
- Runnable holdLargeWritesBack,
- SubscriptionRequest request,
+      Runnable holdLargeWritesBack,
+      SubscriptionRequest request,
       @Nullable Duration pinEvery,
       @Nullable BiConsumer<List<RelationId>, Snapshot> checkStaleness,
       Consumer<Catalog> checkRights) {

@@ -72,7 +72,10 @@ public final class ShardReads {
           COMMIT_STAGED,
           AWAIT_STAGED,
           DISCARD_STAGED,
-          PIN_WAITS, AS_HOLDER, RESERVE, EXTEND_RESERVATION,
+          PIN_WAITS,
+          AS_HOLDER,
+          RESERVE,
+          EXTEND_RESERVATION,
           ON_TERMS ->
           throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a write was sent as a read");
     };

@@ -1,6 +1,5 @@
 package io.tidemark.query.write;
 
-import java.util.List;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -13,6 +12,7 @@ import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.Batch;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -21,7 +21,7 @@ import java.util.function.LongConsumer;
 /** Builds the requests of an UPDATE or DELETE that is a transaction of its own. */
 public final class EditRequests {
   private final Statement.Write write;
-  
+
   private final RowEdit edit;
   private final Upload upload;
   private final WriteBudget budget;
@@ -36,7 +36,7 @@ public final class EditRequests {
       LongConsumer memory,
       Upload upload) {
     this.write = write;
-    
+
     this.upload = upload;
     edit = new RowEdit(write, table, context, Pace.unhurried());
     terms = Terms.of(table, context.epoch());
@@ -101,6 +101,4 @@ public final class EditRequests {
     found.added().discard();
     return out.toBytes();
   }
-
-  
 }

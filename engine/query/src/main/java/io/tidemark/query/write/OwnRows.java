@@ -59,7 +59,8 @@ final class OwnRows {
 
   Supplier<Cursor> prepare(Rel plan, QueryContext at) {
     PreparedQuery query =
-        new PlannedQuery(rewritten(plan), new Catalog(0, nextId, relations), QueryMemory.OF_PROCESS);
+        new PlannedQuery(
+            rewritten(plan), new Catalog(0, nextId, relations), QueryMemory.OF_PROCESS);
     QueryContext context =
         new QueryContext(
             at.parameters(),

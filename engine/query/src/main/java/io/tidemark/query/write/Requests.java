@@ -2,10 +2,7 @@ package io.tidemark.query.write;
 
 import io.tidemark.query.ShardRequests;
 import io.tidemark.query.WriteAdmission;
-import io.tidemark.query.WriteResult;
 import io.tidemark.query.WriteTarget;
-import io.tidemark.query.wire.RequestKind;
-import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.worker.ShardReads;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.RelationId;

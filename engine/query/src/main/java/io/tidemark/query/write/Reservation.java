@@ -1,12 +1,12 @@
 package io.tidemark.query.write;
 
 import io.tidemark.plan.Relation;
-import io.tidemark.types.RelationId;
 import io.tidemark.query.WriteResult;
 import io.tidemark.query.WriteTarget;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
+import io.tidemark.types.RelationId;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;

@@ -33,8 +33,6 @@ record Resolver(
   /** Nor does one whose expressions take longer. */
   private static final Duration STATEMENT_TIME = Duration.ofMillis(100);
 
-  
-
   /** The change that some writes make, up to so many of their proposed rows. */
   record Part(Resolved resolved, long mergedRows) {}
 
@@ -124,8 +122,6 @@ record Resolver(
     edit.applyTo(shard, change);
     return new Resolved(change, edit.takeVacatedKeys());
   }
-
-  
 
   private static WriteBudget editBudget() {
     return new WriteBudget(bytes -> {

@@ -37,7 +37,7 @@ final class RowEdit {
   private final RowTest test;
   private final @Nullable Formula newRow;
   private final Pace pace;
-  
+
   private final StoredLayout layout;
   private final RowBuffer run;
   private final RowBuffer matches;
@@ -63,7 +63,7 @@ final class RowEdit {
             ? new Formula(execution, wholeRow(update, table))
             : null;
     this.pace = pace;
-    
+
     layout = StoredLayout.of(table);
     Shape shape = Shape.whole(table.types());
     run = new RowBuffer(shape);
@@ -134,8 +134,6 @@ final class RowEdit {
     handOver(change);
     return reached;
   }
-
-  
 
   private int edit(Batch rows, int first, TableChange change, BooleanSupplier hasRoom) {
     Pace.Run some =

@@ -46,7 +46,8 @@ public final class ShardWrites {
       byte[] request, @Nullable RelationId build, WriteTarget target, WriteAdmission admission) {
     ShardWrites writes = new ShardWrites(target, admission);
     try {
-      WriteResult result = writes.run(new WireReader(request), request.length, build, Reservation.NO_HOLDER);
+      WriteResult result =
+          writes.run(new WireReader(request), request.length, build, Reservation.NO_HOLDER);
       writes.area.save();
       return result;
     } catch (SqlException e) {

@@ -9,7 +9,6 @@ import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteTarget;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
-import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.query.write.StagedWrite.Phase;

@@ -1,0 +1,56 @@
+package io.tidemark.coordinator.epochs;
+
+import io.tidemark.protocol.Assignment;
+import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.ToWorker;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import java.util.List;
+import java.util.SortedMap;
+
+/** An epoch from its barrier to its commit, as the {@link EpochDriver} knows it. */
+final class UncommittedEpoch {
+  final EpochPlanner.Planned planned;
+  final ToWorker.Barrier opener;
+  final Assignment assignment;
+
+  /** Its members, and those of the epoch that its barrier closes. */
+  final List<NodeId> addressees;
+
+  /**
+   * As of the same moment as its catalog, so that a backup of it has both or neither of a RESUME.
+   */
+  final SortedMap<RelationId, String> stoppedSources;
+
+  final long openedNanos;
+  long closedNanos;
+  long sealedNanos;
+  long timeMicros;
+
+  /** Empty until all members have sealed it. */
+  List<EpochResult> results = List.of();
+
+  UncommittedEpoch(
+      EpochPlanner.Planned planned,
+      ToWorker.Barrier opener,
+      Assignment assignment,
+      List<NodeId> addressees,
+      SortedMap<RelationId, String> stoppedSources,
+      long openedNanos) {
+    this.stoppedSources = stoppedSources;
+    this.assignment = assignment;
+    this.addressees = addressees;
+    this.planned = planned;
+    this.opener = opener;
+    this.openedNanos = openedNanos;
+  }
+
+  long number() {
+    return planned.plan().stamp().epoch();
+  }
+
+  /** On a full disk no epoch reads anything, and each takes some of the reserve. */
+  boolean hasDiskRoom() {
+    return planned.plan().eventBudget() > 0;
+  }
+}
