@@ -13,4 +13,4 @@ granted. `OwnPins` keeps a session from releasing an epoch more often than it pi
 **Test.** `SessionCallsTest`.
 
 **Tried in vain.** Two administrators' pins of one epoch have the same number, and the manual lets any connection release one. So
-a connection that never pinned the epoch still takes one of its pins with each call.
+a connection that never pinned the epoch still takes one of its pins with each call. [The pin's own session](bug-B10-release-ends-anothers-pin.md) is safe from that.

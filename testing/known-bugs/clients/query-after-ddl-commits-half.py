@@ -1,18 +1,23 @@
-"""A query after DDL commits the first half of its query string.
+"""A statement that needs the workers to have run the DDL before it commits the first half of its query string.
 
 Right: the string is one transaction, so nothing of it stays when its last statement fails.
 """
-from rig import Short, bar
+from rig import Short, bar, parts
 
 
 def check(rig):
     db = rig.cluster().up().session()
     db.query("CREATE TABLE stock (id int PRIMARY KEY, n int); INSERT INTO stock VALUES (1, 10)")
-    error = db.refusal("CREATE TABLE notes (id int PRIMARY KEY); UPDATE stock SET n = n - 1; SELECT count(*) FROM notes; INSERT INTO notes VALUES (1), (1)")
-    rows = db.read("SELECT n FROM stock")
-    if rows != ["10"]:
-        raise Short(f"the string failed with {error.code}, but its UPDATE stays: n = {rows[0]}")
-    return "nothing stays"
+
+    def fail_after(statements):
+        before = db.read("SELECT n FROM stock")
+        error = db.refusal(f"UPDATE stock SET n = n - 1; {statements}; SELECT 1 / 0")
+        if db.read("SELECT n FROM stock") != before:
+            raise Short(f"the string failed with {error.code}, but its UPDATE stays")
+        return "nothing stays"
+
+    return parts({"a new view": lambda: fail_after("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM stock; SELECT * FROM total"),
+                  "a new column": lambda: fail_after("ALTER TABLE stock ADD COLUMN note text; UPDATE stock SET note = 'x'")})
 
 
 bar(check)
