@@ -21,6 +21,9 @@ import io.tidemark.types.Stamp;
 import io.tidemark.worker.status.Utilisation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
@@ -48,6 +51,9 @@ final class ReadServer {
   private final ReadTimeBudget budget;
   private final ReadQueue scans;
   private final ReadQueue coldReads;
+
+  /** Pages share it, and one that has found no memory beside the others takes it alone. */
+  private final ReadWriteLock pages = new ReentrantReadWriteLock();
 
   ReadServer(
       Platform platform, ShardRequests requests, Worker worker, Utilisation utilisation, int cpus) {
@@ -112,7 +118,10 @@ final class ReadServer {
   }
 
   private void enqueue(ReadQueue queue, NodeId gateway, ShardRequest.Read read) {
-    Runnable job = () -> respond(gateway, answer(read, UnaryOperator.identity(), false));
+    Runnable job =
+        () ->
+            respond(
+                gateway, read.bulk() ? page(read) : answer(read, UnaryOperator.identity(), false));
     if (queue.offer(job, read.large())) {
       return;
     }
@@ -125,6 +134,24 @@ final class ReadServer {
         read.bulk()
             ? new ShardResponse.Miss(read.id(), false)
             : new ShardResponse.Answer(read.id(), refusal, true));
+  }
+
+  /** A statement's own pages may fill the memory, and would do so again if the client retried. */
+  private ShardResponse page(ShardRequest.Read read) {
+    ShardResponse response = pageUnder(pages.readLock(), read);
+    return response instanceof ShardResponse.Answer(_, Outcome.Failed(SqlState state, _), _)
+            && state == SqlState.INSUFFICIENT_RESOURCES
+        ? pageUnder(pages.writeLock(), read)
+        : response;
+  }
+
+  private ShardResponse pageUnder(Lock lock, ShardRequest.Read read) {
+    lock.lock();
+    try {
+      return answer(read, UnaryOperator.identity(), false);
+    } finally {
+      lock.unlock();
+    }
   }
 
   private void respond(NodeId gateway, ShardResponse response) {

@@ -25,16 +25,16 @@ class AggregationTest {
   }
 
   private static byte[] partial(Rel.Aggregate plan, long weight, String... rows) {
-    Aggregation shard = new Aggregation(plan);
+    Aggregation shard = new Aggregation(plan, _ -> {});
     long[] weights = Arrays.stream(rows).mapToLong(_ -> weight).toArray();
     shard.add(Rows.toBatch(TYPES, Arrays.stream(rows).map(Rows::parse).toList(), weights));
-    return shard.takePartial();
+    return shard.takePartial().bytes(0);
   }
 
   @Test
   void partialResultsMerge() {
     Rel.Aggregate plan = groupedBy(0);
-    Aggregation gateway = new Aggregation(plan);
+    Aggregation gateway = new Aggregation(plan, _ -> {});
     gateway.merge(partial(plan, 1, "a,1", "a,2", "NULL,NULL"));
     gateway.merge(partial(plan, 3, "a,2", "b,5"));
     assertThat(Rows.print(Rows.of(plan.types(), gateway.finish())))
@@ -44,14 +44,14 @@ class AggregationTest {
   @Test
   void noInputAndNoKeysGiveOneRow() {
     Rel.Aggregate plan = groupedBy();
-    Aggregation gateway = new Aggregation(plan);
+    Aggregation gateway = new Aggregation(plan, _ -> {});
     gateway.merge(partial(plan, 1));
     assertThat(Rows.print(Rows.of(plan.types(), gateway.finish()))).containsExactly("0,NULL");
   }
 
   @Test
   void aSumPastBigintIsAnError() {
-    Aggregation gateway = new Aggregation(groupedBy());
+    Aggregation gateway = new Aggregation(groupedBy(), _ -> {});
     gateway.merge(partial(groupedBy(), 1L << 40, "a," + Integer.MAX_VALUE));
     assertThatThrownBy(gateway::finish).hasMessage("bigint out of range");
   }
@@ -64,7 +64,7 @@ class AggregationTest {
             AggregateCall.Function.SUM, 0, false, AggregateCall.NONE, SqlType.INTERVAL);
     Aggregation total =
         new Aggregation(
-            new Rel.Aggregate(new Rel.Values(List.of(), types), List.of(), List.of(sum)));
+            new Rel.Aggregate(new Rel.Values(List.of(), types), List.of(), List.of(sum)), _ -> {});
     total.add(
         Rows.toBatch(
             types, List.of(List.of("1 mon 1 sec"), List.of("40 days")), new long[] {3, 1}));

@@ -1,5 +1,6 @@
 package io.tidemark.query;
 
+import io.tidemark.types.QueryStrings;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,8 +13,7 @@ public final class QueryMemory {
   /** A third of the heap in all, and at most 256 MB for one query. */
   public static final QueryMemory OF_PROCESS =
       new QueryMemory(
-          Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 6),
-          Runtime.getRuntime().maxMemory() / 3);
+          Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 6), QueryStrings.SHARE_BYTES);
 
   private final long queryLimitBytes;
   private final long totalLimitBytes;
@@ -37,12 +37,23 @@ public final class QueryMemory {
   /** Throws {@link SqlException} if one query may not have so much. */
   public void checkFits(long bytes) {
     if (bytes > queryLimitBytes) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          ("the statement needs more than %d MB to hold the rows that it sorts, joins, groups or"
-                  + " changes, and the values that it computes; narrow it, add a LIMIT, or use a materialized view")
-              .formatted(queryLimitBytes >> 20));
+      throw tooLarge();
     }
+  }
+
+  /** Throws {@link SqlException} if a query and its buffers would not fit even alone. */
+  public void checkFitsAlone(long bytes) {
+    if (bytes > totalLimitBytes) {
+      throw tooLarge();
+    }
+  }
+
+  private SqlException tooLarge() {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        ("the statement needs more than %d MB to hold the rows that it sorts, joins, groups or"
+                + " changes, and the values that it computes; narrow it, add a LIMIT, or use a materialized view")
+            .formatted(queryLimitBytes >> 20));
   }
 
   /** Works as {@link #resize} does, for memory that does not grow with the size of a query. */
@@ -50,8 +61,7 @@ public final class QueryMemory {
     long growth = toBytes - fromBytes;
     if (usedBytes.addAndGet(growth) > totalLimitBytes && growth > 0) {
       usedBytes.addAndGet(-growth);
-      throw new SqlException(
-          SqlState.INSUFFICIENT_RESOURCES, "other statements are using this node's query memory");
+      throw QueryStrings.othersHoldTheMemory();
     }
   }
 

@@ -44,6 +44,7 @@ final class FakeAccess implements ShardAccess {
   int bulkRequests;
   int mostInFlight;
   long answerBytes;
+  int largestAnswerBytes;
 
   FakeAccess(Database database) {
     this.database = database;
@@ -115,6 +116,7 @@ final class FakeAccess implements ShardAccess {
             other -> workerHas.test(other) ? database.shards().get(other) : null,
             timer);
     answerBytes += answer.length;
+    largestAnswerBytes = Math.max(largestAnswerBytes, answer.length);
     return answer;
   }
 

@@ -101,8 +101,8 @@ class LongStringsTest {
   }
 
   @Test
-  void aSetIsMeasuredBeforeItCanHaveOutgrownTheLimit() {
-    client.memory = new QueryMemory(40 * MEGABYTE, 100 * MEGABYTE);
+  void aSetIsRefusedOnceItOutgrowsTheLimit() {
+    client.memory = new QueryMemory(10 * MEGABYTE, 100 * MEGABYTE);
     String count = "SELECT count(DISTINCT md5(g::text)) FROM generate_series(1, %d) g";
 
     assertThat(client.query(count.formatted(100_000))).containsExactly("100000");

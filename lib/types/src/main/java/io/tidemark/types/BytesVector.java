@@ -5,7 +5,10 @@ import java.util.Arrays;
 
 /** Strings of bytes, as slices of one array. Rows may be set in any order. */
 public final class BytesVector extends Vector {
-  public byte[] data = new byte[64];
+  private static final int INITIAL_BYTES = 64;
+  private static final int KEPT_BYTES = 64 << 10;
+
+  public byte[] data = new byte[INITIAL_BYTES];
 
   /** How much of {@link #data} is taken. */
   public int used;
@@ -45,8 +48,22 @@ public final class BytesVector extends Vector {
             "the strings of one batch of rows take more than %d MB".formatted(maxBytes >> 20));
       }
       int length = HeapGuard.grownLength(data.length, Math.addExact(used, count));
+      QueryStrings.admit(this, length);
       data = HeapGuard.allocate(length, () -> Arrays.copyOf(data, length));
     }
+  }
+
+  /** Adds bytes to so many that are being written from {@link #used} on, and returns the sum. */
+  public int append(int written, byte[] bytes, int offset, int length) {
+    reserveBytes(written + length);
+    System.arraycopy(bytes, offset, data, used + written, length);
+    return written + length;
+  }
+
+  /** Clears the vector, and lets go of its bytes if one long value has made them many. */
+  public void clearAndShrink() {
+    clear();
+    data = data.length > KEPT_BYTES ? new byte[INITIAL_BYTES] : data;
   }
 
   /** Makes the bytes that the caller wrote from {@link #used} on the value of the row. */

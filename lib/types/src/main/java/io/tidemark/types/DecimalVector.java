@@ -12,6 +12,15 @@ public final class DecimalVector extends Vector {
   public static final byte WIDE = -1;
   public static final int MAX_COMPACT_SCALE = 18;
 
+  /** A BigDecimal, its BigInteger and that one's array. */
+  private static final long WIDE_OBJECT_BYTES = 64;
+
+  /** About how much memory the wide values take that were set since the vector was cleared. */
+  public long wideBytes;
+
+  /** Passing this many fails with a {@link SqlException}. */
+  public long maxWideBytes = Long.MAX_VALUE;
+
   public long[] unscaled = new long[INITIAL_CAPACITY];
   public byte[] scales = new byte[INITIAL_CAPACITY];
   private BigDecimal[] wide = new BigDecimal[0];
@@ -43,8 +52,25 @@ public final class DecimalVector extends Vector {
     if (wide.length <= row) {
       wide = Arrays.copyOf(wide, unscaled.length);
     }
+    wideBytes += bytesOf(plain);
+    if (wideBytes > maxWideBytes) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the numbers of one batch of rows take more than %d MB".formatted(maxWideBytes >> 20));
+    }
     wide[row] = plain;
     scales[row] = WIDE;
+  }
+
+  /** Returns about how much memory a wide value takes. */
+  public static long bytesOf(BigDecimal value) {
+    return WIDE_OBJECT_BYTES + value.unscaledValue().bitLength() / Byte.SIZE;
+  }
+
+  @Override
+  public void clear() {
+    super.clear();
+    wideBytes = 0;
   }
 
   /** Returns a number, and fails for NaN and the infinities. */

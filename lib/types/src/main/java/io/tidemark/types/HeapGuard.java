@@ -155,7 +155,7 @@ public final class HeapGuard {
     return work.get();
   }
 
-  private static boolean fits(long bytes) {
+  static boolean fits(long bytes) {
     Runtime heap = Runtime.getRuntime();
     return heap.totalMemory() - heap.freeMemory() + bytes <= HEAP_BYTES - RESERVE_BYTES;
   }

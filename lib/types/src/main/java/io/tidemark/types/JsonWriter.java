@@ -5,14 +5,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Collects JSON text. Its caller writes the punctuation. */
 public final class JsonWriter {
   byte[] bytes;
   int size;
+  private LongConsumer growth = _ -> {};
 
   public JsonWriter() {
     this(64);
+  }
+
+  /** Makes one that tells {@code check} each size for which it must grow, so that it can refuse. */
+  public JsonWriter(LongConsumer check) {
+    this();
+    growth = check;
   }
 
   JsonWriter(int capacity) {
@@ -86,6 +94,7 @@ public final class JsonWriter {
 
   private void reserve(int count) {
     if (count > bytes.length - size) {
+      growth.accept((long) size + count);
       bytes = Arrays.copyOf(bytes, Math.max(size + count, 2 * bytes.length));
     }
   }

@@ -16,6 +16,11 @@ public final class ObjectVector extends Vector {
   public long heldBytes;
 
   /** Returns about how much memory a value takes. */
+  public static long memoryOf(Object value) {
+    return bytesOf(value) + (value instanceof DecimalVector array ? array.wideBytes : 0);
+  }
+
+  /** Returns the same without the digits of long numerics. Views fail rows by this measure. */
   public static long bytesOf(Object value) {
     return OBJECT_BYTES
         + switch (value) {
@@ -30,7 +35,7 @@ public final class ObjectVector extends Vector {
   public void add(Object value) {
     int row = nextRow();
     values[row] = value;
-    heldBytes += bytesOf(value);
+    heldBytes += memoryOf(value);
   }
 
   @Override
@@ -48,7 +53,7 @@ public final class ObjectVector extends Vector {
   void copyValue(int row, Vector source, int sourceRow) {
     values[row] = ((ObjectVector) source).values[sourceRow];
     // A row that an evaluator has passed over has no value.
-    heldBytes += values[row] == null ? 0 : bytesOf(values[row]);
+    heldBytes += values[row] == null ? 0 : memoryOf(values[row]);
   }
 
   @Override

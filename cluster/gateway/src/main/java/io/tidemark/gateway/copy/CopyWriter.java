@@ -1,6 +1,7 @@
 package io.tidemark.gateway.copy;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.query.QueryMemory;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
@@ -19,12 +20,19 @@ public final class CopyWriter {
   private final CopyOptions options;
   private final List<Column> columns;
   private final Zone zone;
-  private final BytesVector fields = new BytesVector();
+  private final BytesVector fields = newRowText();
 
   public CopyWriter(CopyOptions options, List<Column> columns, Zone zone) {
     this.options = options;
     this.columns = columns;
     this.zone = zone;
+  }
+
+  /** Returns a vector for the text of a result's row, which may take as much as one query. */
+  public static BytesVector newRowText() {
+    BytesVector text = new BytesVector();
+    text.maxBytes = (int) QueryMemory.OF_PROCESS.queryLimitBytes();
+    return text;
   }
 
   public int columnCount() {
@@ -63,6 +71,7 @@ public final class CopyWriter {
       }
     }
     out.writeByte('\n');
+    fields.clearAndShrink();
   }
 
   private void writeText(int from, int to, ByteBuf out) {

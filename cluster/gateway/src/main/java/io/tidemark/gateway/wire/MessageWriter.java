@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes the server's messages into a buffer. */
 abstract class MessageWriter {
-  private static final ThreadLocal<BytesVector> SCRATCH = ThreadLocal.withInitial(BytesVector::new);
+  private static final ThreadLocal<BytesVector> SCRATCH =
+      ThreadLocal.withInitial(CopyWriter::newRowText);
 
   ByteBuf out = Unpooled.EMPTY_BUFFER;
 
@@ -155,9 +156,12 @@ abstract class MessageWriter {
         BinaryFormat.write(type, vector, row, out);
       } else {
         BytesVector text = SCRATCH.get();
-        text.clear();
-        TextFormat.format(type, vector, row, zone, text);
-        out.writeInt(text.lengths[0]).writeBytes(text.data, text.starts[0], text.lengths[0]);
+        try {
+          TextFormat.format(type, vector, row, zone, text);
+          out.writeInt(text.lengths[0]).writeBytes(text.data, text.starts[0], text.lengths[0]);
+        } finally {
+          text.clearAndShrink();
+        }
       }
     }
     end();

@@ -5,12 +5,24 @@ import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.Vector;
+import java.util.function.LongConsumer;
 
 /**
  * The state of one aggregate for many groups, which are numbered from 0. Partial and stored states
  * have the same bytes, so combining, updating a table and reading it are all {@link #merge}.
  */
 public abstract class Accumulator {
+  /** Hears of the memory that groups are about to take beyond a few numbers each. */
+  LongConsumer meter = _ -> {};
+
+  /**
+   * Has a query pay for what the groups keep and for their results. The meter may refuse by
+   * throwing, and the accumulator is then of no more use.
+   */
+  void chargeTo(LongConsumer queryMeter) {
+    meter = queryMeter;
+  }
+
   /** Makes room for this many groups. New ones are empty. */
   public abstract void reserve(int groupCount);
 

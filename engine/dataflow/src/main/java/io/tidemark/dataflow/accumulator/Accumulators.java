@@ -7,6 +7,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Picks the cheapest accumulator that is right for an aggregate and its input. */
 public final class Accumulators {
@@ -35,6 +36,17 @@ public final class Accumulators {
       }
       case COLLECT -> new Collect(call.distinct());
     };
+  }
+
+  /** Returns a new accumulator for a call of a query, which tells the meter before it grows. */
+  public static Accumulator ofQuery(
+      AggregateCall call, List<SqlType> inputTypes, LongConsumer meter) {
+    Accumulator accumulator =
+        call.function() == AggregateCall.Function.COUNT && call.distinct()
+            ? new PackedDistinctCount(inputTypes.get(call.argument()))
+            : of(call, inputTypes, false, false);
+    accumulator.chargeTo(meter);
+    return accumulator;
   }
 
   private static Accumulator distinctCount(SqlType type, boolean retractable) {

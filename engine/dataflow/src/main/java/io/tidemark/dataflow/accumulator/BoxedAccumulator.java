@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps an object for each group that has rows, for the aggregates that are too rare to tune. */
 abstract class BoxedAccumulator<S> extends Accumulator {
+  /** A state is a few objects, and so is an array that is made of it. */
+  private static final int STATE_BYTES = 160;
+
   private final List<@Nullable S> states = new ArrayList<>();
 
   abstract S newState();
@@ -31,6 +34,7 @@ abstract class BoxedAccumulator<S> extends Accumulator {
   private S stateOf(int group) {
     S state = states.get(group);
     if (state == null) {
+      meter.accept(STATE_BYTES);
       state = newState();
       states.set(group, state);
     }
@@ -92,7 +96,7 @@ abstract class BoxedAccumulator<S> extends Accumulator {
   public final void results(int groupCount, Vector out, FailureSink failures) {
     out.clear();
     for (int group = 0; group < groupCount; group++) {
-      S state = states.get(group);
+      S state = states.set(group, null);
       try {
         if (state == null) {
           out.addNull();

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The minimum or maximum of values of any type that are never retracted. */
 final class BytesExtreme extends Accumulator {
+  private static final int ARRAY_BYTES = 16;
+
   private final RankCodec codec;
   private byte[] @Nullable [] best = {};
 
@@ -25,6 +27,9 @@ final class BytesExtreme extends Accumulator {
 
   void offer(int group, byte[] data, int start, int length) {
     if (RankCodec.beats(data, start, length, best[group])) {
+      // The result is a second copy.
+      meter.accept(
+          best[group] == null ? ARRAY_BYTES + 2L * length : 2L * (length - best[group].length));
       best[group] = Arrays.copyOfRange(data, start, start + length);
     }
   }

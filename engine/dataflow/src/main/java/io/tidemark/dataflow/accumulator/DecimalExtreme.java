@@ -70,7 +70,8 @@ final class DecimalExtreme extends Accumulator {
 
   private void offerWide(int group, BigDecimal value) {
     if (tags[group] == EMPTY || beats(value, valueOf(group))) {
-      wide.put(group, value);
+      BigDecimal old = wide.put(group, value);
+      meter.accept(DecimalVector.bytesOf(value) - (old == null ? 0 : DecimalVector.bytesOf(old)));
       tags[group] = WIDE;
     }
   }

@@ -137,7 +137,13 @@ final class ExactSum extends Accumulator {
   }
 
   private void addWideTerm(int group, BigDecimal value, long weight) {
-    widen(group).add(value.multiply(BigDecimal.valueOf(weight)), weight);
+    addWideSum(group, value.multiply(BigDecimal.valueOf(weight)), weight);
+  }
+
+  private void addWideSum(int group, BigDecimal sum, long termCount) {
+    WideSum wide = widen(group);
+    wide.add(sum, termCount);
+    wide.charge(meter);
   }
 
   private void addSum(int group, long sum, int scale, long termCount) {
@@ -167,7 +173,7 @@ final class ExactSum extends Accumulator {
         return;
       }
     }
-    widen(group).add(BigDecimal.valueOf(sum, scale), termCount);
+    addWideSum(group, BigDecimal.valueOf(sum, scale), termCount);
   }
 
   private WideSum widen(int group) {
@@ -201,7 +207,9 @@ final class ExactSum extends Accumulator {
         long termCount = retractable ? in.signed(i) : 1;
         addSum(in.groups[i], Varint.unzigzag(code - FIRST_SUM), scale, termCount);
       } else if (code == WIDE) {
-        widen(in.groups[i]).merge(in, i);
+        WideSum wide = widen(in.groups[i]);
+        wide.merge(in, i);
+        wide.charge(meter);
       }
     }
   }

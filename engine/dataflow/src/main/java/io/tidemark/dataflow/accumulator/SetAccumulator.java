@@ -12,6 +12,7 @@ import io.tidemark.types.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * An aggregate that must remember its values. A small set lies in its group's row. A large one lies
@@ -62,6 +63,12 @@ abstract class SetAccumulator extends Accumulator {
 
   /** Updates the summary for an entry that entered (+1) or left (-1) the side table. */
   abstract void spilledChanged(int group, int entry, int change);
+
+  @Override
+  final void chargeTo(LongConsumer queryMeter) {
+    values.meter = queryMeter;
+    summaries.forEach(summary -> summary.chargeTo(queryMeter));
+  }
 
   @Override
   public final void reserve(int groupCount) {

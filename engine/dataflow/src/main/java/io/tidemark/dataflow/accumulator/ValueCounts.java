@@ -5,6 +5,7 @@ import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Hashing;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** A multiset of byte strings for each group. Each distinct string of a group is an entry. */
 final class ValueCounts {
@@ -16,6 +17,12 @@ final class ValueCounts {
   private static final int MIN_SLOTS = 16;
   private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
   private static final long MIXER = 0x9e3779b97f4a7c15L;
+
+  /** An entry's share of the arrays and the slots, which grow ahead, and of a result's work. */
+  private static final int ENTRY_BYTES = 96;
+
+  /** Hears of the memory that a new entry is about to take. */
+  LongConsumer meter = _ -> {};
 
   private final BytesVector strings = new BytesVector();
   private long clearings;
@@ -120,6 +127,7 @@ final class ValueCounts {
   }
 
   private int append(int group, long print, byte[] data, int start, int length) {
+    meter.accept(ENTRY_BYTES + 2L * length);
     int entry = strings.size;
     if (entry == prints.length) {
       prints = Scratch.atLeast(prints, entry + 1);

@@ -1,10 +1,12 @@
 package io.tidemark.dataflow.accumulator;
 
 import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.types.DecimalVector;
 import io.tidemark.types.NonFinite;
 import java.math.BigDecimal;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,10 @@ final class WideSum {
   /** Terms that are not finite are counted under this scale plus their digit. */
   private static final int NON_FINITE = 1 << 20;
 
+  /** The sum, its map, and its entry in the map of all sums. */
+  private static final int OBJECT_BYTES = 160;
+
+  private long chargedBytes;
   private BigDecimal total = BigDecimal.ZERO;
   private final NavigableMap<Integer, Long> termsByScale = new TreeMap<>();
 
@@ -32,6 +38,13 @@ final class WideSum {
     if (termsByScale.merge(scale, terms, Long::sum) == 0) {
       termsByScale.remove(scale);
     }
+  }
+
+  /** Tells a meter how much more memory the sum takes than when it last did. */
+  void charge(LongConsumer meter) {
+    long bytes = OBJECT_BYTES + DecimalVector.bytesOf(total);
+    meter.accept(bytes - chargedBytes);
+    chargedBytes = bytes;
   }
 
   /** Returns the sum, or null if there are no terms. */

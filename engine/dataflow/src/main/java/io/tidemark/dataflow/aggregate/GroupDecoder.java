@@ -108,15 +108,26 @@ public final class GroupDecoder {
       stateGroups[row] = count;
       count += states.nulls[row] ? 0 : 1;
     }
-    errors.clear();
     groups.clear();
     groups.growTo(count);
     groups.load(states, stateGroups, wantedStates);
+    return rowsOf(groups, keys, count);
+  }
+
+  /** Does the same for groups in memory, which can only be cleared afterwards. */
+  Batch decode(BytesVector keys, Groups held) {
+    storedRows = Scratch.atLeast(storedRows, keys.size);
+    Arrays.setAll(storedRows, row -> row);
+    return rowsOf(held, keys, keys.size);
+  }
+
+  private Batch rowsOf(Groups filled, BytesVector keys, int count) {
+    errors.clear();
     if (emptyState == null) {
-      groups.reportErrors(onFailure);
+      filled.reportErrors(onFailure);
     }
     for (int s = wantedStates.nextSetBit(0); s >= 0; s = wantedStates.nextSetBit(s + 1)) {
-      groups.results(s, stateColumns[s], onFailure);
+      filled.results(s, stateColumns[s], onFailure);
     }
     if (wantsKeys) {
       for (Vector column : keyColumns) {

@@ -23,7 +23,11 @@ public final class GroupTable {
   private boolean combining = true;
 
   public GroupTable(AggregateSpec spec) {
-    groups = new Groups(spec);
+    this(spec, new Groups(spec));
+  }
+
+  GroupTable(AggregateSpec spec, Groups groups) {
+    this.groups = groups;
     keyCodec = KeyCodec.of(spec.keyTypes());
     keyless = spec.keyTypes().isEmpty();
   }

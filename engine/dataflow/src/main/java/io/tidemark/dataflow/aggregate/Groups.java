@@ -19,6 +19,7 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * The accumulators of one aggregate, for groups that are numbered from 0. A group's state is theirs
@@ -48,12 +49,15 @@ final class Groups {
   private int filled;
 
   Groups(AggregateSpec spec) {
+    this(
+        spec,
+        call ->
+            Accumulators.of(call, spec.inputTypes(), spec.retractable(), spec.hashesExtremes()));
+  }
+
+  Groups(AggregateSpec spec, Function<AggregateCall, Accumulator> accumulatorOf) {
     this.spec = spec;
-    accumulators =
-        spec.states().stream()
-            .map(call ->
-                Accumulators.of(call, spec.inputTypes(), spec.retractable(), spec.hashesExtremes()))
-            .toArray(Accumulator[]::new);
+    accumulators = spec.states().stream().map(accumulatorOf).toArray(Accumulator[]::new);
     errors =
         spec.retractable() ? Accumulators.extreme(SqlType.TEXT, false, true) : new EventErrors();
   }

@@ -12,11 +12,10 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -65,7 +64,8 @@ final class ArrayFunctions {
         registry,
         "array_to_string",
         List.of(TEXT),
-        (types, element) -> Overload.byRow(types, TEXT, a -> join(element, a)));
+        (types, element) ->
+            Overload.of(types, TEXT, Arguments.textKernel((a, out) -> join(element, a, out))));
   }
 
   /** Adds a function of any array and further parameters, given all parameters and the element. */
@@ -156,13 +156,22 @@ final class ArrayFunctions {
     return cut;
   }
 
-  private static String join(SqlType element, Arguments row) {
+  /** Writes the elements one by one, since their texts may be far larger than the array. */
+  private static int join(SqlType element, Arguments row, BytesVector out) {
     Vector array = row.array(0);
-    String separator = row.text(1);
-    row.checkLength((long) separator.length() * array.size);
-    return IntStream.range(0, array.size)
-        .mapToObj(i -> TextFormat.format(element, array, i))
-        .filter(Objects::nonNull)
-        .collect(Collectors.joining(separator));
+    ByteSlice separator = row.slice(1);
+    row.checkLength((long) row.text(1).length() * array.size);
+    int length = 0;
+    boolean first = true;
+    for (int i = 0; i < array.size; i++) {
+      String text = TextFormat.format(element, array, i);
+      if (text != null) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        length = first ? 0 : separator.appendTo(out, length);
+        length = out.append(length, bytes, 0, bytes.length);
+        first = false;
+      }
+    }
+    return length;
   }
 }

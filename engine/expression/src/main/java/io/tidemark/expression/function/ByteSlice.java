@@ -118,9 +118,7 @@ record ByteSlice(byte[] data, int from, int to) {
    * Adds the bytes to so many that are being written after a vector's last value. Returns the sum.
    */
   int appendTo(BytesVector out, int written) {
-    out.reserveBytes(written + length());
-    System.arraycopy(data, from, out.data, out.used + written, length());
-    return written + length();
+    return out.append(written, data, from, length());
   }
 
   private boolean continues(int at) {

@@ -142,7 +142,7 @@ final class JsonValues {
   }
 
   private static byte[] nameOf(SqlType type, Vector vector, int row) {
-    JsonWriter out = new JsonWriter();
+    JsonWriter out = new JsonWriter(RowLimits::checkLongest);
     write(type, vector, row, Zone.UTC, out);
     Json name = out.toJson();
     if (vector.isNull(row) || !name.isScalar()) {
@@ -168,7 +168,7 @@ final class JsonValues {
         parameters,
         result,
         a -> {
-          JsonWriter out = new JsonWriter();
+          JsonWriter out = new JsonWriter(RowLimits::checkLongest);
           writer.accept(a, out);
           a.checkLength(out.size());
           Json json = out.toJson();

@@ -47,12 +47,12 @@ public final class Quoting {
 
   static void register(FunctionRegistry registry) {
     registry.add("quote_ident", List.of(TEXT), TEXT, a -> name(a.text(0)));
-    registry.add("parse_ident", List.of(TEXT), SqlType.arrayOf(TEXT), a -> parts(a.text(0), true));
+    registry.add("parse_ident", List.of(TEXT), SqlType.arrayOf(TEXT), a -> parts(a, true));
     registry.add(
         "parse_ident",
         List.of(TEXT, BOOLEAN),
         SqlType.arrayOf(TEXT),
-        a -> parts(a.text(0), a.integer(1) != 0));
+        a -> parts(a, a.integer(1) != 0));
     Overload literal =
         Overload.byRow(List.of(TEXT), TEXT, a -> literal(a.isNull(0) ? null : a.text(0)));
     registry.addGeneric("quote_literal", types -> types.size() == 1 ? literal : null);
@@ -76,7 +76,8 @@ public final class Quoting {
     return value.contains("\\") ? "E" + quoted.replace("\\", "\\\\") : quoted;
   }
 
-  private static BytesVector parts(String text, boolean strict) {
+  private static BytesVector parts(Arguments row, boolean strict) {
+    String text = row.text(0);
     BytesVector parts = new BytesVector();
     for (Matcher name = NAME.matcher(text);
         name.lookingAt();
@@ -86,6 +87,7 @@ public final class Quoting {
           bare != null
               ? CAPITALS.matcher(bare).replaceAll(run -> run.group().toLowerCase(Locale.ROOT))
               : name.group("quoted").replace("\"\"", "\""));
+      row.limits().checkGrowing(parts);
       if (name.group("dot") == null) {
         if (strict && name.end() < text.length()) {
           break;

@@ -1,8 +1,10 @@
 package io.tidemark.expression.function;
 
 import io.tidemark.types.Decimals;
+import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.Vector;
 import java.math.BigDecimal;
 
 /**
@@ -18,6 +20,10 @@ public enum RowLimits {
 
   private static final long MAX_BATCH_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 8, 24 << 20, 256 << 20);
+
+  /** Each character of a format becomes an object. */
+  private static final int MAX_FORMAT_LENGTH = 1 << 18;
+
   private static final int RESULT_BYTES_PER_INPUT_BYTE = 8;
   private static final int STEPS_PER_INPUT_BYTE = 64;
 
@@ -40,6 +46,19 @@ public enum RowLimits {
     }
   }
 
+  /** Fails if no arguments allow a string of this length. */
+  static void checkLongest(long length) {
+    QUERY.checkLength(length, 0);
+  }
+
+  /** Returns a format for dates and times, unless it is too long. */
+  static String checkedFormat(String format) {
+    if (format.length() > MAX_FORMAT_LENGTH) {
+      throw exceeded("a format has at most %d characters".formatted(MAX_FORMAT_LENGTH));
+    }
+    return format;
+  }
+
   /** Returns whether a string of this length may be made from any arguments. */
   boolean isFree(long length) {
     return length <= freeBytes;
@@ -60,6 +79,11 @@ public enum RowLimits {
           "the arrays or documents of one batch of rows take more than %d MB"
               .formatted(MAX_BATCH_BYTES >> 20));
     }
+  }
+
+  /** Does the same for one array, which doubles as it grows. */
+  void checkGrowing(Vector array) {
+    checkBatch(2 * ObjectVector.bytesOf(array));
   }
 
   /** Returns how many comparisons of two bytes a search in arguments of so many bytes may take. */

@@ -12,7 +12,6 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Interval;
 import io.tidemark.types.LongVector;
-import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -168,8 +167,7 @@ final class Sequences {
         array.add(part);
       }
       a.checkLength(array.size);
-      // The array doubles as it grows.
-      a.limits().checkBatch(2 * ObjectVector.bytesOf(array));
+      a.limits().checkGrowing(array);
     }
     return array;
   }

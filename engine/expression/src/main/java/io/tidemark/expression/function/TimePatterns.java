@@ -54,7 +54,7 @@ final class TimePatterns implements Arguments.Formula {
   @Override
   public @Nullable String apply(Arguments arguments) {
     if (!arguments.text(1).equals(pattern)) {
-      parts = parse(arguments.text(1));
+      parts = parse(RowLimits.checkedFormat(arguments.text(1)));
       pattern = arguments.text(1);
     }
     long instant = arguments.integer(0);

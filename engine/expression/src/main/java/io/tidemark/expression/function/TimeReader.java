@@ -90,7 +90,7 @@ final class TimeReader {
 
   private TimeParts read(Arguments arguments) {
     if (!arguments.text(1).equals(format)) {
-      fields = parse(arguments.text(1));
+      fields = parse(RowLimits.checkedFormat(arguments.text(1)));
       format = arguments.text(1);
     }
     text = arguments.text(0);

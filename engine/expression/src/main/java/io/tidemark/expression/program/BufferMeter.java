@@ -1,6 +1,7 @@
 package io.tidemark.expression.program;
 
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.DecimalVector;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -16,7 +17,7 @@ final class BufferMeter {
   private static final long FREE_BYTES = 64 << 10;
 
   /** As much as one query may take, for the programs that are charged to none. */
-  private static final long MAX_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 6);
+  static final long MAX_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 6);
 
   /** A value, its flag for NULL, and its place in a list of rows. */
   private static final int ROW_BYTES = 12;
@@ -58,11 +59,13 @@ final class BufferMeter {
     long bytes = (long) ROW_BYTES * result.nulls.length;
     if (result instanceof BytesVector strings) {
       bytes += strings.data.length;
+    } else if (result instanceof DecimalVector numbers && step instanceof KernelStep) {
+      bytes += numbers.wideBytes;
     } else if (result instanceof ObjectVector objects && step instanceof KernelStep) {
       // Other steps only pass on the objects that a kernel has made.
       for (int i = 0; i < count; i++) {
         Object value = objects.values[rows[i]];
-        bytes += value == null || objects.nulls[rows[i]] ? 0 : ObjectVector.bytesOf(value);
+        bytes += value == null || objects.nulls[rows[i]] ? 0 : ObjectVector.memoryOf(value);
       }
     }
     return bytes;

@@ -4,6 +4,7 @@ import io.tidemark.expression.function.Kernel;
 import io.tidemark.expression.function.Overload;
 import io.tidemark.expression.function.RowLimits;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.DecimalVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.Vector;
 import io.tidemark.types.WorkLimit;
@@ -36,6 +37,8 @@ final class KernelStep extends ProgramStep {
     // Whether a row fails in a view must not depend on its batch.
     if (program.limits == RowLimits.QUERY && result instanceof BytesVector strings) {
       strings.maxBytes = MAX_STRICT_BYTES;
+    } else if (program.limits == RowLimits.QUERY && result instanceof DecimalVector numbers) {
+      numbers.maxWideBytes = BufferMeter.MAX_BYTES;
     }
     for (int i = 0; i < operands.length; i++) {
       arguments[i] = operands[i].result;

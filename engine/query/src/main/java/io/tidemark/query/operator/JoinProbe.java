@@ -139,10 +139,13 @@ final class JoinProbe {
     Batch right = table.rows();
     rightRows = Scratch.atLeast(rightRows, RowSource.BATCH_ROWS);
     int count = 0;
-    for (;
-        nextUnmatchedRight < right.size() && count < RowSource.BATCH_ROWS;
+    for (long bytes = 0;
+        nextUnmatchedRight < right.size()
+            && count < RowSource.BATCH_ROWS
+            && bytes < RowSource.BATCH_BYTES;
         nextUnmatchedRight++) {
       if (!matchedRight.get(nextUnmatchedRight)) {
+        bytes += output.rightStringBytes(right, nextUnmatchedRight);
         rightRows[count++] = nextUnmatchedRight;
       }
     }

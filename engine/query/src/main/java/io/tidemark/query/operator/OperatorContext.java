@@ -10,6 +10,7 @@ import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.QueryStrings;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the operators of one tree share: the current run's context, and its time and memory. */
@@ -44,15 +46,18 @@ public final class OperatorContext {
   private final Reservation expressions = newReservation();
   private final List<Runnable> endings = new ArrayList<>();
   private final Map<RelationId, CompletableFuture<Batch>> systemRows = new HashMap<>();
+  private final QueryStrings strings = new QueryStrings();
   private final LongVector time = new LongVector();
   private final LongVector epoch = new LongVector();
   private @Nullable QueryContext context;
   private @Nullable Batch outerRows;
   private ShardAccess.@Nullable Scan scan;
+  private @Nullable ReadBuffers buffers;
   private Vector[] inputs = new Vector[0];
   private long run;
   private long work;
   private long turnEnd;
+  private long madeBytes;
   private long usedBytes;
   private long grantedBytes;
 
@@ -83,6 +88,7 @@ public final class OperatorContext {
     systemRows.clear();
     run++;
     work = 0;
+    madeBytes = 0;
     Vector[] parameters = newContext.parameters();
     if (inputs.length != FIRST_PARAMETER_INPUT + parameters.length) {
       inputs = new Vector[FIRST_PARAMETER_INPUT + parameters.length];
@@ -103,6 +109,16 @@ public final class OperatorContext {
     return run;
   }
 
+  /** Does some of the run's work, and counts the vectors that grow meanwhile as the run's. */
+  public <T> T counting(Supplier<T> part) {
+    QueryStrings outer = QueryStrings.countFor(strings);
+    try {
+      return part.get();
+    } finally {
+      QueryStrings.countFor(outer);
+    }
+  }
+
   /** Has the action run at the end of every run. */
   public void atEachEnd(Runnable action) {
     endings.add(action);
@@ -115,6 +131,10 @@ public final class OperatorContext {
       scan.close();
       scan = null;
     }
+    if (buffers != null) {
+      buffers.close();
+      buffers = null;
+    }
     systemRows.clear();
     context = null;
     outerRows = null;
@@ -122,8 +142,9 @@ public final class OperatorContext {
     for (Reservation reservation : reservations) {
       reservation.bytes = 0;
     }
+    boolean grewStrings = strings.end();
     if (grantedBytes == 0) {
-      return work <= LIGHT_WORK;
+      return work <= LIGHT_WORK && !grewStrings;
     }
     memory.resize(grantedBytes, 0);
     grantedBytes = 0;
@@ -139,6 +160,12 @@ public final class OperatorContext {
   /** Returns the same if this run has made any, and otherwise null. */
   public ShardAccess.@Nullable Scan startedScan() {
     return scan;
+  }
+
+  /** Returns this run's memory for the answers of shards. */
+  public ReadBuffers buffers() {
+    buffers = buffers == null ? new ReadBuffers(memory, grantedBytes) : buffers;
+    return buffers;
   }
 
   /** Returns a system table's rows, which are the same however often a run reads them. */
@@ -167,6 +194,17 @@ public final class OperatorContext {
 
   public void spend(long units) {
     work += units;
+  }
+
+  void countMade(long stringBytes) {
+    madeBytes += stringBytes;
+  }
+
+  /** Returns the size of the strings that the run has computed since this was last called. */
+  public long takeMadeBytes() {
+    long bytes = madeBytes;
+    madeBytes = 0;
+    return bytes;
   }
 
   long work() {
@@ -215,6 +253,9 @@ public final class OperatorContext {
       usedBytes += newBytes - bytes;
       bytes = newBytes;
       if (usedBytes >= grantedBytes + MEMORY_UNIT_BYTES) {
+        if (buffers != null) {
+          buffers.setOperatorBytes(usedBytes);
+        }
         memory.resize(grantedBytes, usedBytes);
         grantedBytes = usedBytes;
       }

@@ -49,7 +49,11 @@ final class PairBuffer {
   }
 
   long stringBytes(Batch lefts, int leftRow, Batch rights, int rightRow) {
-    return left.stringBytes(lefts, leftRow) + right.stringBytes(rights, rightRow);
+    return left.stringBytes(lefts, leftRow) + rightStringBytes(rights, rightRow);
+  }
+
+  long rightStringBytes(Batch rights, int rightRow) {
+    return right.stringBytes(rights, rightRow);
   }
 
   private static Batch fill(RowBuffer buffer, @Nullable Batch source, int[] rows, int count) {

@@ -33,13 +33,18 @@ public final class Rebatch implements RowSource {
   public Step next() {
     if (current == null) {
       Step step = input.next();
-      if (!(step instanceof Step.Rows(Batch rows)) || endOfPiece(rows, 0) == rows.size()) {
+      if (!(step instanceof Step.Rows(Batch rows))) {
         return step;
       }
       current = rows;
       row = 0;
     }
     int end = endOfPiece(current, row);
+    if (row == 0 && end == current.size()) {
+      Step whole = new Step.Rows(current);
+      current = null;
+      return whole;
+    }
     piece.clear();
     piece.addRange(current, row, end);
     row = end;
@@ -55,6 +60,7 @@ public final class Rebatch implements RowSource {
         execution.memory().checkFits(rowBytes);
       }
       bytes += rowBytes;
+      execution.countMade(rowBytes);
     }
     return end;
   }

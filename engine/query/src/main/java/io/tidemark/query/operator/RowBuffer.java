@@ -3,9 +3,11 @@ package io.tidemark.query.operator;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.DecimalVector;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.Vector;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /** Rows with their weights, copied from batches of one shape. */
 public final class RowBuffer {
@@ -133,15 +135,36 @@ public final class RowBuffer {
     return bytes;
   }
 
+  /**
+   * Returns how many of some rows of another batch make one batch here, which is at least one.
+   *
+   * @param rowAt gives the rows in their order
+   */
+  int fitting(Batch source, IntUnaryOperator rowAt, int count) {
+    int most = Math.min(count, RowSource.BATCH_ROWS);
+    int taken = strings.length == 0 ? most : 0;
+    for (long bytes = 0; taken < most && bytes < RowSource.BATCH_BYTES; taken++) {
+      bytes += stringBytes(source, rowAt.applyAsInt(taken));
+    }
+    return taken;
+  }
+
   /** Returns about how much memory the rows take. */
   public long sizeBytes() {
-    long bytes = (long) size * Long.BYTES;
+    return sizeBytes(columns, size);
+  }
+
+  /** Returns the same for other rows of this shape. */
+  long sizeBytes(Vector[] vectors, int rows) {
+    long bytes = (long) rows * Long.BYTES;
     for (int column : needed) {
-      bytes += (long) size * FIXED_VALUE_BYTES;
-      if (columns[column] instanceof BytesVector text) {
+      bytes += (long) rows * FIXED_VALUE_BYTES;
+      if (vectors[column] instanceof BytesVector text) {
         bytes += text.used;
-      } else if (columns[column] instanceof ObjectVector objects) {
-        bytes += Math.max((long) size * OBJECT_VALUE_BYTES, objects.heldBytes);
+      } else if (vectors[column] instanceof DecimalVector numbers) {
+        bytes += numbers.wideBytes;
+      } else if (vectors[column] instanceof ObjectVector objects) {
+        bytes += Math.max((long) rows * OBJECT_VALUE_BYTES, objects.heldBytes);
       }
     }
     return bytes;

@@ -151,7 +151,10 @@ public final class Sorter implements RowSource {
   }
 
   private Step emit() {
-    int count = Math.min(BATCH_ROWS, Math.min(keep, held.size()) - emitted);
+    int[] sorted = sort.sorted();
+    int count =
+        spare.fitting(
+            held.batch(), i -> sorted[emitted + i], Math.min(keep, held.size()) - emitted);
     if (count == 0) {
       return Step.DONE;
     }
@@ -159,7 +162,7 @@ public final class Sorter implements RowSource {
       return OperatorContext.YIELD;
     }
     chosen = Scratch.atLeast(chosen, count);
-    System.arraycopy(sort.sorted(), emitted, chosen, 0, count);
+    System.arraycopy(sorted, emitted, chosen, 0, count);
     spare.clear();
     spare.gather(held.batch(), chosen, count);
     emitted += count;

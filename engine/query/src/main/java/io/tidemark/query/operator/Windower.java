@@ -37,6 +37,7 @@ public final class Windower implements RowSource {
   private final RowBuffer output;
   private final Vector[] columns;
   private int[] chosen = {};
+  private long functionBytes;
   private boolean reading;
   private @Nullable RadixSort radix;
   private @Nullable WindowRows rows;
@@ -93,6 +94,7 @@ public final class Windower implements RowSource {
       }
       rows = start(radix == null ? sort.sorted() : radix.sorted());
       radix = null;
+      functionBytes = 0;
       functionMemory.set(0);
     }
     while (!execution.shouldYield()) {
@@ -133,9 +135,15 @@ public final class Windower implements RowSource {
             peers);
     functions =
         plan.calls().stream()
-            .map(call -> WindowFunction.of(call, sorted, expr -> operand(expr, sorted)))
+            .map(call ->
+                WindowFunction.of(call, sorted, expr -> operand(expr, sorted), this::charge))
             .toList();
     return sorted;
+  }
+
+  private void charge(long moreBytes) {
+    functionBytes += moreBytes;
+    functionMemory.set(functionBytes);
   }
 
   private WindowOperand operand(Expr expr, WindowRows sorted) {
@@ -152,9 +160,12 @@ public final class Windower implements RowSource {
     chosen = Scratch.atLeast(chosen, BATCH_ROWS);
     int count = 0;
     long bytes = 0;
+    long heldBytes = 0;
+    Batch all = held.batch();
     while (count < BATCH_ROWS && bytes < BATCH_BYTES && sorted.advance()) {
       chosen[count++] = sorted.order()[sorted.position()];
-      bytes = 0;
+      heldBytes += output.stringBytes(all, chosen[count - 1]);
+      bytes = heldBytes;
       for (int i = 0; i < functions.size(); i++) {
         functions.get(i).append(columns[first + i]);
         // One long text may be the result for every row.
@@ -164,9 +175,8 @@ public final class Windower implements RowSource {
     if (count == 0) {
       return Step.DONE;
     }
-    functionMemory.set(functions.stream().mapToLong(WindowFunction::sizeBytes).sum());
     output.clear();
-    output.gather(held.batch(), chosen, count);
+    output.gather(all, chosen, count);
     execution.spend((long) count * (1 + functions.size()) + bytes / Long.BYTES);
     return new Step.Rows(new Batch(columns, count));
   }

@@ -57,7 +57,14 @@ public final class PlannedQuery implements PreparedQuery {
     LARGE_SCAN
   }
 
-  private record Tree(OperatorContext execution, RowSource root) {}
+  private record Tree(OperatorContext execution, RowSource root) {
+    Tree open() {
+      return execution.counting(() -> {
+        root.open();
+        return this;
+      });
+    }
+  }
 
   public PlannedQuery(Rel plan, Catalog catalog, QueryMemory memory) {
     Trace trace = new Trace();
@@ -176,8 +183,7 @@ public final class PlannedQuery implements PreparedQuery {
     Tree tree = trees.take();
     tree.execution().begin(needsFixedOrder ? context.inFixedOrder() : context);
     try {
-      tree.root().open();
-      return new TreeCursor(tree, true);
+      return new TreeCursor(tree.open(), true);
     } catch (WorkLimit.Reached _) {
       return new TreeCursor(tree, false);
     } catch (SqlException e) {
@@ -225,10 +231,10 @@ public final class PlannedQuery implements PreparedQuery {
       tree.execution().beginTurn();
       intact = false;
       if (!opened) {
-        tree.root().open();
+        tree.open();
         opened = true;
       }
-      Step step = tree.root().next();
+      Step step = tree.execution().counting(tree.root()::next);
       intact = true;
       return step;
     }

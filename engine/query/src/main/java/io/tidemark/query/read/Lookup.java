@@ -4,7 +4,6 @@ import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Expr;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
-import io.tidemark.query.operator.Futures;
 import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
@@ -36,11 +35,13 @@ public final class Lookup implements RowSource {
   private final FetchedRows rows;
   private final BytesVector group = new BytesVector();
   private final Deque<Unfinished> unfinished = new ArrayDeque<>();
-  private final Deque<PendingRead> inFlight = new ArrayDeque<>();
+  private final Deque<Asked> inFlight = new ArrayDeque<>();
   private final OperatorContext.Reservation memory;
   private KeyRange within = KeyRange.ALL;
   private int window;
   private int largestAnswerBytes;
+
+  private record Asked(int shard, PendingRead answer) {}
 
   private record Unfinished(int shard, byte[] request) {}
 
@@ -67,6 +68,7 @@ public final class Lookup implements RowSource {
   @Override
   public void open() {
     unfinished.clear();
+    inFlight.forEach(read -> read.answer().cancel());
     inFlight.clear();
     window = FIRST_IN_FLIGHT;
     largestAnswerBytes = 1;
@@ -89,7 +91,10 @@ public final class Lookup implements RowSource {
           return found;
         }
       } else if (!inFlight.isEmpty()) {
-        return new Step.Wait(inFlight.getFirst().answer());
+        Step pause = inFlight.getFirst().answer().pause();
+        if (pause != null) {
+          return pause;
+        }
       }
     }
     return Step.DONE;
@@ -100,7 +105,7 @@ public final class Lookup implements RowSource {
     while (!rows.isFull()) {
       if (!unfinished.isEmpty() && execution.context().fixedOrder()) {
         goOn(true);
-      } else if (!inFlight.isEmpty() && inFlight.getFirst().answer().isDone()) {
+      } else if (!inFlight.isEmpty() && inFlight.getFirst().answer().pause() == null) {
         take(inFlight.removeFirst());
       } else if (inFlight.size() >= window) {
         return;
@@ -117,11 +122,11 @@ public final class Lookup implements RowSource {
     }
   }
 
-  private void take(PendingRead read) {
-    byte[] answer = Futures.resultOf(read.answer());
+  private void take(Asked read) {
+    byte[] answer = read.answer().take();
     largestAnswerBytes = Math.max(largestAnswerBytes, answer.length);
     window = Math.clamp(BYTES_IN_FLIGHT / largestAnswerBytes, 1, MAX_IN_FLIGHT);
-    memory.set((long) Math.min(window, inFlight.size() + 1) * answer.length);
+    memory.set(answer.length);
     remember(read.shard(), KeyRead.readAnswer(answer, rows.keys, rows.values));
   }
 
@@ -141,7 +146,11 @@ public final class Lookup implements RowSource {
             rows.keys,
             rows.values,
             () -> remember(shard, read.run(local, rows.keys, rows.values)))) {
-      PendingRead pending = new PendingRead(shard, shards.read(shard, read.encode(), false));
+      byte[] request = read.encode();
+      Asked pending =
+          new Asked(
+              shard,
+              new PendingRead(execution.buffers(), () -> shards.read(shard, request, false)));
       if (first) {
         inFlight.addFirst(pending);
       } else {

@@ -4,7 +4,6 @@ import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Expr;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
-import io.tidemark.query.operator.Futures;
 import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
@@ -17,8 +16,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +67,7 @@ public final class MergedRead implements RowSource {
     int row;
     int chunkRows;
     boolean hasMore;
-    @Nullable CompletableFuture<byte[]> answer;
+    @Nullable PendingRead answer;
   }
 
   /** Makes a read whose parts give one value for each of the layout's leading key columns. */
@@ -93,6 +92,10 @@ public final class MergedRead implements RowSource {
   @Override
   public void open() {
     empty.clear();
+    asked.stream()
+        .map(stream -> stream.answer)
+        .filter(Objects::nonNull)
+        .forEach(PendingRead::cancel);
     asked.clear();
     ready.clear();
     streamCount = 0;
@@ -162,13 +165,14 @@ public final class MergedRead implements RowSource {
     }
     while (!asked.isEmpty()) {
       Stream stream = asked.getFirst();
-      CompletableFuture<byte[]> answer = stream.answer;
+      PendingRead answer = stream.answer;
       if (answer != null) {
-        if (!answer.isDone()) {
-          return new Step.Wait(answer);
+        Step pause = answer.pause();
+        if (pause != null) {
+          return pause;
         }
         stream.answer = null;
-        stream.hasMore = RangeRead.readAnswer(Futures.resultOf(answer), stream.keys, stream.values);
+        stream.hasMore = RangeRead.readAnswer(answer.take(), stream.keys, stream.values);
       }
       filled(asked.removeFirst());
     }
@@ -201,7 +205,8 @@ public final class MergedRead implements RowSource {
     }
     stream.chunkRows = Math.max(stream.chunkRows, Math.min(rows.batchRows(), ROWS_PER_REQUEST));
     RangeRead read = new RangeRead(layout.table(), rest, stream.chunkRows, bytes, backward);
-    stream.answer = access.read(stream.shard, read.encode(), false);
+    stream.answer =
+        new PendingRead(execution.buffers(), () -> access.read(stream.shard, read.encode(), false));
     asked.add(stream);
   }
 

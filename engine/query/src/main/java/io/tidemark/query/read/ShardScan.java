@@ -4,7 +4,6 @@ import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Bindings;
-import io.tidemark.query.operator.Futures;
 import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
@@ -17,7 +16,7 @@ import io.tidemark.types.codec.RowCodec;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +40,7 @@ public final class ShardScan implements RowSource {
   private final StoredLayout layout;
   private final SpanValues span;
   private final RowCodec codec;
-  private final int[] sent;
+  private final Vector[] sent;
   private final Vector[] columns;
   private final Deque<int[]> unasked = new ArrayDeque<>();
   private final Deque<Page> inFlight = new ArrayDeque<>();
@@ -52,7 +51,7 @@ public final class ShardScan implements RowSource {
   /** Grows with each page, so that a query that stops early has asked for little. */
   private int window;
 
-  private record Page(int[] shards, CompletableFuture<byte[]> answer) {}
+  private record Page(int[] shards, PendingRead answer) {}
 
   private ShardScan(
       OperatorContext execution,
@@ -67,8 +66,8 @@ public final class ShardScan implements RowSource {
     this.layout = layout;
     this.span = new SpanValues(execution, span.skipped().isEmpty() ? span : KeySpan.ALL);
     this.codec = RowCodec.of(shape.types(), shape.neededColumns());
-    this.sent = shape.needed().stream().toArray();
     this.columns = Batch.vectorsOf(shape.types());
+    this.sent = shape.needed().stream().mapToObj(column -> columns[column]).toArray(Vector[]::new);
     execution.atEachEnd(this::cancelPages);
   }
 
@@ -103,8 +102,9 @@ public final class ShardScan implements RowSource {
         hold(0);
         return Step.DONE;
       }
-      if (!inFlight.getFirst().answer().isDone()) {
-        return new Step.Wait(inFlight.getFirst().answer());
+      Step pause = inFlight.getFirst().answer().pause();
+      if (pause != null) {
+        return pause;
       }
       if (execution.shouldYield()) {
         return OperatorContext.YIELD;
@@ -117,7 +117,7 @@ public final class ShardScan implements RowSource {
   }
 
   private void cancelPages() {
-    inFlight.forEach(page -> page.answer().cancel(false));
+    inFlight.forEach(page -> page.answer().cancel());
     inFlight.clear();
     unasked.clear();
     hold(0);
@@ -125,7 +125,7 @@ public final class ShardScan implements RowSource {
 
   private void hold(long bytes) {
     if (bytes != heldBytes) {
-      execution.memory().resizeBuffers(heldBytes, bytes);
+      execution.buffers().resize(heldBytes, bytes);
       heldBytes = bytes;
     }
   }
@@ -135,21 +135,21 @@ public final class ShardScan implements RowSource {
         new PageRequest(
                 encodedFragment, bindings, range, shards, after, execution.context().fixedOrder())
             .encode();
-    inFlight.add(new Page(shards, execution.scan().read(shards[0], request)));
+    ShardAccess.Scan scan = execution.scan();
+    inFlight.add(
+        new Page(
+            shards, new PendingRead(execution.buffers(), () -> scan.read(shards[0], request))));
   }
 
   private Batch take(Page page) {
-    byte[] answer = Futures.resultOf(page.answer());
+    byte[] answer = page.answer().take();
     execution.spend(WORK_PER_PAGE + answer.length / BYTES_PER_WORK_UNIT);
     window = Math.min(window + 1, Math.clamp(BYTES_IN_FLIGHT / answer.length, 1, MAX_IN_FLIGHT));
-    // Besides those in flight, one page is being decoded and another is being used.
-    hold((Math.max(window, inFlight.size() + 1) + 2L) * answer.length);
+    // One page is being decoded and another is being used.
+    hold(2L * answer.length);
     WireReader in = new WireReader(answer);
     goOn(page.shards(), in.readInt(), in.readOptionalBytes());
-    Batch rows = codec.decodeBatch(in.readBytes());
-    for (int i = 0; i < sent.length; i++) {
-      columns[sent[i]] = rows.column(i);
-    }
+    Batch rows = codec.decodeBatch(in.readBytes(), List.of(), sent);
     return new Batch(columns, rows.size(), rows.weights());
   }
 

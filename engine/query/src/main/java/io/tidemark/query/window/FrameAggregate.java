@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class FrameAggregate<T> implements WindowFunction {
 
   private final WindowOperand argument;
   private final FrameCursor frame;
+  private final LongConsumer meter;
   private final IntFunction<T> ofRow;
   private final BinaryOperator<T> combine;
   private final BiConsumer<T, Vector> finish;
@@ -41,12 +43,14 @@ final class FrameAggregate<T> implements WindowFunction {
   private FrameAggregate(
       WindowOperand argument,
       FrameCursor frame,
+      LongConsumer meter,
       IntFunction<T> ofRow,
       BinaryOperator<T> combine,
       BiConsumer<T, Vector> finish,
       @Nullable T ofNoRows) {
     this.argument = argument;
     this.frame = frame;
+    this.meter = meter;
     this.ofRow = ofRow;
     this.combine = combine;
     this.finish = finish;
@@ -54,27 +58,31 @@ final class FrameAggregate<T> implements WindowFunction {
     runs = Stream.generate(() -> new Run()).limit(frame.from.length).toList();
   }
 
-  static WindowFunction of(WindowCall call, WindowOperand value, FrameCursor frame) {
+  static WindowFunction of(
+      WindowCall call, WindowOperand value, FrameCursor frame, LongConsumer meter) {
     BiConsumer<Long, Vector> asLong = (total, out) -> ((LongVector) out).add(total);
     if (call.function() == WindowCall.Function.COUNT) {
-      return new FrameAggregate<>(value, frame, _ -> 1L, Long::sum, asLong, 0L);
+      return new FrameAggregate<>(value, frame, meter, _ -> 1L, Long::sum, asLong, 0L);
     }
     if (call.function() != WindowCall.Function.SUM) {
       int sign = call.function() == WindowCall.Function.MAX ? 1 : -1;
       return new FrameAggregate<Integer>(
           value,
           frame,
+          meter,
           position -> position,
           (a, b) -> sign * value.compare(a, value, b) > 0 ? a : b,
           value::copy,
           null);
     }
     return switch (call.type().kind()) {
-      case BIGINT -> new FrameAggregate<>(value, frame, value::integer, Long::sum, asLong, null);
+      case BIGINT ->
+          new FrameAggregate<>(value, frame, meter, value::integer, Long::sum, asLong, null);
       case NUMERIC ->
           new FrameAggregate<BigDecimal>(
               value,
               frame,
+              meter,
               value.values instanceof DecimalVector decimals
                   ? position -> decimals.getOrStandIn(value.row(position))
                   : position -> BigDecimal.valueOf(value.integer(position)),
@@ -87,6 +95,7 @@ final class FrameAggregate<T> implements WindowFunction {
           new FrameAggregate<Double>(
               value,
               frame,
+              meter,
               position -> ((DoubleVector) value.values).values[value.row(position)],
               (a, b) -> addFloats(a, b, call.type()),
               (total, out) -> ((DoubleVector) out).add(total),
@@ -95,6 +104,7 @@ final class FrameAggregate<T> implements WindowFunction {
           new FrameAggregate<Interval>(
               value,
               frame,
+              meter,
               position -> (Interval) ((ObjectVector) value.values).values[value.row(position)],
               FrameAggregate::addIntervals,
               (total, out) -> ((ObjectVector) out).add(total),
@@ -135,9 +145,10 @@ final class FrameAggregate<T> implements WindowFunction {
     }
   }
 
-  @Override
-  public long sizeBytes() {
-    return runs.stream().mapToLong(run -> (long) run.front.size() * BYTES_PER_PARTIAL).sum();
+  private static long bytesOf(@Nullable Object partial) {
+    return partial instanceof BigDecimal sum && sum.unscaledValue().bitLength() >= Long.SIZE
+        ? DecimalVector.bytesOf(sum)
+        : BYTES_PER_PARTIAL;
   }
 
   private @Nullable T both(@Nullable T first, @Nullable T second) {
@@ -156,6 +167,7 @@ final class FrameAggregate<T> implements WindowFunction {
     /** The results of the last one, two and more rows before {@link #middle}. */
     private final List<@Nullable T> front = new ArrayList<>();
 
+    private long frontBytes;
     private @Nullable T back;
     private int middle;
     private int end;
@@ -163,9 +175,14 @@ final class FrameAggregate<T> implements WindowFunction {
     @Nullable T moveTo(int from, int to) {
       if (from > middle) {
         front.clear();
+        meter.accept(-frontBytes);
+        frontBytes = 0;
         T total = null;
         for (int position = end - 1; position >= from; position--) {
           total = both(valueAt(position), total);
+          long bytes = bytesOf(total);
+          frontBytes += bytes;
+          meter.accept(bytes);
           front.add(total);
         }
         end = Math.max(end, from);

@@ -7,6 +7,7 @@ import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** An array of the values in each row's frame, or NULL if there are none. */
 final class FrameArray implements WindowFunction {
@@ -16,30 +17,31 @@ final class FrameArray implements WindowFunction {
   private final WindowOperand value;
   private final WindowOperand counts;
   private final FrameCursor frame;
+  private final LongConsumer meter;
   private long batchBytes;
 
-  FrameArray(SqlType type, List<WindowOperand> arguments, FrameCursor frame) {
+  FrameArray(SqlType type, List<WindowOperand> arguments, FrameCursor frame, LongConsumer meter) {
     element = requireNonNull(type.element());
     value = arguments.getFirst();
     counts = arguments.getLast();
     this.frame = frame;
+    this.meter = meter;
   }
 
   @Override
   public void append(Vector out) {
     frame.advance();
+    charge((out.size == 0 ? -batchBytes : 0) + (long) BYTES_PER_ELEMENT * frame.size());
     Vector array = Vector.of(element);
     for (int run = 0; run < frame.from.length; run++) {
       for (int position = frame.from[run]; position < frame.to[run]; position++) {
         if (!counts.isNull(position) && counts.integer(position) != 0) {
+          charge(
+              array instanceof BytesVector ? value.values.variableBytes(value.row(position)) : 0);
           value.copy(position, array);
         }
       }
     }
-    batchBytes =
-        (out.size == 0 ? 0 : batchBytes)
-            + (long) BYTES_PER_ELEMENT * frame.size()
-            + (array instanceof BytesVector texts ? texts.used : 0);
     if (array.size == 0) {
       out.addNull();
     } else {
@@ -52,8 +54,8 @@ final class FrameArray implements WindowFunction {
     return batchBytes;
   }
 
-  @Override
-  public long sizeBytes() {
-    return batchBytes;
+  private void charge(long bytes) {
+    batchBytes += bytes;
+    meter.accept(bytes);
   }
 }

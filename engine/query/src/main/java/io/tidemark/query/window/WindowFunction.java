@@ -3,6 +3,7 @@ package io.tidemark.query.window;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.WindowCall;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.DecimalVector;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /** One call at work on sorted rows. It is asked for each of them, in order. */
@@ -21,17 +23,24 @@ public interface WindowFunction {
 
   /** Returns how many bytes a batch's results take, beyond a fixed size for each. */
   default long resultBytes(Vector out) {
-    return out instanceof BytesVector texts ? texts.used : 0;
+    return switch (out) {
+      case BytesVector texts -> texts.used;
+      case DecimalVector numbers -> numbers.wideBytes;
+      default -> 0;
+    };
   }
 
-  /** Returns about how much memory it holds. */
-  default long sizeBytes() {
-    return 0;
-  }
-
-  /** Starts a call. {@code operands} gives the values of its expressions. */
+  /**
+   * Starts a call.
+   *
+   * @param operands gives the values of its expressions
+   * @param meter hears of each change in the memory that it holds, and may refuse by throwing
+   */
   static WindowFunction of(
-      WindowCall call, WindowRows rows, Function<Expr, WindowOperand> operands) {
+      WindowCall call,
+      WindowRows rows,
+      Function<Expr, WindowOperand> operands,
+      LongConsumer meter) {
     List<WindowOperand> arguments = call.arguments().stream().map(operands).toList();
     FrameCursor frame = new FrameCursor(call.frame(), rows, operands);
     return switch (call.function()) {
@@ -50,8 +59,8 @@ public interface WindowFunction {
       case FIRST_VALUE -> pick(frame, arguments.getFirst(), () -> 0);
       case LAST_VALUE -> pick(frame, arguments.getFirst(), () -> frame.size() - 1);
       case NTH_VALUE -> pick(frame, arguments.getFirst(), () -> nth(rows, arguments.getLast()));
-      case COUNT, SUM, MIN, MAX -> FrameAggregate.of(call, arguments.getFirst(), frame);
-      case COLLECT -> new FrameArray(call.type(), arguments, frame);
+      case COUNT, SUM, MIN, MAX -> FrameAggregate.of(call, arguments.getFirst(), frame, meter);
+      case COLLECT -> new FrameArray(call.type(), arguments, frame, meter);
       case PERCENTILE_CONT, PERCENTILE_DISC, MODE -> new OrderedSet(call, arguments, rows);
     };
   }

@@ -22,6 +22,9 @@ final class PageReader implements RowSource {
   private static final int MAX_PAGE_BYTES = 2 << 20;
   private static final int CHUNK_BYTES = 128 << 10;
 
+  /** What the query may compute from one chunk's rows. */
+  private static final int CHUNK_MADE_BYTES = 1 << 20;
+
   /** Nothing is known of the rows' size until some have been read. */
   private static final int FIRST_CHUNK_ROWS = 128;
 
@@ -44,6 +47,7 @@ final class PageReader implements RowSource {
   private @Nullable WorkLimit time;
   private int finished;
   private int chunkRows;
+  private int lastCount;
   private int rowsLeft;
   private long bytesLeft;
 
@@ -115,8 +119,13 @@ final class PageReader implements RowSource {
   }
 
   private void readChunk(ShardReader from) {
+    long madeBytes = execution.takeMadeBytes();
+    if (madeBytes > 0) {
+      chunkRows = Math.clamp((long) CHUNK_MADE_BYTES * lastCount / madeBytes, 1, chunkRows);
+    }
     ShardReader.Stride stride = from.stride(table, range, lastKey, chunkRows, keys, values);
     int count = stride.visitedRows();
+    lastCount = count;
     long bytes = keys.used + values.used + count * defaultBytes;
     execution.spend(count + bytes / 128);
     rowsLeft -= count;

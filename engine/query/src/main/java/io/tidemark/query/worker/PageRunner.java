@@ -52,7 +52,7 @@ final class PageRunner {
     byte[] answer;
     try {
       reader.seek(request, shard, others, time);
-      answer = readPage();
+      answer = execution.counting(this::readPage);
     } finally {
       execution.end();
     }

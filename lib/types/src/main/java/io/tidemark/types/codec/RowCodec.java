@@ -81,6 +81,13 @@ public final class RowCodec extends TupleCodec {
 
   /** Does the same, given a value for each of the last columns in case the batch ends before it. */
   public Batch decodeBatch(byte[] data, List<Vector> fillers) {
+    Vector[] columns = new Vector[fields.length];
+    Arrays.setAll(columns, f -> Vector.of(fields[f].type()));
+    return decodeBatch(data, fillers, columns);
+  }
+
+  /** Does the same into a vector for each field, whose contents it replaces. */
+  public Batch decodeBatch(byte[] data, List<Vector> fillers, Vector[] columns) {
     int size = rowCountOf(data);
     int at = Varints.skip(data, 0);
     long[] weights = Varints.read(data, at++) == 0 ? null : new long[size];
@@ -88,9 +95,8 @@ public final class RowCodec extends TupleCodec {
       weights[row] = Varints.read(data, at);
       at = Varints.skip(data, at);
     }
-    Vector[] columns = new Vector[fields.length];
     for (int f = 0; f < fields.length; f++) {
-      columns[f] = Vector.of(fields[f].type());
+      columns[f].clear();
       columns[f].reserve(size);
       int filler = at < data.length ? -1 : f - fields.length + fillers.size();
       for (int row = 0; row < size; row++) {

@@ -1,12 +1,12 @@
 package io.tidemark.types.text;
 
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.InputLimit;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** Arrays of one dimension as text: {@code {1,NULL,"a b"}}. */
@@ -102,10 +102,19 @@ final class ArrayText {
         SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal: \"" + text + "\"");
   }
 
-  static String format(SqlType element, Vector array, Zone zone) {
-    return IntStream.range(0, array.size)
-        .mapToObj(i -> quote(TextFormat.format(element, array, i, zone)))
-        .collect(Collectors.joining(",", "{", "}"));
+  /** Writes the elements one by one, since their texts may be far larger than the array. */
+  static void format(SqlType element, Vector array, Zone zone, BytesVector into) {
+    int length = append("{", into, 0);
+    for (int i = 0; i < array.size; i++) {
+      length = i == 0 ? length : append(",", into, length);
+      length = append(quote(TextFormat.format(element, array, i, zone)), into, length);
+    }
+    into.addWritten(append("}", into, length));
+  }
+
+  private static int append(String text, BytesVector into, int written) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return into.append(written, bytes, 0, bytes.length);
   }
 
   private static String quote(@Nullable String value) {

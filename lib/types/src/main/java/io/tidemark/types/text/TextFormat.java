@@ -130,11 +130,11 @@ public final class TextFormat {
       case INTERVAL ->
           into.add(IntervalText.format((Interval) ((ObjectVector) vector).values[row]));
       case ARRAY ->
-          into.add(
-              ArrayText.format(
-                  requireNonNull(type.element()),
-                  (Vector) ((ObjectVector) vector).values[row],
-                  zone));
+          ArrayText.format(
+              requireNonNull(type.element()),
+              (Vector) ((ObjectVector) vector).values[row],
+              zone,
+              into);
     }
   }
 

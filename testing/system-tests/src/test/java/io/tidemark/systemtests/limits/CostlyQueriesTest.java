@@ -47,6 +47,29 @@ class CostlyQueriesTest extends SmallClusterTest {
   }
 
   @Test
+  void theCopiesThatManyOperatorsKeepAreAddedUp() throws SQLException {
+    small.run("CREATE TABLE long_text (id int PRIMARY KEY, s text)");
+    small.run("INSERT INTO long_text VALUES (1, repeat('x', 4000000))");
+    String branches = terms(100, " UNION ALL ", _ -> "SELECT s FROM long_text WHERE id = 1");
+    String copies = terms(100, ", ", _ -> "s");
+
+    assertAnsweredOrTooLarge(
+        "SELECT min(length(s)) FROM (%s OFFSET 1) x".formatted(branches), "4000000");
+    assertAnsweredOrTooLarge(
+        "SELECT cardinality(ARRAY[%s]) FROM long_text".formatted(copies), "100");
+    assertAnsweredOrTooLarge(
+        "SELECT json_array_length(json_build_array(%s)) FROM long_text".formatted(copies), "100");
+  }
+
+  @Test
+  void whatIsMadeOfEachPartOfATextIsCounted() {
+    assertAnsweredOrTooLarge("SELECT length(to_char(now(), repeat('D', 8000000)))", "8000000");
+    assertAnsweredOrTooLarge(
+        "SELECT cardinality(parse_ident(repeat('a.', 8000000) || 'a'))", "8000001");
+    assertAnsweredOrTooLarge("SELECT ('{' || repeat('1e-16000,', 50000) || '1}')::numeric[]", "");
+  }
+
+  @Test
   void aChainOfProjectionsIsNotExpanded() throws SQLException {
     String chain =
         terms(
