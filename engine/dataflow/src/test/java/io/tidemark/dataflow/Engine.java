@@ -474,6 +474,10 @@ final class Engine {
         .reduce(RejectedOffsets.NONE, RejectedOffsets::plus);
   }
 
+  int shardCount() {
+    return shards.size();
+  }
+
   HeapShard shard(int number) {
     return shards.get(number);
   }

@@ -3,6 +3,8 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.dataflow.graph.StageSchedule;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.SqlException;
 import java.util.ArrayList;
@@ -82,6 +84,45 @@ class RandomViewsTest {
   }
 
   @ParameterizedTest
+  @MethodSource("seeds")
+  void operatorsThatAreHeldAtAnyTimeCatchUp(long seed) {
+    start(seed);
+    engine.limitFanOut(400);
+    for (int view = 0; view < 3; view++) {
+      engine.create("CREATE MATERIALIZED VIEW v%d AS %s".formatted(view, queries.query(2)));
+    }
+    engine.commit();
+    for (int round = 0; round < 5; round++) {
+      holdSomeOperators(4, 9);
+      for (Relation.View view : engine.catchUp().catalog().views().toList()) {
+        if (compareByValue(view) > MAX_VIEW_ROWS) {
+          return;
+        }
+      }
+    }
+  }
+
+  /** Changes the inputs while operators are held and released again, with or without a backlog. */
+  private void holdSomeOperators(int maxInserts, int maxDeletes) {
+    Catalog healthy = engine.catalog();
+    List<StageSchedule.Task> tasks = new StageSchedule(healthy, engine.shardCount()).tasks();
+    for (int epoch = 0; epoch < 5; epoch++) {
+      Catalog catalog = healthy;
+      for (StageSchedule.Task task : epoch % 2 == 0 ? List.<StageSchedule.Task>of() : tasks) {
+        if (task.view().value() >= Catalog.FIRST_USER_ID && random.nextBoolean()) {
+          ViewFailure.Culprit culprit = task.culprit();
+          catalog = catalog.suspending(culprit.view(), "", culprit.operator(), culprit.canHold());
+        }
+      }
+      engine.adopt(catalog.asVersion(engine.catalog().version() + 1));
+      for (int step = random.nextInt(2); step < 2; step++) {
+        changeInputs(maxInserts, maxDeletes);
+        engine.at(engine.now().plusMillis(500L * random.nextInt(3))).step();
+      }
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "SELECT k, count(DISTINCT v) c, sum(DISTINCT v) s, min(v), max(t), count(DISTINCT t) d FROM %s GROUP BY k",
@@ -124,6 +165,11 @@ class RandomViewsTest {
         changeInputs(60, 40);
         engine.step();
       }
+      engine.catchUp();
+      compareByText("v");
+      compareByText("downstream");
+      engine.slow().limitFanOut(400);
+      holdSomeOperators(40, 80);
       engine.catchUp();
       compareByText("v");
       compareByText("downstream");

@@ -71,6 +71,20 @@ class WideRowsTest {
     assertThat(engine.delete("t", after).commit().storedRows()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"e", "t"})
+  void theCopiesOfOneWideRowAreNumberedInSteps(String input) {
+    view(
+        "SELECT s.note, row_number() OVER (ORDER BY s.note) r FROM %s s JOIN e USING (k) WHERE e.id > 0 AND s.id = 0 ORDER BY s.note LIMIT 2000"
+            .formatted(input));
+    engine.insert("e", rows(1, 501, _ -> "1,a")).commit();
+    engine.insert(input, "0,1," + "x".repeat(30_000));
+    assertThat(largestEpochBytes()).isLessThan(3 << 20);
+    assertThat(engine.read("v")).containsExactly("500");
+    engine.insert("e", "501,1,a").step();
+    assertThat(engine.read("v")).containsExactly("501");
+  }
+
   @Test
   void aWideHopPausesAfterFewWideRows() {
     view("SELECT id, hop, note FROM t CROSS JOIN generate_series(1, 2000) hop");

@@ -33,6 +33,9 @@ public final class ViewFailures {
   /** A slowed view asks for little, so a heap that is full is mostly others' doing, and passes. */
   private static final int TOLERATED_SHORTAGES = 2;
 
+  /** An operator that is held already would lose its state, so all else waits much longer. */
+  private static final int TOLERATED_SHORTAGES_WHILE_HELD = 20;
+
   /** When each slowed view last failed or was behind. */
   private final SortedMap<RelationId, Long> slowed = new TreeMap<>();
 
@@ -59,7 +62,11 @@ public final class ViewFailures {
       LOG.warn("Slowing {} down, because it has failed: {}", relation.name(), report.reason());
       return Optional.empty();
     }
-    if (HeapGuard.Exhausted.caused(report.reason()) && toleratesShortage(id, nowNanos)) {
+    // An operator that fails although it is held, and is not being resumed, has to go without rows.
+    boolean heldInVain = catalog.holds(id, report.operator()) && !isResuming(id, catalog);
+    if (HeapGuard.Exhausted.caused(report.reason())
+        && countShortage(id, nowNanos)
+            <= (heldInVain ? TOLERATED_SHORTAGES_WHILE_HELD : TOLERATED_SHORTAGES)) {
       return Optional.empty();
     }
     LOG.error("Setting {} aside, because it keeps failing: {}", relation.name(), report.reason());
@@ -68,21 +75,21 @@ public final class ViewFailures {
       return Optional.of(new CommitLogRecord.StopSource(id, report.reason()));
     }
     slowed.remove(id);
-    // An operator that fails although it is held, and is not being resumed, has to go without rows.
-    boolean heldInVain = catalog.holds(id, report.operator()) && !isResuming(id, catalog);
+    shortages.remove(id);
     return Optional.of(
         new CommitLogRecord.SuspendView(
             id, report.reason(), report.operator(), report.canHold() && !heldInVain));
   }
 
-  private boolean toleratesShortage(RelationId id, long nowNanos) {
+  /** Notes a shortage, and returns how many a view has lately had. */
+  private int countShortage(RelationId id, long nowNanos) {
     shortages
         .values()
         .forEach(times -> times.removeIf(nanos -> nowNanos - nanos > REMEMBERED_NANOS));
     shortages.values().removeIf(List::isEmpty);
     List<Long> times = shortages.computeIfAbsent(id, _ -> new ArrayList<>());
     times.add(nowNanos);
-    return times.size() <= TOLERATED_SHORTAGES;
+    return times.size();
   }
 
   /** Returns the next epoch's caution, given the errors of the last that has committed. */

@@ -74,4 +74,14 @@ class ViewFailuresTest {
     assertThat(List.of(fail(FULL), fail(FULL), fail(FULL))).allMatch(Optional::isEmpty);
     assertThat(fail(FULL)).isPresent();
   }
+
+  @Test
+  void aHeldOperatorOutlastsAHeapThatStaysFullForAWhile() {
+    assertThat(List.of(fail(FULL), fail(FULL), fail(FULL), fail(FULL)).getLast()).isPresent();
+    catalog = catalog.suspending(VIEW, FULL, 1, true);
+    for (int shortage = 0; shortage <= 20; shortage++) {
+      assertThat(fail(FULL)).isEmpty();
+    }
+    assertThat(fail(FULL)).contains(new CommitLogRecord.SuspendView(VIEW, FULL, 1, false));
+  }
 }

@@ -30,6 +30,14 @@ record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> ea
   /** Returns whether they do the same to the same rows, wherever they keep their state. */
   boolean computeAlike(OperatorNode fresh, OperatorNode old) {
     WorkLimit.current().check();
+    // Lists that find their losers in an aggregate are compiled as such only once they are kept.
+    if (fresh instanceof OperatorNode.Ranking ranking
+        && old instanceof OperatorNode.Listing lists
+        && !lists.forgetsLosers()
+        && lists.reserveKey().isEmpty()) {
+      return alike(ranking.input(), lists.input(), false)
+          && alike(ranking.topN(), lists.topN(), false);
+    }
     return alike(fresh, old, false);
   }
 

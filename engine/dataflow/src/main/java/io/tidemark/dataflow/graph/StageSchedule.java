@@ -46,25 +46,39 @@ public final class StageSchedule {
       return graph.relation().id();
     }
 
+    /** The nodes of a shared threshold follow their sifting, and have work only if that has. */
     public ViewFailure.Culprit culprit() {
-      return new ViewFailure.Culprit(
-          view(), index + 1, node() instanceof OperatorNode.Joining || canQueue());
+      int answering = index;
+      while (graph.nodes().get(answering) instanceof OperatorNode.Thresholding
+          || graph.nodes().get(answering) instanceof OperatorNode.Resifting) {
+        answering--;
+      }
+      return new ViewFailure.Culprit(view(), answering + 1, isOfAUser());
+    }
+
+    private boolean isOfAUser() {
+      return view().value() >= Catalog.FIRST_USER_ID && SkippedRows.viewOf(view()).isEmpty();
+    }
+
+    /** Returns whether the node's input can wait in a queue, and be given to it in small steps. */
+    public boolean canQueue() {
+      return isOfAUser()
+          && !holdsItsOwnInput()
+          && !(node() instanceof OperatorNode.Thresholding)
+          && !(node() instanceof OperatorNode.Resifting);
     }
 
     /**
-     * Returns whether the node's input can wait in a queue. A join has a backlog instead. A node
-     * that reads its input's table again must keep step with that.
+     * Returns whether the node has its own way of being held. A join has a backlog, a short top-N
+     * does all its work at each step, and a node that reads its input's table again must keep step
+     * with that.
      */
-    public boolean canQueue() {
+    public boolean holdsItsOwnInput() {
       return switch (node()) {
-        case OperatorNode.Joining _,
-            OperatorNode.Sifting _,
-            OperatorNode.Thresholding _,
-            OperatorNode.Resifting _ ->
-            false;
-        case OperatorNode.Ranking ranking when !ranking.table().ordered() -> false;
-        case OperatorNode.Top _ -> !findsItsRowsInGroups();
-        default -> view().value() >= Catalog.FIRST_USER_ID && SkippedRows.viewOf(view()).isEmpty();
+        case OperatorNode.Joining _, OperatorNode.Sifting _ -> true;
+        case OperatorNode.Ranking ranking when !ranking.table().ordered() -> true;
+        case OperatorNode.Top _ -> findsItsRowsInGroups();
+        default -> false;
       };
     }
 
@@ -208,15 +222,33 @@ public final class StageSchedule {
 
   /**
    * Returns the task that answers for a route's work. That is the one that it comes from, unless a
-   * new version could load that one's rows. Holding it then costs no state, and spares the work.
+   * new version could load that one's rows and the receiver is not held yet. Holding it then costs
+   * no state, and spares the work.
    */
   public Task answeringFor(Route route) {
-    return Optional.of(route.edge())
-        .filter(edge -> edge.origin() instanceof Edge.Upstream)
-        .flatMap(edge -> producer(route.view(), edge))
-        .filter(
-            producer -> !StateReuse.canBeLoaded(producer.node()) && producer.culprit().canHold())
+    return producerWithin(route.view(), route.edge())
+        .filter(producer -> isHeld(route.task()) || !StateReuse.canBeLoaded(producer.node()))
+        .filter(producer -> producer.culprit().canHold())
         .orElse(route.task());
+  }
+
+  /**
+   * Returns who is to blame if a task fails. One that is held only stores its input, and would lose
+   * its state by failing again. So the tasks that feed it are held first.
+   */
+  public ViewFailure.Culprit culpritFor(Task task) {
+    return NodeLikeness.edgesOf(task.node()).stream()
+        .filter(_ -> isHeld(task))
+        .flatMap(edge -> producerWithin(task.view(), edge).stream())
+        .filter(producer -> !isStopped(producer))
+        .map(Task::culprit)
+        .filter(culprit -> !catalog.holds(culprit.view(), culprit.operator()))
+        .findFirst()
+        .orElse(task.culprit());
+  }
+
+  private Optional<Task> producerWithin(RelationId view, Edge edge) {
+    return edge.origin() instanceof Edge.Upstream ? producer(view, edge) : Optional.empty();
   }
 
   private StoppedOperators stoppedIn(Task task) {

@@ -55,6 +55,11 @@ public record ViewGraph(
     return new TableId(own.relation(), own.part() + 6 * PARTS, false);
   }
 
+  /** Returns the table that has the copies which a top-N with this table has yet to number. */
+  public static TableId copiesTable(TableId own) {
+    return new TableId(own.relation(), own.part() + 7 * PARTS, true);
+  }
+
   /** Returns the table that sums up the long lists of a top-N with this table. */
   public static TableId segmentTable(TableId own) {
     return new TableId(own.relation(), own.part() + 2 * PARTS, true);

@@ -80,7 +80,11 @@ final class AppendOnlySide implements SideTable {
 
   @Override
   public @Nullable Position read(
-      JoinChanges changes, @Nullable Position from, ShardWriter state, Predicate<JoinPage> pages) {
+      JoinChanges changes,
+      @Nullable Position from,
+      @Nullable Position end,
+      ShardWriter state,
+      Predicate<JoinPage> pages) {
     readsChunk = false;
     for (int key = 0; from == null && key < joinKeys.size; key++) {
       select(key);
@@ -91,10 +95,11 @@ final class AppendOnlySide implements SideTable {
     }
     page.handOver(pages);
     readsChunk = true;
-    for (int key = from == null ? 0 : from.key(); key < joinKeys.size; key++) {
+    int lastKey = end == null ? joinKeys.size - 1 : end.key();
+    for (int key = from == null ? 0 : from.key(); key <= lastKey; key++) {
       select(key);
-      long first = from != null && from.key() == key ? Varints.read(from.after(), 0) + 1 : 0;
-      for (long chunk = first; chunk < chunkCount; chunk++) {
+      long chunkEnd = chunkAfter(end, key, chunkCount);
+      for (long chunk = chunkAfter(from, key, 0); chunk < chunkEnd; chunk++) {
         addChunkToPage(key, chunk, state);
         if (!page.handOver(pages)) {
           return new Position(key, number.clone());
@@ -105,6 +110,12 @@ final class AppendOnlySide implements SideTable {
       forgetOpenKeys(state);
     }
     return null;
+  }
+
+  private static long chunkAfter(@Nullable Position position, int key, long inOtherKeys) {
+    return position != null && position.key() == key
+        ? Varints.read(position.after(), 0) + 1
+        : inOtherKeys;
   }
 
   private void forgetOpenKeys(ShardWriter state) {

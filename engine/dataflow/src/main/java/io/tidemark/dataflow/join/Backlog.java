@@ -23,6 +23,12 @@ public final class Backlog {
   /** The entry that adds up the output's rows with very many copies. */
   private static final long HEAVY_COPIES = -2;
 
+  /**
+   * The entry that exists while the others are to be recalled. It is empty, or says how far the
+   * first one's pairs have been taken back.
+   */
+  private static final long RECALL = -3;
+
   /** An entry meets a whole page at once, so it must be small. */
   private static final int MAX_ENTRY_ROWS = 64;
 
@@ -165,6 +171,38 @@ public final class Backlog {
       header.put(progress.position.after());
     }
     write(HEADER, header.array(), state);
+  }
+
+  /** Has all entries given up, since later changes may cancel them. */
+  void recall(ShardWriter state) {
+    if (!isEmpty() && !isRecalled(state)) {
+      write(RECALL, new byte[0], state);
+    }
+  }
+
+  boolean isRecalled(ShardWriter state) {
+    return read(RECALL, state) != null;
+  }
+
+  /** Returns how far the pairs of a recalled backlog's first entry have been taken back. */
+  SideTable.@Nullable Position unpaired(ShardWriter state) {
+    byte[] stored = requireNonNull(read(RECALL, state));
+    return stored.length == 0
+        ? null
+        : new SideTable.Position(
+            ByteBuffer.wrap(stored).getInt(),
+            Arrays.copyOfRange(stored, Integer.BYTES, stored.length));
+  }
+
+  void pauseUnpairing(SideTable.Position reached, ShardWriter state) {
+    ByteBuffer value = ByteBuffer.allocate(Integer.BYTES + reached.after().length);
+    write(RECALL, value.putInt(reached.key()).put(reached.after()).array(), state);
+  }
+
+  /** Removes the first entry of a recalled backlog. The last one ends the recall. */
+  void removeRecalled(ShardWriter state) {
+    remove(state);
+    write(RECALL, isEmpty() ? null : new byte[0], state);
   }
 
   long heavyCopies(ShardWriter state) {

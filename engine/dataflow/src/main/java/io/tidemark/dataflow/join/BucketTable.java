@@ -76,7 +76,11 @@ final class BucketTable implements SideTable {
 
   @Override
   public @Nullable Position read(
-      JoinChanges changes, @Nullable Position from, ShardWriter state, Predicate<JoinPage> pages) {
+      JoinChanges changes,
+      @Nullable Position from,
+      @Nullable Position end,
+      ShardWriter state,
+      Predicate<JoinPage> pages) {
     readsOverflow = false;
     overflowing.clear();
     for (int key = 0; key < askedKeys.size; key++) {
@@ -92,13 +96,14 @@ final class BucketTable implements SideTable {
     page.handOver(pages);
     readsOverflow = true;
     for (int key = overflowing.nextSetBit(from == null ? 0 : from.key());
-        key >= 0;
+        key >= 0 && (end == null || key <= end.key());
         key = overflowing.nextSetBit(key + 1)) {
       byte[] stop =
           overflow.read(
               changes,
               key,
               from != null && from.key() == key ? from.after() : null,
+              end != null && end.key() == key ? end.after() : null,
               page,
               state,
               pages);

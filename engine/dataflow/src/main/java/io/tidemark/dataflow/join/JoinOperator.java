@@ -51,6 +51,7 @@ public final class JoinOperator {
   private final Side right;
   private final Pairing pairing;
   private final JoinOutput output;
+  private final boolean canUnpair;
 
   /**
    * Creates a join that keeps each side's rows in its table, which needs no order, and in the table
@@ -71,6 +72,7 @@ public final class JoinOperator {
         !retracts.getLast()
             && join.condition() == null
             && (join.kind() == Rel.JoinKind.SEMI || join.kind() == Rel.JoinKind.ANTI);
+    canUnpair = retracts.contains(true) && !forgetsMatched;
     List<SqlType> leftTypes = join.left().types();
     Side.Alone leftAlone =
         switch (join.kind()) {
@@ -175,6 +177,7 @@ public final class JoinOperator {
         other.table.read(
             changes,
             from == null ? null : from.position(),
+            null,
             state,
             page -> goesOn.test(meet(side, other, page, state)));
     if (pause != null) {
@@ -189,6 +192,32 @@ public final class JoinOperator {
     }
     side.table.write(changes, state);
     return null;
+  }
+
+  /** Returns whether the output takes retractions, and pairing destroys no stored row. */
+  boolean canUnpair() {
+    return canUnpair;
+  }
+
+  /**
+   * Takes back what {@link #pair} has done for the loaded changes, up to where it has paused.
+   *
+   * @return where this has paused in turn, or null if it has finished
+   */
+  SideTable.@Nullable Position unpair(
+      int number,
+      SideTable.@Nullable Position from,
+      SideTable.Position end,
+      LongPredicate goesOn,
+      ShardWriter state) {
+    Side side = sides().get(number);
+    Side other = sides().get(1 - number);
+    JoinChanges changes = side.changes;
+    for (int change = 0; change < changes.size(); change++) {
+      changes.weights[change] = -changes.weights[change];
+    }
+    return other.table.read(
+        changes, from, end, state, page -> goesOn.test(meet(side, other, page, state)));
   }
 
   /** Pairs the changes with one page, and returns roughly how many bytes that made. */

@@ -8,6 +8,7 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -62,16 +63,22 @@ final class Overflow {
   /**
    * Adds the rows of one key after a given one to a page, which is handed over whenever it is full.
    *
+   * @param last the last row that is wanted, or null for all
    * @return the last row of the page after which no more were wanted, or null
    */
   byte @Nullable [] read(
       JoinChanges changes,
       int key,
       byte @Nullable [] from,
+      byte @Nullable [] last,
       JoinPage page,
       ShardWriter state,
       Predicate<JoinPage> pages) {
-    KeyRange range = KeyRange.prefixed(changes.keys().bytes(key));
+    byte[] joinKey = changes.keys().bytes(key);
+    KeyRange range =
+        last == null
+            ? KeyRange.prefixed(joinKey)
+            : new KeyRange(joinKey, Arrays.copyOf(last, last.length + 1));
     BytesVector rows = scanned.keys;
     BytesVector counts = scanned.values;
     for (byte[] after = from; ; after = rows.bytes(rows.size - 1)) {

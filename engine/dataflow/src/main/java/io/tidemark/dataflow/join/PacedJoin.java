@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.join;
 
 import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.held.HeldChanges;
 import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.plan.ViewError;
@@ -14,6 +15,10 @@ import java.util.function.Consumer;
 /**
  * Bounds the pairs that a join makes in one epoch. Changes that would make more wait in a {@link
  * Backlog}, and the view refuses reads until later epochs have worked that off.
+ *
+ * <p>While the join is held, its changes are added up in {@link HeldChanges}. Before it goes on,
+ * its backlog is recalled and added to those, since they may delete the very rows that it has
+ * failed on.
  */
 public final class PacedJoin {
   /** One epoch's changes in one shard that make more would take long, and fill the disks. */
@@ -27,6 +32,7 @@ public final class PacedJoin {
 
   private final JoinOperator join;
   private final Backlog backlog;
+  private final HeldChanges held;
   private final RelationId view;
   private final Allowance allowance;
   private final Lag lag;
@@ -38,6 +44,7 @@ public final class PacedJoin {
       JoinOperator join,
       TableId backlog,
       Lag lag,
+      HeldChanges held,
       Allowance allowance,
       int shardCount,
       Consumer<ViewError> errors) {
@@ -45,6 +52,7 @@ public final class PacedJoin {
     this.backlog = new Backlog(backlog);
     this.view = backlog.relation();
     this.lag = lag;
+    this.held = held;
     this.allowance = allowance;
     maxCopies = Long.MAX_VALUE / 2 / shardCount;
     this.errors = errors;
@@ -54,12 +62,10 @@ public final class PacedJoin {
    * Takes all of an epoch's changes of some keys, as rows that start with their join key.
    *
    * @param isLast whether the shard gets no other keys in this epoch
-   * @param anyPairs whether there is no limit on the pairs, as when a user has resumed the join
    */
   public void process(
       List<Records> inputs,
       boolean isLast,
-      boolean anyPairs,
       long nowMicros,
       ShardWriter state,
       Consumer<Batch> output) {
@@ -67,19 +73,28 @@ public final class PacedJoin {
     if (backlog.isStopped()) {
       return;
     }
+    held.load(state);
     boolean wasBehind = !backlog.isEmpty();
     join.sendTo(rows -> output.accept(counted(rows, state)));
     allowance.beginTurn();
 
-    for (int turn = 0; turn < inputs.size() && !backlog.isStopped(); turn++) {
-      int side = turn ^ join.firstSide();
-      if (inputs.get(side).size() > 0) {
-        admit(side, inputs.get(side), anyPairs, state);
+    boolean resumes = !held.isEmpty() || (wasBehind && backlog.isRecalled(state));
+    if (resumes) {
+      inputs.forEach(input -> allowance.countInput(Allowance.bytesOf(input.keys)));
+      keep(inputs, state);
+      if (isLast) {
+        resume(state);
       }
+      held.save(nowMicros, state);
+    } else {
+      admit(inputs, state);
     }
     boolean fellBehind = !backlog.isEmpty();
     // A shared table is ahead of the join until all of the epoch's changes have come.
-    while (!backlog.isEmpty() && allowance.isLeft() && (isLast || !join.sharesASide())) {
+    while (!resumes
+        && !backlog.isEmpty()
+        && allowance.isLeft()
+        && (isLast || !join.sharesASide())) {
       workOff(state);
     }
 
@@ -89,24 +104,69 @@ public final class PacedJoin {
     }
   }
 
-  /**
-   * Takes changes as {@link #process} does, but only puts them off, however many pairs they make.
-   */
+  /** Takes changes as {@link #process} does, but only keeps them. */
   public void hold(List<Records> inputs, long nowMicros, ShardWriter state) {
     backlog.load(state);
-    if (backlog.isStopped()) {
-      return;
+    if (!backlog.isStopped()) {
+      backlog.recall(state);
+      held.load(state);
+      keep(inputs, state);
+      held.save(nowMicros, state);
     }
-    boolean wasBehind = !backlog.isEmpty();
-    for (int turn = 0; turn < inputs.size(); turn++) {
-      int side = turn ^ join.firstSide();
-      if (inputs.get(side).size() > 0) {
-        var _ = join.load(side, inputs.get(side), state);
-        putOff(side, join.measure(side, MAX_STEP_BYTES, state), state);
+  }
+
+  private void keep(List<Records> inputs, ShardWriter state) {
+    for (int number = 0; number < inputs.size(); number++) {
+      Side side = join.sides().get(number);
+      side.changes.load(inputs.get(number));
+      side.table.putOff(side.changes, state);
+      held.add(number, inputs.get(number), state);
+    }
+  }
+
+  /** Works held changes off, however many pairs they make, since a user has asked for that. */
+  private void resume(ShardWriter state) {
+    while (allowance.isLeft()) {
+      if (backlog.isEmpty()) {
+        HeldChanges.Page page = held.take(state);
+        if (page == null) {
+          return;
+        }
+        allowance.pay(join.load(page.input(), page.changes(), state));
+        pairOrPutOff(page.input(), Long.MAX_VALUE, state);
+      } else if (backlog.isRecalled(state)) {
+        recall(state);
+      } else {
+        workOff(state);
       }
     }
-    backlog.save(state);
-    lag.note(wasBehind, !backlog.isEmpty(), nowMicros, state);
+  }
+
+  /** Moves the backlog's first entry to the held changes, or takes a step towards that. */
+  private void recall(ShardWriter state) {
+    Backlog.Entry entry = backlog.peek(state);
+    Backlog.Progress paired = backlog.progress();
+    allowance.pay(join.load(entry.side(), entry.changes(), state));
+    if (paired != null && !join.canUnpair()) {
+      Backlog.Progress reached = join.pair(entry.side(), paired, allowance::pay, state);
+      if (reached == null) {
+        backlog.removeRecalled(state);
+      } else {
+        backlog.pause(reached);
+      }
+      return;
+    }
+    SideTable.Position reached =
+        paired == null
+            ? null
+            : join.unpair(
+                entry.side(), backlog.unpaired(state), paired.position(), allowance::pay, state);
+    if (reached == null) {
+      held.add(entry.side(), entry.changes(), state);
+      backlog.removeRecalled(state);
+    } else {
+      backlog.pauseUnpairing(reached, state);
+    }
   }
 
   /**
@@ -128,12 +188,21 @@ public final class PacedJoin {
     return rows;
   }
 
-  private void admit(int side, Records input, boolean anyPairs, ShardWriter state) {
-    allowance.countInput(join.load(side, input, state));
+  private void admit(List<Records> inputs, ShardWriter state) {
+    for (int turn = 0; turn < inputs.size() && !backlog.isStopped(); turn++) {
+      int side = turn ^ join.firstSide();
+      if (inputs.get(side).size() > 0) {
+        allowance.countInput(join.load(side, inputs.get(side), state));
+        pairOrPutOff(side, MAX_PAIRS, state);
+      }
+    }
+  }
+
+  private void pairOrPutOff(int side, long maxPairs, ShardWriter state) {
     FanOut fanOut = join.measure(side, allowance.available(), state);
     if (backlog.isEmpty() && allowance.tryPay(fanOut.bytes())) {
       var _ = join.pair(side, null, _ -> true, state);
-    } else if (anyPairs || fanOut.pairs() <= MAX_PAIRS) {
+    } else if (fanOut.pairs() <= maxPairs) {
       putOff(side, fanOut, state);
     } else {
       backlog.stop();

@@ -77,7 +77,11 @@ final class SharedTable implements SideTable {
 
   @Override
   public @Nullable Position read(
-      JoinChanges changes, @Nullable Position from, ShardWriter state, Predicate<JoinPage> pages) {
+      JoinChanges changes,
+      @Nullable Position from,
+      @Nullable Position end,
+      ShardWriter state,
+      Predicate<JoinPage> pages) {
     for (int row = 0; row < rows.size; row++) {
       page.describe(page.size(), keyOfRow[row], 1, 0);
       page.rows.addFrom(rows, row);

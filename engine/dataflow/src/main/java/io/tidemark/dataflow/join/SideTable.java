@@ -19,10 +19,15 @@ sealed interface SideTable permits BucketTable, AppendOnlySide, SharedTable {
   /**
    * Hands over the rows of the open keys, from a position on, until a page is answered with false.
    *
+   * @param end if only the rows are wanted that an earlier reading had come to
    * @return where to go on, or null at the end
    */
   @Nullable Position read(
-      JoinChanges changes, @Nullable Position from, ShardWriter state, Predicate<JoinPage> pages);
+      JoinChanges changes,
+      @Nullable Position from,
+      @Nullable Position end,
+      ShardWriter state,
+      Predicate<JoinPage> pages);
 
   /** Stores the numbers of matches that changed in a page that is being handed over. */
   void writeMatches(JoinPage changed, ShardWriter state);

@@ -3,7 +3,6 @@ package io.tidemark.dataflow.lane;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.dataflow.pipeline.RowCost;
@@ -73,15 +72,13 @@ final class Feeding {
   NodeRunner.Turn turnOf(
       StageSchedule.Task task, int shard, ShardWriter state, Dataflow.EpochContext epoch) {
     boolean held = schedule.isHeld(task) || epoch.caution().halted().contains(task.view());
-    return new NodeRunner.Turn(shard, state, epoch, true, held, false);
+    return new NodeRunner.Turn(shard, state, epoch, true, held);
   }
 
   /** Returns whether a task's records go through its queue in this turn. */
   boolean queues(StageSchedule.Task task, NodeRunner.Turn turn) {
-    return (task.node() instanceof OperatorNode.Joining
-            ? turn.isHeld()
-            : (turn.isHeld() || isSlowed(task, turn) || mayBurst(task)) && task.canQueue())
-        || hasQueue(task, turn.state());
+    return ((turn.isHeld() || isSlowed(task, turn) || mayBurst(task)) && task.canQueue())
+        || InputQueue.exists(task, turn.state());
   }
 
   private boolean mayBurst(StageSchedule.Task task) {
@@ -101,12 +98,6 @@ final class Feeding {
     return inflatedBytes[task.number()];
   }
 
-  static boolean hasQueue(StageSchedule.Task task, ShardWriter state) {
-    return task.node() instanceof OperatorNode.Joining join
-        ? new HeldChanges(join, state).exist()
-        : InputQueue.exists(task, state);
-  }
-
   private boolean isSlowed(StageSchedule.Task task, NodeRunner.Turn turn) {
     List<RelationId> slowed = turn.epoch().caution().slowed();
     return !slowed.isEmpty() && schedule.serves(task, slowed);
@@ -123,15 +114,7 @@ final class Feeding {
   void throughQueue(StageSchedule.Task task, List<Records> inputs, NodeRunner.Turn turn) {
     long bytes = allowedBytes(task, bytesOf(inputs), turn);
     Consumer<ViewError> errors = wiring.errors.at(task)::addCondition;
-    boolean hasBacklog = NodeRunners.hasBacklog(task.node(), turn.state());
-    if (task.node() instanceof OperatorNode.Joining join) {
-      long due = turn.isHeld() || hasBacklog ? 0 : bytes;
-      atOnce(
-          task,
-          new HeldChanges(join, turn.state()).exchange(inputs, due, turn.timeMicros(), errors),
-          turn.afterHold());
-      return;
-    }
+    boolean hasBacklog = NodeRunners.hasBacklog(task, turn.state());
     InputQueue queue = new InputQueue(task, turn.state());
     queue.add(inputs);
     boolean isDue =
@@ -155,9 +138,6 @@ final class Feeding {
   private long allowedBytes(StageSchedule.Task task, long inputBytes, NodeRunner.Turn turn) {
     boolean alone = task.node().inputs().getFirst().placement().equals(Distribution.singleton());
     long share = wiring.limits.slowedBytes(alone ? 1 : shardCount);
-    if (task.node() instanceof OperatorNode.Joining) {
-      return share + 2 * inputBytes;
-    }
     return isSlowed(task, turn)
         ? share + Math.min(2 * inputBytes, MAX_SLOWED_FREE_BYTES) - overdrawnBytes[task.number()]
         : Math.max(0, MAX_EXCESS_BYTES - excessBytes[task.number()]) + FREE_GROWTH * inputBytes;

@@ -30,6 +30,7 @@ final class ListingRunner implements NodeRunner {
   }
 
   private final Lists lists;
+  private final ListedTopN listed;
   private final StageSchedule.Task task;
   private final Map<Integer, BiConsumer<Batch, ActiveRoutes>> publishers = new HashMap<>();
 
@@ -40,10 +41,11 @@ final class ListingRunner implements NodeRunner {
             : node.reserveKey()
                 .map(key -> new Reserve(node.topN(), key, node.reserve()))
                 .orElse(null);
+    listed = new ListedTopN(node.topN(), node.table(), losers);
     lists =
         node.appends() && SingleLeader.suits(node.topN())
             ? new SingleLeader(node.topN(), node.table())::process
-            : new ListedTopN(node.topN(), node.table(), losers)::process;
+            : listed::process;
     this.task = task;
   }
 
@@ -71,6 +73,10 @@ final class ListingRunner implements NodeRunner {
     for (ActiveRoutes.Follower follower : activeRoutes.followers()) {
       publish(rows, follower.task(), follower.activeRoutes());
     }
+  }
+
+  void refresh(byte[] partition, ShardWriter state, ActiveRoutes activeRoutes) {
+    listed.refresh(partition, state, rows -> publish(rows, task, activeRoutes));
   }
 
   @Override

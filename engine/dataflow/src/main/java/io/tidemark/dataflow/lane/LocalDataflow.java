@@ -154,7 +154,7 @@ public final class LocalDataflow implements Dataflow {
       try {
         unfinished.set(number, visit(task, shard, state, epoch));
       } catch (RuntimeException | StackOverflowError e) {
-        throw ViewFailure.blaming(task.culprit(), e);
+        throw ViewFailure.blaming(schedule.culpritFor(task), e);
       } finally {
         wiring.meter.charge(null);
       }
@@ -169,7 +169,7 @@ public final class LocalDataflow implements Dataflow {
       wiring.inbox.open(parcels);
     } catch (HeapGuard.Exhausted e) {
       int task = index.taskOf(wiring.inbox.fullestChannel(parcels));
-      throw ViewFailure.blaming(schedule.tasks().get(task).culprit(), e);
+      throw ViewFailure.blaming(schedule.culpritFor(schedule.tasks().get(task)), e);
     }
   }
 
@@ -209,7 +209,9 @@ public final class LocalDataflow implements Dataflow {
     if ((task.node() instanceof OperatorNode.Grouping && unloadBlocks(task, queued))
         || hasRecords(task)
         || (!turn.isHeld()
-            && (queued || task.node().runsWithoutInput(shard) || hasBacklog(task, state)))) {
+            && (queued
+                || task.node().runsWithoutInput(shard)
+                || NodeRunners.hasBacklog(task, state)))) {
       run(task, turn, queued);
     }
     if (task.view().equals(SystemRelations.REJECTED_EVENTS.id())) {
@@ -223,7 +225,9 @@ public final class LocalDataflow implements Dataflow {
       loaderOf(task, shard, state, epoch).advance(() -> NodeRunners.rowsOf(task));
     }
     wakeReadersOf(task);
-    return sweeping || hasBacklog(task, state) || (queued && Feeding.hasQueue(task, state));
+    return sweeping
+        || NodeRunners.hasBacklog(task, state)
+        || (queued && InputQueue.exists(task, state));
   }
 
   private void wakeReadersOf(StageSchedule.Task task) {
@@ -255,10 +259,6 @@ public final class LocalDataflow implements Dataflow {
             wiring, ((OperatorNode.Unary) task.node()).table(), routes, epoch, shard, state)
         .tuneIn(activeRoutes);
     return activeRoutes;
-  }
-
-  private static boolean hasBacklog(StageSchedule.Task task, ShardWriter state) {
-    return NodeRunners.hasBacklog(task.node(), state);
   }
 
   /**

@@ -18,22 +18,12 @@ interface NodeRunner {
    * Some or all keys of one shard in one epoch.
    *
    * @param isLast whether no other keys follow
-   * @param isHeld whether a join must put all its changes off
-   * @param wasHeld whether a join gets changes that have waited while it was held
+   * @param isHeld whether the node must keep its changes for later
    */
   record Turn(
-      int shard,
-      ShardWriter state,
-      Dataflow.EpochContext epoch,
-      boolean isLast,
-      boolean isHeld,
-      boolean wasHeld) {
+      int shard, ShardWriter state, Dataflow.EpochContext epoch, boolean isLast, boolean isHeld) {
     Turn with(ShardWriter otherState, boolean nowLast) {
-      return new Turn(shard, otherState, epoch, nowLast, isHeld, wasHeld);
-    }
-
-    Turn afterHold() {
-      return new Turn(shard, state, epoch, isLast, isHeld, true);
+      return new Turn(shard, otherState, epoch, nowLast, isHeld);
     }
 
     long timeMicros() {

@@ -9,6 +9,7 @@ import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.dataflow.graph.ViewGraph;
+import io.tidemark.dataflow.held.HeldChanges;
 import io.tidemark.dataflow.join.Backlog;
 import io.tidemark.dataflow.join.BoundFilter;
 import io.tidemark.dataflow.join.Expansion;
@@ -81,19 +82,14 @@ record NodeRunners(
               task.graph().relation().addedValues(),
               SkippedRows.viewOf(task.view()).isPresent());
       case OperatorNode.Joining node -> join(task.view(), node);
-      case OperatorNode.Sifting node
-          when node.input().placement() instanceof Distribution.Funnelled ->
-          new OperatorRunner(node, new CandidateFunnel(node.topN(), node.table()));
-      case OperatorNode.Sifting node ->
-          sifting(task, node, filter -> new OperatorRunner(node, filter));
+      case OperatorNode.Sifting node -> sifting(task, node);
       case OperatorNode.Thresholding node ->
           new OperatorRunner(
               node,
               new SharedThreshold(node.topN(), node.table(), !task.graph().relation().building()));
       case OperatorNode.Resifting node ->
-          sifting(task, node.sifting(), filter -> new OperatorRunner(node, filter::obey));
-      case OperatorNode.Listing node ->
-          overKeptRows(task, node, kept -> new ListingRunner(task, node, kept));
+          withFilter(task, node.sifting(), filter -> new OperatorRunner(node, filter::obey));
+      case OperatorNode.Listing node -> overKeptRows(task, node, kept -> listing(task, node, kept));
       case OperatorNode.Ranking node ->
           node.hasLostRows()
               ? refusal(node)
@@ -134,7 +130,11 @@ record NodeRunners(
   }
 
   /** Returns whether a node has put off work in a shard, and so must run even if no rows come. */
-  static boolean hasBacklog(OperatorNode node, ShardWriter state) {
+  static boolean hasBacklog(StageSchedule.Task task, ShardWriter state) {
+    OperatorNode node = task.node();
+    if (task.holdsItsOwnInput() && Lag.exists(ViewGraph.queueLagTable(node.ownTable()), state)) {
+      return true;
+    }
     return switch (node) {
       case OperatorNode.Joining join -> Backlog.exists(join.backlog(), state);
       case OperatorNode.Bounding bounding ->
@@ -147,6 +147,14 @@ record NodeRunners(
 
   private Lag lagOf(TableId own) {
     return new Lag(ViewGraph.lagTable(own), errors::addCondition);
+  }
+
+  private Lag queueLagOf(OperatorNode node) {
+    return new Lag(ViewGraph.queueLagTable(node.ownTable()), errors::addCondition);
+  }
+
+  private HeldChanges heldChangesOf(OperatorNode node) {
+    return new HeldChanges(ViewGraph.queueTable(node.ownTable()), queueLagOf(node));
   }
 
   /** Makes the view fail its reads, and notes that it has. */
@@ -174,17 +182,38 @@ record NodeRunners(
         : ranking.apply(null);
   }
 
+  private NodeRunner listing(
+      StageSchedule.Task task, OperatorNode.Listing node, @Nullable PartitionRows kept) {
+    ListingRunner lists = new ListingRunner(task, node, kept);
+    return kept == null ? lists : refreshing(task.view(), node, lists, lists::refresh);
+  }
+
+  private NodeRunner refreshing(
+      RelationId view,
+      OperatorNode.Top node,
+      NodeRunner ranking,
+      RefreshingRunner.Refresh refresh) {
+    return new RefreshingRunner(
+        node, ranking, refresh, queueLagOf(node), new Allowance(fanOut, view));
+  }
+
+  private NodeRunner holding(RelationId view, OperatorNode node, Operator operator) {
+    return new HoldingRunner(
+        new OperatorRunner(node, operator), heldChangesOf(node), new Allowance(fanOut, view));
+  }
+
   private NodeRunner ranking(
       RelationId view, OperatorNode.Ranking node, @Nullable PartitionRows kept) {
     TableId table = node.table();
     if (!table.ordered()) {
-      return new OperatorRunner(node, new CandidateMerge(node.topN(), table));
+      return holding(view, node, new CandidateMerge(node.topN(), table));
     }
     LongLists lists =
         new LongLists(
             node.topN(),
             table,
             ViewGraph.segmentTable(table),
+            ViewGraph.copiesTable(table),
             node.forgetsLosers(),
             LongLists.SEGMENT_ROWS,
             new Allowance(fanOut, view));
@@ -193,17 +222,29 @@ record NodeRunners(
             ? new AppendedTopN(node.topN(), table, lists)
             : new TopNOperator(node.topN(), table, lists);
     NodeRunner ranking =
-        new OperatorRunner(
-            node,
-            kept == null
-                ? top
-                : new Shortlists(node.topN(), top, table, ViewGraph.shortlistTable(table), kept));
+        kept == null ? new OperatorRunner(node, top) : shortlisted(view, node, top, kept);
     Lag lag = lagOf(table);
     return (turn, inputs, activeRoutes) -> {
+      if (turn.isHeld()) {
+        ranking.run(turn, inputs, activeRoutes);
+        return;
+      }
       lists.begin(turn.state(), activeRoutes::publish);
       ranking.run(turn, inputs, activeRoutes);
       lag.note(lists.finish(turn.state()), turn.timeMicros(), turn.state());
     };
+  }
+
+  private NodeRunner shortlisted(
+      RelationId view, OperatorNode.Ranking node, Operator top, PartitionRows kept) {
+    Shortlists lists =
+        new Shortlists(
+            node.topN(), top, node.table(), ViewGraph.shortlistTable(node.table()), kept);
+    return refreshing(
+        view,
+        node,
+        new OperatorRunner(node, lists),
+        (partition, state, activeRoutes) -> lists.refresh(partition, state, activeRoutes::publish));
   }
 
   private NodeRunner bounding(RelationId view, OperatorNode.Bounding node) {
@@ -293,6 +334,7 @@ record NodeRunners(
             join,
             node.backlog(),
             lagOf(node.backlog()),
+            heldChangesOf(node),
             new Allowance(fanOut, view),
             shardCount,
             schedule.relationOf(view).building() ? errors::addCondition : NodeRunners::fail);
@@ -301,12 +343,7 @@ record NodeRunners(
         paced.hold(inputs, turn.timeMicros(), turn.state());
       } else {
         paced.process(
-            inputs,
-            turn.isLast(),
-            turn.wasHeld(),
-            turn.timeMicros(),
-            turn.state(),
-            activeRoutes::publish);
+            inputs, turn.isLast(), turn.timeMicros(), turn.state(), activeRoutes::publish);
       }
     };
   }
@@ -316,7 +353,26 @@ record NodeRunners(
     throw new SqlException(error.state(), error.message());
   }
 
-  private NodeRunner sifting(
+  private NodeRunner sifting(StageSchedule.Task task, OperatorNode.Sifting node) {
+    RelationId view = task.view();
+    return switch (node.input().placement()) {
+      case Distribution.Funnelled _ ->
+          holding(view, node, new CandidateFunnel(node.topN(), node.table()));
+      case Distribution.Unmoved _ ->
+          withFilter(
+              task,
+              node,
+              filter ->
+                  refreshing(
+                      view,
+                      node,
+                      new OperatorRunner(node, filter),
+                      (_, state, activeRoutes) -> filter.refresh(state, activeRoutes::publish)));
+      default -> withFilter(task, node, filter -> holding(view, node, filter));
+    };
+  }
+
+  private NodeRunner withFilter(
       StageSchedule.Task task,
       OperatorNode.Sifting node,
       Function<CandidateFilter, NodeRunner> runner) {

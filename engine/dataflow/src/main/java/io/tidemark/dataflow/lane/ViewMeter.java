@@ -19,11 +19,16 @@ final class ViewMeter {
 
   private final LongSupplier clockNanos;
   private final Function<RelationId, HeapGuard.Account> accounts;
+  private final Function<StageSchedule.Task, ViewFailure.Culprit> culprits;
   private final Map<ViewFailure.Culprit, Long> nanosByOperator = new HashMap<>();
   private StageSchedule.@Nullable Task current;
   private long sinceNanos;
 
-  ViewMeter(LongSupplier clockNanos, Function<RelationId, HeapGuard.Account> accounts) {
+  ViewMeter(
+      LongSupplier clockNanos,
+      Function<RelationId, HeapGuard.Account> accounts,
+      Function<StageSchedule.Task, ViewFailure.Culprit> culprits) {
+    this.culprits = culprits;
     this.clockNanos = clockNanos;
     this.accounts = accounts;
   }
@@ -33,7 +38,7 @@ final class ViewMeter {
     StageSchedule.Task before = current;
     long now = clockNanos.getAsLong();
     if (before != null && now - sinceNanos > NOTICED_NANOS) {
-      nanosByOperator.merge(before.culprit(), now - sinceNanos, Long::sum);
+      nanosByOperator.merge(culprits.apply(before), now - sinceNanos, Long::sum);
     }
     current = task;
     sinceNanos = now;

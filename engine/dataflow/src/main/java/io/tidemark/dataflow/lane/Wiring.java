@@ -73,16 +73,16 @@ final class Wiring {
 
   Wiring(StageSchedule schedule, int shardCount, MemoryLimits limits) {
     this.limits = limits;
-    meter = new ViewMeter(limits.fanOut()::nanos, this::accountOf);
+    meter = new ViewMeter(limits.fanOut()::nanos, this::accountOf, schedule::culpritFor);
     ScratchBudget budget = limits.scratch();
     errors = new ErrorLog(view -> !skippedRoutes(view).isEmpty(), this::setAside);
     this.schedule = schedule;
     this.shardCount = shardCount;
     inbox = new Inbox(schedule.channelCount());
     List<StageSchedule.Task> tasks = schedule.tasks();
-    List<ViewFailure.Culprit> ofTasks = tasks.stream().map(StageSchedule.Task::culprit).toList();
+    List<ViewFailure.Culprit> ofTasks = tasks.stream().map(schedule::culpritFor).toList();
     List<ViewFailure.Culprit> ofRoutes =
-        schedule.routes().stream().map(route -> route.task().culprit()).toList();
+        schedule.routes().stream().map(route -> ofTasks.get(route.task().number())).toList();
     runners = new ScratchPool<>(budget, ofTasks, task -> newRunner(tasks.get(task)), _ -> {});
     senders = new ScratchPool<>(budget, ofRoutes, this::newSender, _ -> {});
     doubts =

@@ -31,6 +31,10 @@ public final class Lag {
     return read(table, state) != 0;
   }
 
+  public boolean exists(ShardReader state) {
+    return exists(table, state);
+  }
+
   /** Ends a turn of an operator that has no other record of being behind. */
   public void note(boolean isBehind, long nowMicros, ShardWriter state) {
     note(exists(table, state), isBehind, nowMicros, state);

@@ -58,7 +58,8 @@ public final class AppendedTopN implements Operator {
     this.table = table;
     this.lastPlace = TopNOperator.lastPlace(topN);
     this.format = new SortedFormat(topN);
-    this.leadingRows = new TopNReader(topN, table, format);
+    this.leadingRows =
+        new TopNReader(topN, table, format, longLists == null ? null : longLists.copies());
     this.partitions = new PartitionChains(topN);
     this.sums = new CountedRows(topN.input().types(), List.of());
   }

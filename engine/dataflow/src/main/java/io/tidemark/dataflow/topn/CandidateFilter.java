@@ -109,10 +109,16 @@ public final class CandidateFilter implements Operator {
       candidates.cutAt(threshold);
       replaceStored(-spare, state, output);
     } else if (threshold.weight(0) < 0 && stored < 0) {
-      refill(wanted + spare, state);
-      candidates.trim(wanted + spare);
-      replaceStored(spare, state, output);
+      refresh(state, output);
     }
+  }
+
+  /** Reads the input again, and passes on how the candidates change. */
+  public void refresh(ShardWriter state, Consumer<Batch> output) {
+    int spare = Math.max(minSpare, Math.abs(candidates.loadThreshold(state)));
+    refill(wanted + spare, state);
+    candidates.trim(wanted + spare);
+    replaceStored(spare, state, output);
   }
 
   private void replaceStored(int number, ShardWriter state, Consumer<Batch> output) {

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.topn;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.dataflow.exchange.PartitionedChanges;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.plan.Rel;
@@ -94,6 +96,23 @@ public final class ListedTopN {
     }
   }
 
+  /** Fills a partition's list again from the losers, whatever changes it has missed. */
+  public void refresh(byte[] partition, ShardWriter state, Consumer<Batch> output) {
+    leadingRows.clear();
+    lists.clear();
+    changedKeys.clear();
+    changedLists.clear();
+    changedKeys.add(partition);
+    state.get(table, changedKeys, lists);
+    list.spare = minSpare;
+    refill(partition, requireNonNull(reserve), state);
+    leadingRows.tally(changedKeys, 0, LeaderList.read(lists, 0), -1);
+    leadingRows.tally(changedKeys, 0, list.entries, 1);
+    list.appendTo(changedLists);
+    state.put(table, changedKeys, changedLists);
+    leadingRows.emit(output);
+  }
+
   private void offerChanges(int partition) {
     for (int change = changes.first[partition];
         change != PartitionedChanges.NONE;
@@ -110,7 +129,7 @@ public final class ListedTopN {
     int widest = list.entries.stream().mapToInt(LeaderList.Entry::length).max().orElse(0);
     list.spare = Math.clamp(list.spare, minSpare, maxSpareOf(widest));
     if (total < lastPlace && list.cut && reserve != null) {
-      refill(partition, reserve, state);
+      refill(changes.partitions().bytes(partition), reserve, state);
     } else if (total >= lastPlace + 2L * list.spare) {
       list.spare -= list.spare > minSpare ? list.spare / 8 : 0;
       list.cutAfter(lastPlace + list.spare);
@@ -127,13 +146,13 @@ public final class ListedTopN {
     return Math.clamp(MAX_SPARE_BYTES / Math.max(1, rowBytes), minSpare, MAX_SPARE);
   }
 
-  private void refill(int partition, Losers from, ShardWriter state) {
+  private void refill(byte[] partition, Losers from, ShardWriter state) {
     int[] maxSpare = {MAX_SPARE};
     long[] size = {0};
     list.entries.clear();
     list.cut = false;
     from.forEach(
-        changes.partitions().bytes(partition),
+        partition,
         state,
         (data, start, length) -> {
           size[0]++;

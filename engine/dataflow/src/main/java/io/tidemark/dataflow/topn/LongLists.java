@@ -37,6 +37,7 @@ public final class LongLists {
   private final long lastPlace;
   private final TableId rows;
   private final RankSummaryTable segments;
+  private final NumberedCopies copies;
   private final boolean forgetsLosers;
   private final int segmentRows;
   private final Allowance allowance;
@@ -50,23 +51,30 @@ public final class LongLists {
   /**
    * Creates the lists of an ordered table of rows, whose segments are in another ordered table.
    *
+   * @param copies an ordered table for the {@link NumberedCopies}
    * @param forgetsLosers whether a row that has lost its place cannot win it back
    */
   public LongLists(
       Rel.TopN topN,
       TableId rows,
       TableId segments,
+      TableId copies,
       boolean forgetsLosers,
       int segmentRows,
       Allowance allowance) {
     this.topN = topN;
     this.rows = rows;
     this.segments = new RankSummaryTable(segments, topN.ranking());
+    this.copies = new NumberedCopies(copies);
     this.forgetsLosers = forgetsLosers;
     this.allowance = allowance;
     this.segmentRows = segmentRows;
     lastPlace = TopNOperator.lastPlace(topN);
-    leadingRows = new TopNReader(topN, rows, new SortedFormat(topN));
+    leadingRows = new TopNReader(topN, rows, new SortedFormat(topN), this.copies);
+  }
+
+  NumberedCopies copies() {
+    return copies;
   }
 
   /** Returns whether a partition may have so many distinct leaders without being long. */
@@ -95,8 +103,10 @@ public final class LongLists {
         && update(partition, state)) {
       segments.setUnfinished(partition, false, state);
     }
+    boolean owesCopies =
+        topN.emitsPlace() && copies.workOff(leadingRows, allowance, state, this::flushIfFull);
     flush();
-    return partition != null;
+    return partition != null || owesCopies;
   }
 
   boolean has(byte[] partition, ShardWriter state) {

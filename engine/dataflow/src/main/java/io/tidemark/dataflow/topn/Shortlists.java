@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps from a {@code rank()} the rows that are far from the top, since each that it stores must
@@ -132,7 +133,7 @@ public final class Shortlists implements Operator {
         continue;
       }
       if (list.rows < places && list.bound.length > 0) {
-        widen(partitions.key(partition), list, state, rank);
+        widen(partitions.key(partition), list, list.bound, state, rank);
       } else if (list.rows > places + 2 * list.spare) {
         narrow(partitions.key(partition), list, state, rank);
       }
@@ -142,8 +143,56 @@ public final class Shortlists implements Operator {
     state.put(table, keys, values);
   }
 
-  /** Reads the partition once to find the new bound, and once more for the rows up to that. */
-  private void widen(byte[] partition, Shortlist list, ShardWriter state, Consumer<Batch> rank) {
+  /** Gives the ranking a partition's rows anew, whatever changes it has missed. */
+  public void refresh(byte[] partition, ShardWriter state, Consumer<Batch> output) {
+    WeightSums changes = new WeightSums();
+    BytesVector rows = new BytesVector();
+    BytesVector counts = new BytesVector();
+    readRanked(partition, state, rows, counts);
+    for (int row = 0; row < rows.size; row++) {
+      changes.add(rows, row, -Counts.read(counts, row));
+    }
+    Shortlist list = new Shortlist();
+    list.spare = minSpare();
+    widen(
+        partition,
+        list,
+        null,
+        state,
+        batch -> {
+          BytesVector strings = format.encode(batch);
+          for (int row = 0; row < strings.size; row++) {
+            changes.add(strings, row, 1);
+          }
+        });
+    changes.emit(format::decode, batch -> ranking.process(List.of(batch), state, output));
+    BytesVector keys = new BytesVector();
+    BytesVector values = new BytesVector();
+    keys.add(partition);
+    write(list, values);
+    state.put(table, keys, values);
+  }
+
+  private void readRanked(
+      byte[] partition, ShardWriter state, BytesVector rows, BytesVector counts) {
+    for (byte[] after = null;
+        state.scan(ranked, KeyRange.prefixed(partition), after, PAGE_ROWS, rows, counts)
+            == PAGE_ROWS; ) {
+      after = rows.bytes(rows.size - 1);
+    }
+  }
+
+  /**
+   * Reads the partition once to find the new bound, and once more for the rows up to that.
+   *
+   * @param old the bound of the rows that the ranking has, or null if it has none
+   */
+  private void widen(
+      byte[] partition,
+      Shortlist list,
+      byte @Nullable [] old,
+      ShardWriter state,
+      Consumer<Batch> rank) {
     PriorityQueue<byte[]> best = new PriorityQueue<>((a, b) -> Arrays.compareUnsigned(b, a));
     long[] size = {0};
     input.scan(
@@ -165,7 +214,6 @@ public final class Shortlists implements Operator {
     while (best.size() > places + list.spare) {
       best.remove();
     }
-    byte[] old = list.bound;
     list.bound = NO_BOUND;
     if (best.size() < size[0]) {
       list.bound = boundOf(best);
@@ -179,7 +227,8 @@ public final class Shortlists implements Operator {
           int count = 0;
           for (int row = 0; row < strings.size; row++) {
             passed[count] = row;
-            count += list.covers(strings, row) && !isWithin(old, strings, row) ? 1 : 0;
+            count +=
+                list.covers(strings, row) && (old == null || !isWithin(old, strings, row)) ? 1 : 0;
           }
           list.rows += count;
           rank.accept(picker.pick(batch, passed, count));
@@ -209,11 +258,7 @@ public final class Shortlists implements Operator {
     }
     BytesVector rows = new BytesVector();
     BytesVector counts = new BytesVector();
-    for (byte[] after = null;
-        state.scan(ranked, KeyRange.prefixed(partition), after, PAGE_ROWS, rows, counts)
-            == PAGE_ROWS; ) {
-      after = rows.bytes(rows.size - 1);
-    }
+    readRanked(partition, state, rows, counts);
     int end = 0;
     for (long copies = 0; copies < kept; end++) {
       copies += Counts.read(counts, end);

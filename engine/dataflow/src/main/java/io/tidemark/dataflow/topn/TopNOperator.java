@@ -41,7 +41,8 @@ public final class TopNOperator implements Operator {
     this.topN = topN;
     this.table = table;
     this.format = new SortedFormat(topN);
-    this.leadingRows = new TopNReader(topN, table, format);
+    this.leadingRows =
+        new TopNReader(topN, table, format, longLists == null ? null : longLists.copies());
     this.partitions = new PartitionChains(topN);
   }
 

@@ -31,6 +31,7 @@ final class TopNReader {
   private final TableId table;
   private final SortedFormat format;
   private final long lastPlace;
+  private final @Nullable NumberedCopies copies;
   private final WeightSums difference = new WeightSums();
   private final BytesVector page = new BytesVector();
   private final BytesVector counts = new BytesVector();
@@ -40,6 +41,12 @@ final class TopNReader {
   private long[] places = {};
 
   TopNReader(Rel.TopN topN, TableId table, SortedFormat format) {
+    this(topN, table, format, null);
+  }
+
+  /** Makes a reader that may leave it to others to number the many copies of a row. */
+  TopNReader(Rel.TopN topN, TableId table, SortedFormat format, @Nullable NumberedCopies copies) {
+    this.copies = copies;
     this.topN = topN;
     this.table = table;
     this.format = format;
@@ -168,6 +175,10 @@ final class TopNReader {
         add(rows, row, place, sign * count);
       }
     } else if (topN.emitsPlace()) {
+      if (copies != null && NumberedCopies.areMany(last - before, rows.lengths[row])) {
+        copies.add(rows, row, before + 1, last + 1, sign);
+        return;
+      }
       for (long passed = before; passed < last; passed++) {
         add(rows, row, passed + 1, sign);
       }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.heap.HeapShard;
+import io.tidemark.dataflow.held.HeldChanges;
 import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.dataflow.scratch.Lag;
@@ -93,13 +94,26 @@ class JoinOperatorTest {
               core,
               new TableId(VIEW, 4, false),
               new Lag(new TableId(VIEW, 5, false), errors),
+              new HeldChanges(
+                  new TableId(VIEW, 6, true), new Lag(new TableId(VIEW, 7, false), errors)),
               new Allowance(budget, VIEW),
               1,
               errors);
     }
 
-    void changeTo(List<List<String>> newLeft, List<List<String>> newRight, Random random) {
+    void beginChangeTo(List<List<String>> newLeft, List<List<String>> newRight, Random random) {
       runEpoch(List.of(left.changeTo(newLeft, random), right.changeTo(newRight, random)));
+    }
+
+    void holdChangeTo(List<List<String>> newLeft, List<List<String>> newRight, Random random) {
+      operator.hold(
+          List.of(encode(left.changeTo(newLeft, random)), encode(right.changeTo(newRight, random))),
+          0,
+          state);
+    }
+
+    void changeTo(List<List<String>> newLeft, List<List<String>> newRight, Random random) {
+      beginChangeTo(newLeft, newRight, random);
       while (backlogs > 0) {
         runEpoch(Collections.nCopies(2, new Batch(Batch.vectorsOf(TYPES), 0)));
       }
@@ -127,7 +141,6 @@ class JoinOperatorTest {
       operator.process(
           inputs.stream().map(Run::encode).toList(),
           true,
-          false,
           0,
           state,
           batch -> {
@@ -204,6 +217,32 @@ class JoinOperatorTest {
     run.changeTo(few, few, random);
     run.changeTo(few, many, random);
     run.changeTo(List.of(), many, random);
+    run.changeTo(List.of(), List.of(), random);
+    assertThat(run.state.rowCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aJoinThatIsHeldInTheMiddleOfABurstGoesOn(JoinKind kind) {
+    Random random = new Random(1);
+    List<List<String>> many =
+        IntStream.range(0, 2400).mapToObj(i -> List.of("" + i % 3, "" + i)).toList();
+    Run run = new Run(kind, false, true);
+    for (int round = 0; round < 12; round++) {
+      List<List<String>> few = many.stream().filter(_ -> random.nextInt(400) == 0).toList();
+      List<List<String>> fewer = few.subList(0, few.size() / 2);
+      List<List<String>> most = many.stream().filter(_ -> random.nextInt(400) > 0).toList();
+      boolean fewOnLeft = round >= 6;
+      run.changeTo(fewOnLeft ? List.of() : many, fewOnLeft ? many : List.of(), random);
+      for (int epoch = round % 6; epoch >= 0; epoch--) {
+        run.beginChangeTo(fewOnLeft ? few : many, fewOnLeft ? many : few, random);
+      }
+      assertThat(run.backlogs).isPositive();
+      run.holdChangeTo(fewOnLeft ? fewer : many, fewOnLeft ? many : fewer, random);
+      run.beginChangeTo(fewOnLeft ? fewer : most, fewOnLeft ? most : fewer, random);
+      run.holdChangeTo(fewOnLeft ? few : most, fewOnLeft ? most : few, random);
+      run.changeTo(fewOnLeft ? fewer : most, fewOnLeft ? most : fewer, random);
+    }
     run.changeTo(List.of(), List.of(), random);
     assertThat(run.state.rowCount()).isZero();
   }

@@ -44,7 +44,13 @@ class LongListsTest {
       FanOutBudget budget = new FanOutBudget(1000);
       LongLists lists =
           new LongLists(
-              topN, ROWS, new TableId(VIEW, 1, true), appends, 2, new Allowance(budget, VIEW));
+              topN,
+              ROWS,
+              new TableId(VIEW, 1, true),
+              new TableId(VIEW, 2, true),
+              appends,
+              2,
+              new Allowance(budget, VIEW));
       Operator paced =
           appends ? new AppendedTopN(topN, ROWS, lists) : new TopNOperator(topN, ROWS, lists);
       Operator plain = new TopNOperator(topN, ROWS);
