@@ -13,6 +13,10 @@ or a limit on a row's cost. It holds them back, and the view fails with `55000` 
 replacement builds only that operator and those above it again. A join's own condition is checked in the same way
 (`PairErrors`). Damage from a deletion under 0.2.0 has left no trace to check.
 
+A tester of the upgrade compared 119 expressions between the releases, and found three more kinds of row that had failed: a zone from
+a column that is not named like `Europe/Berlin`, a format from a column with an offset in it, and arrays of values that are not finite.
+`OldRefusals` now has them all.
+
 **Test.** `ChangedMeaningTest`.
 
 **Cost.** Those views compute a batch with retractions twice. They also fail for such a row that came after the upgrade.

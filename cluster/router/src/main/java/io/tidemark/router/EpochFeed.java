@@ -61,6 +61,19 @@ final class EpochFeed {
     }
   }
 
+  /**
+   * Returns an update's catalog, or null if it takes one for granted that is not the newest. Pins,
+   * transactions and plans keep many catalogs, so these share what they have in common.
+   */
+  @Nullable Catalog catalogOf(ToGateway.Update update) {
+    EpochSnapshot last = newest;
+    Catalog sent = update.catalog();
+    if (last != null && last.catalog().version() == update.epoch().catalogVersion()) {
+      return last.catalog();
+    }
+    return last == null || sent == null ? sent : sent.sharingWith(last.catalog());
+  }
+
   private synchronized boolean advance(ToGateway.Update update) {
     boolean changed = false;
     Placement next = PlacementChange.apply(placement, update.placement());
@@ -70,13 +83,9 @@ final class EpochFeed {
       changed = true;
     }
     EpochSnapshot last = newest;
-    Catalog catalog =
-        last != null && last.catalog().version() == update.epoch().catalogVersion()
-            ? last.catalog()
-            : update.catalog();
-    if (catalog != null
-        && placement.version() > 0
-        && (last == null || update.epoch().epoch() > last.epoch())) {
+    boolean isNews = placement.version() > 0 && (last == null || update.epoch().epoch() > last.epoch());
+    Catalog catalog = isNews ? catalogOf(update) : null;
+    if (catalog != null) {
       lastUnleasedEpoch = update.unleased() ? update.epoch().epoch() : lastUnleasedEpoch;
       newest = snapshots.apply(new Heard(update.epoch(), catalog, update.pinned()));
       changed = true;

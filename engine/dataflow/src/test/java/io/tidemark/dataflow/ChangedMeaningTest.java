@@ -38,6 +38,9 @@ class ChangedMeaningTest {
         "SELECT sum(x::numeric) FROM t",
         "SELECT count(*) FROM t WHERE s::date > '2020-01-01'",
         "SELECT length(repeat('*', n)) FROM t",
+        "SELECT count(('{' || s || '}')::date[]) FROM t",
+        "SELECT count('2030-01-01'::timestamp AT TIME ZONE CASE id WHEN 2 THEN 'EST' ELSE 'Asia/Tokyo' END) FROM t",
+        "SELECT count(to_char('2030-01-01'::timestamptz, CASE id WHEN 2 THEN 'YY OF' ELSE 'YY' END)) FROM t",
         "SELECT count(*) FROM t a JOIN t b ON a.id = b.id AND (a.x * b.x)::numeric > 0"
       })
   void aViewOfTheFirstReleaseLosesARowThatItMayHaveComputedOtherwise(String query) {

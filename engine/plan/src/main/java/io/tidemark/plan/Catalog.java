@@ -236,6 +236,17 @@ public record Catalog(
     return with(nextId, userRelations.subList(0, count), builds);
   }
 
+  /** Returns an equal catalog that takes no memory for the relations that another one has too. */
+  public Catalog sharingWith(Catalog other) {
+    return with(
+            nextId,
+            userRelations.stream()
+                .map(own -> other.find(own.id()).filter(own::equals).orElse(own))
+                .toList(),
+            builds)
+        .asVersion(version);
+  }
+
   /** Returns the same definitions under another version. */
   public Catalog asVersion(long other) {
     return new Catalog(

@@ -1,5 +1,7 @@
 package io.tidemark.plan;
 
+import java.util.TreeSet;
+import java.util.SortedSet;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.List;
@@ -19,6 +21,10 @@ public final class ViewOptions {
   public static final String AVAILABLE = "available";
 
   public static final String DISCARD = "discard";
+  
+  /** Stored, but never written by users: the statements with which the view's query has discarded. */
+  private static final String DISCARDED = "discarded";
+
   public static final String ON_ERROR = "on_error";
 
   /**
@@ -53,10 +59,41 @@ public final class ViewOptions {
     return DISCARD.equals(options.get(HISTORY));
   }
 
+  /** Returns whether a view's query has ever been run with the option to discard history. */
+  public static boolean haveDiscarded(Map<String, String> options) {
+    return !discards(options).isEmpty();
+  }
+
+  /** Returns whether it has been in a statement with the same other options as another one. */
+  public static boolean haveDiscardedAs(Map<String, String> options, Map<String, String> other) {
+    return discards(options).contains(shaping(other).toString());
+  }
+
+  /** Returns the options of a new version of one query, which knows when an earlier one discarded. */
+  public static Map<String, String> after(Map<String, String> earlier, Map<String, String> options) {
+    Map<String, String> all = new TreeMap<>(options);
+    if (haveDiscarded(earlier)) {
+      all.put(DISCARDED, String.join(";", discards(earlier)));
+    }
+    return all;
+  }
+
+  private static SortedSet<String> discards(Map<String, String> options) {
+    SortedSet<String> all = new TreeSet<>();
+    if (options.containsKey(DISCARDED)) {
+      all.addAll(List.of(options.get(DISCARDED).split(";")));
+    }
+    if (discardHistory(options)) {
+      all.add(shaping(options).toString());
+    }
+    return all;
+  }
+
   /** Returns the options that shape a view's rows, leaving out those that have their default. */
   public static Map<String, String> shaping(Map<String, String> options) {
     Map<String, String> shaping = new TreeMap<>(options);
     shaping.remove(HISTORY);
+    shaping.remove(DISCARDED);
     shaping.remove(ON_ERROR, "fail");
     return shaping;
   }

@@ -66,6 +66,25 @@ class RepeatedDefinitionsTest {
     assertThat(discards(DISCARDING + query + " WHERE x > 0", Zone.UTC)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "v AS SELECT count(*) FROM below other; CREATE OR REPLACE MATERIALIZED VIEW below AS SELECT x, 1 AS y FROM a",
+        "v WITH (history = 'available') AS SELECT count(*) FROM below",
+        "v WITH (on_error = 'skip') AS SELECT count(*) FROM below",
+        "v WITH (history = 'discard', on_error = 'skip') AS SELECT count(*) FROM below"
+      })
+  void aStatementThatHasDiscardedIsRememberedWhileTheQueryStays(String between) {
+    String script = DISCARDING + "SELECT count(*) FROM below";
+    run("CREATE MATERIALIZED VIEW below AS SELECT x FROM a");
+    run(script);
+
+    run("CREATE OR REPLACE MATERIALIZED VIEW " + between);
+
+    assertThat(discards(script, Zone.UTC)).isFalse();
+    assertThat(discards(script.replace("WITH (", "WITH (shard_by = 'all_columns', "), Zone.UTC)).isTrue();
+  }
+
   @Test
   void anotherSpellingOfAQueryDoesNotDiscardAgain() {
     run(DISCARDING + "SELECT count(*) FROM a");

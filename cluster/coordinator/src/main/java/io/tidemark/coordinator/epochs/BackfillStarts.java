@@ -123,7 +123,7 @@ final class BackfillStarts {
   static String refusal(Catalog catalog, Build build, Set<RelationId> views, String cause) {
     Relation replaced = catalog.get(build.id());
     boolean hasDiscarded =
-        replaced instanceof Relation.View view && ViewOptions.discardHistory(view.options());
+        replaced instanceof Relation.View view && ViewOptions.haveDiscarded(view.options());
     return "cannot replace \"%s\" because %s would lose events: %s; %s"
         .formatted(
             replaced.name(),

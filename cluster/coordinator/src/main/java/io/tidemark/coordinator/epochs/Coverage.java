@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.plan.RejectedOffsets;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
@@ -161,6 +162,9 @@ final class Coverage {
                     catalog.get(count.source).name(),
                     partitions));
       }
+      had.stream()
+          .filter(before -> !reads(counting, before.source))
+          .forEach(before -> rejections(before, count).ifPresent(losses::add));
       counted.stream()
           .filter(before -> !before.log.equals(count.log) && !counting.contains(before))
           .filter(before -> topicOf(before).isPresent() && topicOf(before).equals(topicOf(count)))
@@ -170,6 +174,20 @@ final class Coverage {
                       .formatted(catalog.get(before.source).name())));
     }
     return losses;
+  }
+
+  /** Says where a source has rejected events that the one whose place it takes has counted. */
+  private Optional<String> rejections(Count before, Count count) {
+    SourceProgress old = requireNonNull(sources.get(before.source));
+    RejectedOffsets rejected = requireNonNull(sources.get(count.source)).rejected();
+    if (before.upserts || count.upserts || rejected == null || old.rejected() == null) {
+      return Optional.empty();
+    }
+    return Optional.of(FurtherRejections.of(rejected, old.rejected(), before.offsets(), old.offsets()))
+        .filter(partitions -> !partitions.isEmpty())
+        .map(partitions ->
+            "source %s has rejected events that source %s has accepted, in partitions %s"
+                .formatted(catalog.get(count.source).name(), catalog.get(before.source).name(), partitions));
   }
 
   /** Returns the sources that must have come as far as others before a new version is published. */

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.admission;
 
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.types.WorkLimit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -15,8 +17,12 @@ public final class SharedWork<T> extends CompletableFuture<T> {
   /** Shorter work is finished, so that a statement with a short timeout succeeds the next time. */
   private static final Duration GRACE = Duration.ofSeconds(1);
 
-  private final Supplier<T> work;
   private final Executor executor;
+
+  /** Null once it is done. It may refer to far more than its result, which others keep. */
+  private volatile @Nullable Supplier<T> work;
+
+
   private int waiters;
   private boolean stopped;
   private volatile boolean abandoned;
@@ -46,13 +52,16 @@ public final class SharedWork<T> extends CompletableFuture<T> {
   private void run() {
     WorkLimit grace = CostlyCursor.limit(GRACE);
     try {
-      complete(WorkLimit.current().or(() -> grace.isReached() && abandoned).over(work));
+      T result = WorkLimit.current().or(() -> grace.isReached() && abandoned).over(requireNonNull(work));
+      work = null;
+      complete(result);
     } catch (WorkLimit.Reached _) {
       synchronized (this) {
         stopped = true;
         resumeIfWanted();
       }
     } catch (RuntimeException | Error e) {
+      work = null;
       completeExceptionally(e);
     }
   }

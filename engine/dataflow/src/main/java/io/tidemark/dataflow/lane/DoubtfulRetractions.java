@@ -23,15 +23,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Finds the retractions that a view of release 0.1.0 cannot be sure to match. That release failed
- * to convert to an infinity or NaN, and had no limits on a row's cost, and nothing says under which
+ * Finds the retractions that a view of release 0.1.0 cannot be sure to match. That release
+ * {@linkplain OldRefusals refused} some values, and had no limits on a row's cost, and nothing says under which
  * release a row came. The view then refuses reads, since its state might be wrong.
  */
 final class DoubtfulRetractions {
-  private static final Set<Kind> ONCE_FINITE =
-      Set.of(Kind.NUMERIC, Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
-  private static final Set<Kind> NEVER_FINITE =
-      Set.of(Kind.TEXT, Kind.VARCHAR, Kind.REAL, Kind.DOUBLE);
+  
 
   private final RelationId view;
   private final ErrorLog errors;
@@ -55,8 +52,8 @@ final class DoubtfulRetractions {
                 pipeline.steps().stream()
                     .map(step ->
                         new Pipeline.Step(
-                            Expr.map(step.conditions(), DoubtfulRetractions::finite),
-                            Expr.map(step.outputs(), DoubtfulRetractions::finite)))
+                            Expr.map(step.conditions(), DoubtfulRetractions::probing),
+                            Expr.map(step.outputs(), DoubtfulRetractions::probing)))
                     .toList()));
   }
 
@@ -103,28 +100,15 @@ final class DoubtfulRetractions {
     return doubtful;
   }
 
-  private static Expr finite(Expr expr) {
-    Expr value = expr.mapChildren(DoubtfulRetractions::finite);
-    if (!ONCE_FINITE.contains(expr.type().kind())
-        || expr instanceof Expr.Case
-        || expr.children().stream()
-            .noneMatch(part ->
-                NEVER_FINITE.contains(part.type().kind()) && !(part instanceof Expr.Literal))) {
-      return value;
-    }
-    Expr text = new Expr.Cast(value, SqlType.TEXT);
-    Expr isSpecial =
-        new Expr.Call(
-            "or",
-            Stream.of("NaN", "Infinity", "-Infinity", "infinity", "-infinity")
-                .map(special ->
-                    ExprTrees.predicate("=", text, new Expr.Literal(special, SqlType.TEXT)))
-                .toList(),
-            SqlType.BOOLEAN);
+  /** Returns an expression that fails as for a limit wherever the first release failed. */
+  private static Expr probing(Expr expr) {
+    Expr value = expr.mapChildren(DoubtfulRetractions::probing);
     Expr error =
         new Expr.Literal(
-            new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "not finite").toText(), SqlType.TEXT);
-    return ExprTrees.when(
-        ExprTrees.predicate(Functions.RAISE, ExprTrees.when(isSpecial, error)), expr);
+            new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "in doubt").toText(), SqlType.TEXT);
+    return OldRefusals.of(expr, value)
+        .map(failed ->
+            ExprTrees.when(ExprTrees.predicate(Functions.RAISE, ExprTrees.when(failed, error)), expr))
+        .orElse(value);
   }
 }

@@ -54,24 +54,24 @@ final class Replacements {
           version.name());
     }
 
+    Relation.Derived before = (Relation.Derived) old;
+    boolean sameText = isSameText(before, version);
+    boolean samePlan = isSamePlan(before, version, catalog);
     Catalog after =
         with(
             catalog.removing(replaced),
-            rememberingDiscard((Relation.Derived) old, version, catalog));
+            sameText || samePlan ? rememberingDiscards(before, version) : version);
     Map<RelationId, RelationId> successors = new HashMap<>();
     successors.put(old.id(), after.userRelations().getLast().id());
     for (Relation dependent : affected.subList(1, affected.size())) {
-      Relation moved = dependent.renumbered(id -> successors.getOrDefault(id, id));
-      after = with(after, bindAgain((Relation.Derived) moved, after, old));
+      Relation.Derived moved = (Relation.Derived) dependent.renumbered(id -> successors.getOrDefault(id, id));
+      after = with(after, rememberingDiscards(moved, bindAgain(moved, after, old)));
       successors.put(dependent.id(), after.userRelations().getLast().id());
     }
     List<Relation> all = after.userRelations();
-    Relation.Derived before = (Relation.Derived) old;
     boolean discards = ViewOptions.discardHistory(Options.of(with));
-    boolean sameText = isSameText(before, version);
-    boolean samePlan = isSamePlan(before, version, catalog);
     // The option asks to start afresh, but a script that has it loses nothing when it runs again.
-    boolean hasDiscarded = (sameText || samePlan) && hasDiscarded(before, version);
+    boolean hasDiscarded = (sameText || samePlan) && ViewOptions.haveDiscardedAs(optionsOf(before), optionsOf(version));
     boolean repeats =
         sameText
             && samePlan
@@ -120,23 +120,17 @@ final class Replacements {
    * A query that is only built again has still discarded, or a script with the option would do so
    * anew.
    */
-  private static Relation rememberingDiscard(
-      Relation.Derived old, Relation.Derived version, Catalog catalog) {
-    if (!(version instanceof Relation.View view)
-        || view.options().containsKey(ViewOptions.HISTORY)
-        || !hasDiscarded(old, version)
-        || !(isSameText(old, version) || isSamePlan(old, version, catalog))) {
+  private static Relation rememberingDiscards(Relation.Derived old, Relation version) {
+    if (!(version instanceof Relation.View view)) {
       return version;
     }
-    Map<String, String> options = new TreeMap<>(view.options());
-    options.put(ViewOptions.HISTORY, ViewOptions.DISCARD);
     return new Relation.View(
         view.id(),
         view.name(),
         view.columns(),
         view.definition(),
         view.plan(),
-        options,
+        ViewOptions.after(optionsOf(old), view.options()),
         view.indexKey(),
         view.building(),
         view.starts(),
@@ -145,9 +139,7 @@ final class Replacements {
         view.defaults());
   }
 
-  private static boolean hasDiscarded(Relation.Derived old, Relation.Derived version) {
-    return ViewOptions.discardHistory(optionsOf(old)) && shaping(old).equals(shaping(version));
-  }
+  
 
   private static Map<String, String> shaping(Relation.Derived view) {
     return ViewOptions.shaping(optionsOf(view));

@@ -1,0 +1,49 @@
+package io.tidemark.coordinator.epochs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.plan.RejectedOffsets;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class FurtherRejectionsTest {
+  @Test
+  void onlyTheEventsThatTheOldSourceHasCountedMatter() {
+    RejectedOffsets old = list(LongStream.of(20, 30));
+
+    assertThat(between(list(LongStream.of(5, 20, 100)), old, 10, 100)).isEmpty();
+    assertThat(between(list(LongStream.of(21)), old, 10, 100)).containsExactly(0);
+  }
+
+  @Test
+  void theSameRejectionsInOtherSpansAreNoLoss() {
+    for (int end = 1; end < 3000; end += 97) {
+      long read = end;
+      RejectedOffsets old = list(junk().filter(offset -> offset < read));
+
+      assertThat(between(list(junk()), old, end / 3, end)).isEmpty();
+    }
+  }
+
+  @Test
+  void oneMoreAmongManyIsFound() {
+    RejectedOffsets more = list(LongStream.concat(junk(), LongStream.of(1001)));
+
+    assertThat(between(more, list(junk()), 0, 3000)).containsExactly(0);
+  }
+
+  private static LongStream junk() {
+    return LongStream.range(0, 3000).filter(offset -> offset % 10 == 0 || offset % 27 == 0);
+  }
+
+  private static List<Integer> between(RejectedOffsets fresh, RejectedOffsets old, long from, long to) {
+    return FurtherRejections.of(fresh, old, new long[] {from}, new long[] {to});
+  }
+
+  private static RejectedOffsets list(LongStream offsets) {
+    RejectedOffsets.Collector all = new RejectedOffsets.Collector();
+    offsets.forEach(offset -> all.add(0, offset));
+    return all.result();
+  }
+}
