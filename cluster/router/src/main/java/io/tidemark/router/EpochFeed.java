@@ -83,7 +83,8 @@ final class EpochFeed {
       changed = true;
     }
     EpochSnapshot last = newest;
-    boolean isNews = placement.version() > 0 && (last == null || update.epoch().epoch() > last.epoch());
+    boolean isNews =
+        placement.version() > 0 && (last == null || update.epoch().epoch() > last.epoch());
     Catalog catalog = isNews ? catalogOf(update) : null;
     if (catalog != null) {
       lastUnleasedEpoch = update.unleased() ? update.epoch().epoch() : lastUnleasedEpoch;

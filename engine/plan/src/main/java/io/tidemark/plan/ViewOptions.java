@@ -1,13 +1,13 @@
 package io.tidemark.plan;
 
-import java.util.TreeSet;
-import java.util.SortedSet;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The options of a materialized view. */
 public final class ViewOptions {
@@ -21,8 +21,10 @@ public final class ViewOptions {
   public static final String AVAILABLE = "available";
 
   public static final String DISCARD = "discard";
-  
-  /** Stored, but never written by users: the statements with which the view's query has discarded. */
+
+  /**
+   * Stored, but never written by users: the statements with which the view's query has discarded.
+   */
   private static final String DISCARDED = "discarded";
 
   public static final String ON_ERROR = "on_error";
@@ -69,8 +71,11 @@ public final class ViewOptions {
     return discards(options).contains(shaping(other).toString());
   }
 
-  /** Returns the options of a new version of one query, which knows when an earlier one discarded. */
-  public static Map<String, String> after(Map<String, String> earlier, Map<String, String> options) {
+  /**
+   * Returns the options of a new version of one query, which knows when an earlier one discarded.
+   */
+  public static Map<String, String> after(
+      Map<String, String> earlier, Map<String, String> options) {
     Map<String, String> all = new TreeMap<>(options);
     if (haveDiscarded(earlier)) {
       all.put(DISCARDED, String.join(";", discards(earlier)));

@@ -82,7 +82,8 @@ class RepeatedDefinitionsTest {
     run("CREATE OR REPLACE MATERIALIZED VIEW " + between);
 
     assertThat(discards(script, Zone.UTC)).isFalse();
-    assertThat(discards(script.replace("WITH (", "WITH (shard_by = 'all_columns', "), Zone.UTC)).isTrue();
+    assertThat(discards(script.replace("WITH (", "WITH (shard_by = 'all_columns', "), Zone.UTC))
+        .isTrue();
   }
 
   @Test

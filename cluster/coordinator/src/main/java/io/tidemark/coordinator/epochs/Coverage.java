@@ -1,9 +1,9 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.plan.RejectedOffsets;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.plan.Upserts;
@@ -183,11 +183,15 @@ final class Coverage {
     if (before.upserts || count.upserts || rejected == null || old.rejected() == null) {
       return Optional.empty();
     }
-    return Optional.of(FurtherRejections.of(rejected, old.rejected(), before.offsets(), old.offsets()))
+    return Optional.of(
+            FurtherRejections.of(rejected, old.rejected(), before.offsets(), old.offsets()))
         .filter(partitions -> !partitions.isEmpty())
         .map(partitions ->
             "source %s has rejected events that source %s has accepted, in partitions %s"
-                .formatted(catalog.get(count.source).name(), catalog.get(before.source).name(), partitions));
+                .formatted(
+                    catalog.get(count.source).name(),
+                    catalog.get(before.source).name(),
+                    partitions));
   }
 
   /** Returns the sources that must have come as far as others before a new version is published. */

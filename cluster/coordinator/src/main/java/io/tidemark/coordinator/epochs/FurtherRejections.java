@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Tells whether one source of a log has rejected events that another has accepted. Their lists
- * join scattered rejections into spans, so this compares the fewest that the one can have in a
- * range with the most that the other can.
+ * Tells whether one source of a log has rejected events that another has accepted. Their lists join
+ * scattered rejections into spans, so this compares the fewest that the one can have in a range
+ * with the most that the other can.
  */
 final class FurtherRejections {
   private FurtherRejections() {}
@@ -38,12 +38,14 @@ final class FurtherRejections {
     long fewest(RejectedOffsets list) {
       return list.spans().stream()
           .filter(span -> !span.doubtful())
-          .mapToLong(span -> Math.max(0, span.tally().count() - (span.to() - span.from() - within(span).size())))
+          .mapToLong(span ->
+              Math.max(0, span.tally().count() - (span.to() - span.from() - within(span).size())))
           .sum();
     }
 
     long most(RejectedOffsets list) {
-      boolean isUnlisted = partition < list.listedFrom().size() && from < list.listedFrom().get(partition);
+      boolean isUnlisted =
+          partition < list.listedFrom().size() && from < list.listedFrom().get(partition);
       return (isUnlisted ? list.unlisted() : 0)
           + list.spans().stream()
               .mapToLong(span -> Math.min(span.tally().count(), within(span).size()))

@@ -37,7 +37,8 @@ class FurtherRejectionsTest {
     return LongStream.range(0, 3000).filter(offset -> offset % 10 == 0 || offset % 27 == 0);
   }
 
-  private static List<Integer> between(RejectedOffsets fresh, RejectedOffsets old, long from, long to) {
+  private static List<Integer> between(
+      RejectedOffsets fresh, RejectedOffsets old, long from, long to) {
     return FurtherRejections.of(fresh, old, new long[] {from}, new long[] {to});
   }
 

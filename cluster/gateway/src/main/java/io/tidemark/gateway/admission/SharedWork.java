@@ -1,12 +1,13 @@
 package io.tidemark.gateway.admission;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
+
 import io.tidemark.types.WorkLimit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of work on another thread that several sessions may wait for, such as a plan. Long
@@ -21,7 +22,6 @@ public final class SharedWork<T> extends CompletableFuture<T> {
 
   /** Null once it is done. It may refer to far more than its result, which others keep. */
   private volatile @Nullable Supplier<T> work;
-
 
   private int waiters;
   private boolean stopped;
@@ -52,7 +52,8 @@ public final class SharedWork<T> extends CompletableFuture<T> {
   private void run() {
     WorkLimit grace = CostlyCursor.limit(GRACE);
     try {
-      T result = WorkLimit.current().or(() -> grace.isReached() && abandoned).over(requireNonNull(work));
+      T result =
+          WorkLimit.current().or(() -> grace.isReached() && abandoned).over(requireNonNull(work));
       work = null;
       complete(result);
     } catch (WorkLimit.Reached _) {

@@ -16,19 +16,15 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.SqlType.Kind;
 import java.util.BitSet;
-import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Finds the retractions that a view of release 0.1.0 cannot be sure to match. That release
- * {@linkplain OldRefusals refused} some values, and had no limits on a row's cost, and nothing says under which
- * release a row came. The view then refuses reads, since its state might be wrong.
+ * {@linkplain OldRefusals refused} some values, and had no limits on a row's cost, and nothing says
+ * under which release a row came. The view then refuses reads, since its state might be wrong.
  */
 final class DoubtfulRetractions {
-  
 
   private final RelationId view;
   private final ErrorLog errors;
@@ -108,7 +104,8 @@ final class DoubtfulRetractions {
             new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "in doubt").toText(), SqlType.TEXT);
     return OldRefusals.of(expr, value)
         .map(failed ->
-            ExprTrees.when(ExprTrees.predicate(Functions.RAISE, ExprTrees.when(failed, error)), expr))
+            ExprTrees.when(
+                ExprTrees.predicate(Functions.RAISE, ExprTrees.when(failed, error)), expr))
         .orElse(value);
   }
 }

@@ -47,7 +47,8 @@ final class OldRefusals {
         ONCE_FINITE.contains(kindOfValues(expr))
             && !(expr instanceof Expr.Case)
             && expr.children().stream()
-                .anyMatch(part -> NEVER_FINITE.contains(kindOfValues(part)) && !(part instanceof Expr.Literal));
+                .anyMatch(part ->
+                    NEVER_FINITE.contains(kindOfValues(part)) && !(part instanceof Expr.Literal));
     return converts
         ? Optional.of(contains(new Expr.Cast(probe, SqlType.TEXT), "NaN", "nfinity"))
         : Optional.empty();

@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
@@ -64,14 +63,17 @@ final class Replacements {
     Map<RelationId, RelationId> successors = new HashMap<>();
     successors.put(old.id(), after.userRelations().getLast().id());
     for (Relation dependent : affected.subList(1, affected.size())) {
-      Relation.Derived moved = (Relation.Derived) dependent.renumbered(id -> successors.getOrDefault(id, id));
+      Relation.Derived moved =
+          (Relation.Derived) dependent.renumbered(id -> successors.getOrDefault(id, id));
       after = with(after, rememberingDiscards(moved, bindAgain(moved, after, old)));
       successors.put(dependent.id(), after.userRelations().getLast().id());
     }
     List<Relation> all = after.userRelations();
     boolean discards = ViewOptions.discardHistory(Options.of(with));
     // The option asks to start afresh, but a script that has it loses nothing when it runs again.
-    boolean hasDiscarded = (sameText || samePlan) && ViewOptions.haveDiscardedAs(optionsOf(before), optionsOf(version));
+    boolean hasDiscarded =
+        (sameText || samePlan)
+            && ViewOptions.haveDiscardedAs(optionsOf(before), optionsOf(version));
     boolean repeats =
         sameText
             && samePlan
@@ -138,8 +140,6 @@ final class Replacements {
         view.inheritance(),
         view.defaults());
   }
-
-  
 
   private static Map<String, String> shaping(Relation.Derived view) {
     return ViewOptions.shaping(optionsOf(view));
