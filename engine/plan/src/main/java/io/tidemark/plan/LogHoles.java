@@ -1,5 +1,7 @@
 package io.tidemark.plan;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.stream.Collectors.toMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,13 +16,41 @@ import java.util.stream.Stream;
  *
  * @param compacted whether any reader of the source, of upserts or not, has ever met compaction
  * @param latestMillis the greatest time of a record that an upsert source has fetched, or 0
+ * @param firstReads at most one for each partition, in their order
  */
-public record LogHoles(List<Hole> holes, boolean compacted, long latestMillis) {
+public record LogHoles(
+    List<Hole> holes, boolean compacted, long latestMillis, List<FirstRead> firstReads) {
   public static final LogHoles NONE = new LogHoles(List.of());
-  public static final LogHoles COMPACTED = new LogHoles(List.of(), true, 0);
+  public static final LogHoles COMPACTED = new LogHoles(List.of(), true, 0, List.of());
 
   public LogHoles(List<Hole> holes) {
-    this(holes, false, 0);
+    this(holes, false, 0, List.of());
+  }
+
+  public LogHoles(FirstRead firstRead) {
+    this(List.of(), false, 0, List.of(firstRead));
+  }
+
+  /**
+   * The part of a partition that was there when reading began.
+   *
+   * @param cleanBefore the gaps before this offset hide no successor of a record that was read. It
+   *     is {@link #UNSURVEYED} until the first gap is met.
+   */
+  public record FirstRead(int partition, long from, long to, long cleanBefore) {
+    public static final long UNSURVEYED = Long.MAX_VALUE;
+
+    public FirstRead withCleanBefore(long offset) {
+      return new FirstRead(partition, from, to, offset);
+    }
+
+    private FirstRead plus(FirstRead other) {
+      return new FirstRead(
+          partition,
+          Math.min(from, other.from),
+          Math.max(to, other.to),
+          Math.min(cleanBefore, other.cleanBefore));
+    }
   }
 
   /**
@@ -42,23 +72,12 @@ public record LogHoles(List<Hole> holes, boolean compacted, long latestMillis) {
       return new Hole(partition, offset, Long.MAX_VALUE, UNDATED);
     }
 
-    /** Returns what only marks the part of a partition that is there when reading begins. */
-    public static Hole ofFirstRead(int partition, long offset, long logEnd) {
-      return new Hole(partition, offset, logEnd, Long.MIN_VALUE);
-    }
-
-    public boolean isOfFirstRead() {
-      return wholeSinceMillis <= BEFORE_READING && to != Long.MAX_VALUE;
-    }
-
     public boolean isUndated() {
       return wholeSinceMillis == UNDATED;
     }
 
     private boolean makesNeedless(Hole other, long position) {
-      if (partition != other.partition
-          || isUndated()
-          || (other.isOfFirstRead() && !isOfFirstRead())) {
+      if (partition != other.partition || isUndated()) {
         return false;
       }
       return other.isUndated()
@@ -76,12 +95,27 @@ public record LogHoles(List<Hole> holes, boolean compacted, long latestMillis) {
             ? holes
             : needed(Stream.concat(holes.stream(), more.holes.stream()), new long[0]),
         compacted || more.compacted,
-        Math.max(latestMillis, more.latestMillis));
+        Math.max(latestMillis, more.latestMillis),
+        more.firstReads.isEmpty()
+            ? firstReads
+            : List.copyOf(
+                Stream.concat(firstReads.stream(), more.firstReads.stream())
+                    .collect(toMap(FirstRead::partition, read -> read, FirstRead::plus, TreeMap::new))
+                    .values()));
   }
 
   /** Returns those that still matter to a source at these offsets. */
   public LogHoles after(long[] offsets) {
-    return new LogHoles(needed(holes.stream(), offsets), compacted, latestMillis);
+    return new LogHoles(needed(holes.stream(), offsets), compacted, latestMillis,
+        firstReads.stream().filter(read -> read.to > position(offsets, read.partition)).toList());
+  }
+
+  public @Nullable FirstRead firstReadOf(int partition) {
+    return firstReads.stream().filter(read -> read.partition == partition).findAny().orElse(null);
+  }
+
+  private static long position(long[] offsets, int partition) {
+    return partition < offsets.length ? offsets[partition] : 0;
   }
 
   /** Returns those of one partition. */
@@ -97,7 +131,7 @@ public record LogHoles(List<Hole> holes, boolean compacted, long latestMillis) {
         .distinct()
         .sorted(Comparator.comparingLong(Hole::from).thenComparingLong(Hole::to))
         .forEach(hole -> {
-          long position = hole.partition < offsets.length ? offsets[hole.partition] : 0;
+          long position = position(offsets, hole.partition);
           List<Hole> kept = byPartition.computeIfAbsent(hole.partition, _ -> new ArrayList<>());
           if (hole.to > position
               && kept.stream().noneMatch(other -> other.makesNeedless(hole, position))) {

@@ -32,7 +32,7 @@ final class FetchAnswers {
   /**
    * Where a partition stood when it was asked for.
    *
-   * @param searchOffset where the fetch looks for transactions' markers, or -1 if it is for events
+   * @param searchOffset where the fetch looks for gaps or markers, or -1 if it is for events
    */
   record Asked(
       PartitionBuffer partition,
@@ -40,7 +40,27 @@ final class FetchAnswers {
       int leaderEpoch,
       long deletesKnownMillis,
       boolean looksBack,
-      long searchOffset) {}
+      long searchOffset) {
+    static Asked forSearch(PartitionBuffer partition) {
+      return new Asked(
+          partition,
+          partition.fetchOffset(),
+          SourceReader.NO_MARK,
+          0,
+          false,
+          partition.searchOffset());
+    }
+
+    static Asked forEvents(PartitionBuffer partition) {
+      return new Asked(
+          partition,
+          partition.fetchOffset(),
+          partition.lastFetchedEpoch().orElse(SourceReader.NO_MARK),
+          partition.deletesKnownMillis(),
+          partition.looksBack(),
+          -1);
+    }
+  }
 
   final HoleFinder holes = new HoleFinder();
 
@@ -138,6 +158,9 @@ final class FetchAnswers {
     synchronized (partitions) {
       PartitionBuffer partition = asked.partition();
       partition.trouble = null;
+      if (partition.survey != null) {
+        return survey(partition, partition.survey, data, isInLog);
+      }
       try {
         if (!isInLog || FetchResponse.isDivergingEpoch(data)) {
           partition.abandonSearch();
@@ -151,6 +174,24 @@ final class FetchAnswers {
       partitions.offer(partition);
       return Next.GO_ON;
     }
+  }
+
+  private Next survey(
+      PartitionBuffer partition, GapSurvey survey, PartitionData data, boolean isInLog) {
+    try {
+      if (isInLog) {
+        survey.take(FetchResponse.recordsOrFail(data).batches(), data.highWatermark());
+      } else {
+        survey.giveUp();
+      }
+    } catch (KafkaException _) {
+      survey.giveUp();
+    }
+    if (survey.isOver()) {
+      holes.note(survey.result());
+      partition.survey = null;
+    }
+    return Next.GO_ON;
   }
 
   private Next lookBack(Asked asked, PartitionData data) throws UnreadableLog {
@@ -181,11 +222,19 @@ final class FetchAnswers {
       if (!tombstones.allow(asked, fetched)) {
         return Next.GO_ON;
       }
+      GapSurvey survey =
+          holes.surveyFor(partition.index, asked.offset(), fetched, data.highWatermark(), first);
+      if (survey != null) {
+        synchronized (partitions) {
+          partition.survey = survey;
+        }
+        return Next.GO_ON;
+      }
       holes.search(
           partition.index, asked.offset(), fetched, data.highWatermark(), askedMillis, first);
       synchronized (partitions) {
         if (isCurrent(asked)) {
-          partition.append(fetched, data.lastStableOffset(), askedMillis, first);
+          partition.append(fetched, data.lastStableOffset(), data.highWatermark(), askedMillis, first);
           granted -= fetched.heapBytes();
           partition.trouble = null;
           partition.batchBytes = batchBytes == null ? partition.batchBytes : batchBytes;

@@ -106,7 +106,8 @@ record FetchedBatches(
 
   /** Returns whether a record is missing between an offset and the batch's end. */
   static boolean hasGap(DefaultRecordBatch batch, long from) {
-    return batch.baseOffset() > from || countFrom(batch, from) < batch.nextOffset() - from;
+    return batch.baseOffset() > from
+        || (batch.nextOffset() > from && countFrom(batch, from) < batch.nextOffset() - from);
   }
 
   private static long countFrom(DefaultRecordBatch batch, long offset) {

@@ -82,7 +82,7 @@ final class Fetcher {
     long lastRecordNanos;
     boolean inFlight;
 
-    /** Whether the last fetch looked for markers. Those for events take turns with such. */
+    /** Whether the last fetch looked for gaps or markers. Those for events take turns with such. */
     boolean searched;
 
     Line(long nowNanos) {
@@ -167,7 +167,7 @@ final class Fetcher {
     wakeNanos = nowNanos + LONGEST_SLEEP_NANOS;
     if (budget.refusals() != seenRefusals) {
       seenRefusals = budget.refusals();
-      parkHeldBack();
+      partitions.parkHeldBack();
     }
     Layout layout = link.layout();
     if (layout == null) {
@@ -310,7 +310,7 @@ final class Fetcher {
     Map<Integer, Asked> asked = new HashMap<>();
     boolean caughtUp = true;
     synchronized (partitions) {
-      if (!partitions.mayFetch() || !makeRoom(room)) {
+      if (!partitions.mayFetch() || !partitions.makeRoom(room)) {
         led.forEach(partitions::leaveOut);
         return;
       }
@@ -322,16 +322,7 @@ final class Fetcher {
         int bytes = Math.max(chunkBytes, Math.min(fetchBytes, 2 * partition.batchBytes));
         if (partition.wantsMore(bytes, partitions.horizonMillis())) {
           caughtUp &= partition.isCaughtUp();
-          Optional<Integer> lastEpoch = partition.lastFetchedEpoch();
-          asked.put(
-              partition.index,
-              new Asked(
-                  partition,
-                  partition.fetchOffset(),
-                  lastEpoch.orElse(SourceReader.NO_MARK),
-                  partition.deletesKnownMillis(),
-                  partition.looksBack(),
-                  -1));
+          asked.put(partition.index, Asked.forEvents(partition));
           wanted.put(
               new TopicPartition(link.topic(), partition.index),
               new FetchRequest.PartitionData(
@@ -340,7 +331,7 @@ final class Fetcher {
                   FetchRequest.INVALID_LOG_START_OFFSET,
                   bytes,
                   Optional.ofNullable(layout.leaderEpochs().get(partition.index)),
-                  lastEpoch));
+                  partition.lastFetchedEpoch()));
         } else if (partition.searchOffset() >= 0) {
           caughtUp = false;
         } else {
@@ -360,7 +351,7 @@ final class Fetcher {
   }
 
   /**
-   * Asks for what follows the fetches that wait for markers, and returns whether there are any. It
+   * Asks for the gaps or markers that partitions wait for, and returns whether any do. It
    * keeps nothing, so it needs no room. A marker may lie behind another, open transaction.
    */
   private boolean search(Layout layout, Node leader, Line line, List<PartitionBuffer> led) {
@@ -371,15 +362,7 @@ final class Fetcher {
       List<PartitionBuffer> searching =
           led.stream().filter(each -> each.searchOffset() >= 0).toList();
       for (PartitionBuffer partition : searching) {
-        asked.put(
-            partition.index,
-            new Asked(
-                partition,
-                partition.fetchOffset(),
-                SourceReader.NO_MARK,
-                0,
-                false,
-                partition.searchOffset()));
+        asked.put(partition.index, Asked.forSearch(partition));
         wanted.put(
             new TopicPartition(link.topic(), partition.index),
             new FetchRequest.PartitionData(
@@ -421,47 +404,6 @@ final class Fetcher {
     line.waitEndNanos = fetch.nanos() + Duration.ofMillis(waitMillis).toNanos();
     link.brokers()
         .send(fetch.leader(), request, waitMillis, response -> onAnswer(line, fetch, response));
-  }
-
-  /**
-   * Returns whether the buffers hold no more than the room. Partitions that are held back give
-   * theirs up for one that is starved, which they may be waiting for.
-   */
-  private boolean makeRoom(long room) {
-    long horizonMillis = partitions.horizonMillis();
-    long held = 0;
-    long heldBack = 0;
-    boolean starved = false;
-    for (PartitionBuffer partition : partitions.all()) {
-      held += partition.heldBytes();
-      heldBack += partition.isHeldBack(horizonMillis) ? partition.heldBytes() : 0;
-      starved |= partition.isStarved(horizonMillis);
-    }
-    if (held <= room || !starved || heldBack < held) {
-      return held <= room;
-    }
-    List<PartitionBuffer> latestFirst = new ArrayList<>(partitions.all());
-    latestFirst.sort(Comparator.comparingLong(PartitionBuffer::oldestMillis).reversed());
-    for (PartitionBuffer partition : latestFirst) {
-      if (held > room / 2 && !partition.busy && partition.heldBytes() > 0) {
-        held -= partition.heldBytes();
-        partition.park();
-      }
-    }
-    return held <= room;
-  }
-
-  /** What is held back may be waiting for the very reader that has just found no room. */
-  private void parkHeldBack() {
-    synchronized (partitions) {
-      for (PartitionBuffer partition : partitions.all()) {
-        if (!partition.busy
-            && partition.heldBytes() > 0
-            && partition.isHeldBack(partitions.horizonMillis())) {
-          partition.park();
-        }
-      }
-    }
   }
 
   private void onAnswer(Line line, Fetch fetch, ClientResponse response) {
@@ -507,9 +449,7 @@ final class Fetcher {
         }
         case MAKE_ROOM -> {
           budget.noteRefusal();
-          synchronized (partitions) {
-            var _ = makeRoom(0);
-          }
+          var _ = partitions.makeRoom(0);
           line.pausedUntilNanos = clock.nanos() + ERROR_PAUSE_NANOS;
         }
       }

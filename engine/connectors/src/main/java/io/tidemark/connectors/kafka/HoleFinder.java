@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import org.jspecify.annotations.Nullable;
+import io.tidemark.plan.LogHoles.FirstRead;
 import io.tidemark.plan.LogHoles;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +29,29 @@ final class HoleFinder {
 
   LogHoles all() {
     return all;
+  }
+
+  /**
+   * Returns the survey that has to be made before a fetch from an offset can be {@linkplain #search
+   * searched}, or null.
+   *
+   * @param first as in that method
+   */
+  synchronized @Nullable GapSurvey surveyFor(
+      int partition, long offset, FetchedBatches fetched, long logEnd, boolean first) {
+    if (watching && first && !fetched.all().isEmpty()) {
+      note(new FirstRead(partition, offset, logEnd, FirstRead.UNSURVEYED));
+    }
+    FirstRead read = all.firstReadOf(partition);
+    return read != null
+            && read.cleanBefore() == FirstRead.UNSURVEYED
+            && fetched.hasGapBetween(offset, read.to())
+        ? new GapSurvey(read, offset)
+        : null;
+  }
+
+  synchronized void note(FirstRead read) {
+    all = all.plus(new LogHoles(read));
   }
 
   /**
@@ -59,15 +84,9 @@ final class HoleFinder {
         add(partition, hole.from(), hole.to(), millis);
       }
     }
-    if (first) {
-      add(LogHoles.Hole.ofFirstRead(partition, offset, logEnd));
-    }
-    long firstReadEnd =
-        all.in(partition).holes().stream()
-            .filter(LogHoles.Hole::isOfFirstRead)
-            .mapToLong(LogHoles.Hole::to)
-            .max()
-            .orElse(0);
+    FirstRead read = all.firstReadOf(partition);
+    long firstReadEnd = read == null ? 0 : read.to();
+    long cleanBefore = read == null ? 0 : Math.min(read.to(), read.cleanBefore());
     long from = offset;
     for (DefaultRecordBatch batch : hasGap ? fetched.all() : List.<DefaultRecordBatch>of()) {
       millis = Math.max(millis, batch.maxTimestamp());
@@ -75,8 +94,8 @@ final class HoleFinder {
         if (from < firstReadEnd) {
           add(new LogHoles.Hole(partition, from, firstReadEnd, LogHoles.Hole.BEFORE_READING));
         }
-        if (fetched.hasGapFrom(Math.max(from, firstReadEnd))) {
-          add(partition, Math.max(from, firstReadEnd), logEnd, millis);
+        if (fetched.hasGapFrom(Math.max(from, cleanBefore))) {
+          add(partition, Math.max(from, cleanBefore), logEnd, millis);
         }
         break;
       }
@@ -87,7 +106,7 @@ final class HoleFinder {
             .mapToLong(DefaultRecordBatch::maxTimestamp)
             .reduce(earlierMillis, Math::max);
     reached.put(partition, new Reached(fetched.all().getLast().nextOffset(), greatestMillis));
-    all = all.plus(new LogHoles(List.of(), false, greatestMillis));
+    all = all.plus(new LogHoles(List.of(), false, greatestMillis, List.of()));
   }
 
   /** Of what other readers have fetched, only the whole source's greatest time is known. */

@@ -58,6 +58,9 @@ final class PartitionBuffer {
   /** Whether that trouble is the lack of an answer, and not an answer that refuses. */
   boolean unanswered;
 
+  /** What has to be found out before anything more is fetched for its events. */
+  @Nullable GapSurvey survey;
+
   private final Object lock;
   private final FetchBudget budget;
   private final Deque<Held> batches = new ArrayDeque<>();
@@ -180,18 +183,22 @@ final class PartitionBuffer {
   }
 
   boolean wantsMore(long chunkBytes, long horizonMillis) {
-    return unsettled == null
+    return searchOffset() < 0
         && (parked ? !isHeldBack(horizonMillis) : heldBytes <= chunkBytes || undecided);
   }
 
-  /** Returns where to look for the markers that the last fetch waits for, or else -1. */
+  /** Returns where to look for the gaps or markers that the last fetch waits for, or else -1. */
   long searchOffset() {
-    return unsettled == null ? -1 : transactions.searchOffset();
+    return survey != null ? survey.offset() : unsettled == null ? -1 : transactions.searchOffset();
   }
 
   /** Takes what a fetch from there has brought. */
   void searched(Iterable<? extends RecordBatch> later, long logEnd) {
-    transactions.search(later, logEnd);
+    transactions.search(later);
+    if (transactions.isSearching() && transactions.searchOffset() >= logEnd) {
+      // The marker lies beyond what a new leader shows so far.
+      abandonSearch();
+    }
     settle();
   }
 
@@ -204,7 +211,7 @@ final class PartitionBuffer {
   }
 
   /** Takes batches whose bytes the budget has granted, and which may be the first ever read. */
-  void append(FetchedBatches fetched, long lastStableOffset, long askedMillis, boolean first)
+  void append(FetchedBatches fetched, long lastStableOffset, long logEnd, long askedMillis, boolean first)
       throws UnreadableLog {
     if (!fetched.all().isEmpty()
         && fetched.all().getFirst().partitionLeaderEpoch() < leastNextEpoch) {
@@ -213,7 +220,7 @@ final class PartitionBuffer {
     heldBytes += fetched.heapBytes();
     // It falls if an unread tail is lost. Kept higher, it would stand for an endless backlog.
     stableEnd = lastStableOffset < 0 ? stableEnd : lastStableOffset;
-    transactions.begin(fetched);
+    transactions.begin(fetched, logEnd);
     unsettled = new Unsettled(fetched, askedMillis, first);
     settle();
   }

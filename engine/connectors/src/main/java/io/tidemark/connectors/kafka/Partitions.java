@@ -1,5 +1,8 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
@@ -136,6 +139,44 @@ final class Partitions {
     if (raised && partition.isStarved(horizonMillis) && !partition.isCaughtUp()) {
       offerRoom();
     }
+  }
+
+  /**
+   * Returns whether the buffers hold no more than the room. Partitions that are held back give
+   * theirs up for one that is starved, which they may be waiting for.
+   */
+  synchronized boolean makeRoom(long room) {
+    long held = 0;
+    long heldBack = 0;
+    boolean starved = false;
+    for (PartitionBuffer partition : all()) {
+      held += partition.heldBytes();
+      heldBack += partition.isHeldBack(horizonMillis) ? partition.heldBytes() : 0;
+      starved |= partition.isStarved(horizonMillis);
+    }
+    if (held <= room || !starved || heldBack < held) {
+      return held <= room;
+    }
+    List<PartitionBuffer> latestFirst = new ArrayList<>(all());
+    latestFirst.sort(Comparator.comparingLong(PartitionBuffer::oldestMillis).reversed());
+    for (PartitionBuffer partition : latestFirst) {
+      if (held > room / 2 && !partition.busy && partition.heldBytes() > 0) {
+        held -= partition.heldBytes();
+        partition.park();
+      }
+    }
+    return held <= room;
+  }
+
+  /** What is held back may be waiting for the very reader that has just found no room. */
+  synchronized void parkHeldBack() {
+      for (PartitionBuffer partition : all()) {
+        if (!partition.busy
+            && partition.heldBytes() > 0
+            && partition.isHeldBack(horizonMillis)) {
+          partition.park();
+        }
+      }
   }
 
   /** Queues the partition if it has something to deliver. */

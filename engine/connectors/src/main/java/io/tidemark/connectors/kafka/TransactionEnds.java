@@ -22,8 +22,12 @@ final class TransactionEnds {
 
   private long searchOffset;
 
+  /** Where the log ended at the fetch. All of that one's transactions had their markers by then. */
+  private long logEnd;
+
   /** Takes the next fetch, and looks for the markers that it lacks. */
-  void begin(FetchedBatches fetched) {
+  void begin(FetchedBatches fetched, long fetchedLogEnd) {
+    logEnd = fetchedLogEnd;
     sought.clear();
     Map<Long, Long> lastMarkers = new HashMap<>();
     for (DefaultRecordBatch batch : fetched.all()) {
@@ -51,7 +55,7 @@ final class TransactionEnds {
   }
 
   /** Takes what a fetch from there has brought. */
-  void search(Iterable<? extends RecordBatch> batches, long logEnd) {
+  void search(Iterable<? extends RecordBatch> batches) {
     for (RecordBatch batch : batches) {
       Long from = batch.isControlBatch() ? sought.remove(batch.producerId()) : null;
       if (from != null) {

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.LogHoles;
@@ -54,17 +55,55 @@ class HoleFinderTest {
     assertThat(finder.all().wholeSinceMillis(0, 7)).isEqualTo(4001);
   }
 
+  /** Begins to read a log that ends at 10 with the offsets 0 and 1. */
+  private void beginFirstRead() {
+    finder.watch(LogHoles.NONE, new long[1]);
+    assertThat(finder.surveyFor(0, 0, fetched(0, 1), 10, true)).isNull();
+    finder.search(0, 0, fetched(0, 1), 10, 5000, true);
+  }
+
+  /** Makes the survey that the gap at offset 2 needs, of a log that has these offsets. */
+  private void survey(long... log) {
+    GapSurvey survey = requireNonNull(finder.surveyFor(0, 2, fetched(4), 10, false));
+    while (!survey.isOver()) {
+      long[] next = LongStream.of(log).filter(at -> at >= survey.offset()).limit(2).toArray();
+      survey.take(fetched(next).all(), 10);
+    }
+    finder.note(survey.result());
+    assertThat(finder.surveyFor(0, 2, fetched(4), 10, false)).isNull();
+  }
+
   @Test
   void theGapsOfAFirstReadLieBeforeAllRowsOfTheirPartition() {
-    finder.watch(LogHoles.NONE, new long[1]);
-    finder.search(0, 0, fetched(0, 1), 10, 5000, true);
+    beginFirstRead();
     assertThat(finder.all().wholeSinceMillis(0, 1)).isEqualTo(Long.MIN_VALUE);
+    survey(0, 1, 4, 7, 8, 9);
     fetch(2, 10, 4);
     finder.watch(LogHoles.NONE, new long[] {5});
     fetch(5, 20, 7);
     assertThat(finder.all().wholeSinceMillis(0, 7)).isEqualTo(LogHoles.Hole.BEFORE_READING);
     fetch(8, 20, 8, 9, 12);
     assertThat(finder.all().wholeSinceMillis(0, 12)).isEqualTo(121);
+  }
+
+  @Test
+  void aCleaningThatHasRemovedWhatAFirstReadHasReadLeavesAHole() {
+    beginFirstRead();
+    survey(1, 4, 5, 6, 7, 8, 9);
+    fetch(2, 10, 4);
+    assertThat(finder.all().wholeSinceMillis(0, 4)).isEqualTo(41);
+  }
+
+  @Test
+  void soDoesOneAfterTheSurveyAlsoForAnotherReader() {
+    beginFirstRead();
+    survey(0, 1, 4, 5, 6, 7, 8, 9);
+    fetch(2, 10, 4, 5);
+    HoleFinder next = new HoleFinder();
+    next.watch(finder.all().after(new long[] {6}), new long[] {6});
+    assertThat(next.surveyFor(0, 6, fetched(8), 10, false)).isNull();
+    next.search(0, 6, fetched(8), 10, 5000, false);
+    assertThat(next.all().wholeSinceMillis(0, 8)).isEqualTo(81);
   }
 
   @Test

@@ -63,6 +63,16 @@ class PartitionBufferTest {
   }
 
   @Test
+  void aMarkerThatANewLeaderDoesNotShowYetIsNotTakenForCompacted() throws UnreadableLog {
+    fetch(event(0), 2);
+    partition.searched(List.of(), 1);
+
+    assertThat(partition.isReady(SourceReader.UNLIMITED)).isFalse();
+    assertThat(partition.wantsMore(1, SourceReader.UNLIMITED)).isTrue();
+    assertThat(partition.fetchOffset()).isZero();
+  }
+
+  @Test
   void aProducerMayAbortItsNextTransaction() throws UnreadableLog {
     fetch(event(0), 4);
     partition.searched(marker(1, ControlRecordType.COMMIT).batches(), 4);
@@ -78,7 +88,7 @@ class PartitionBufferTest {
       throws UnreadableLog {
     PartitionData data =
         new PartitionData().setRecords(records).setAbortedTransactions(List.of(aborted));
-    partition.append(FetchedBatches.of(data, 0), stableEnd, 0, false);
+    partition.append(FetchedBatches.of(data, 0), stableEnd, stableEnd, 0, false);
   }
 
   private static MemoryRecords event(long offset) {

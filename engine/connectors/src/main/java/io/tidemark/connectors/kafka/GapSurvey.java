@@ -1,0 +1,73 @@
+package io.tidemark.connectors.kafka;
+
+import io.tidemark.plan.LogHoles.FirstRead;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/**
+ * Tells the gaps that a first read finds in a partition from those of a cleaning that overtakes it.
+ * Up to its last gap a log has one record of each key, so no record that is there after that gap
+ * was seen has a successor before it. The survey therefore looks for the last gap, and then checks
+ * that all that has been read so far is still there.
+ */
+final class GapSurvey {
+  private final FirstRead read;
+  private final long readTo;
+  private long offset;
+  private long cleanBefore;
+  private boolean looksBack;
+
+  /** Makes the survey for a reader that has met no gap before an offset. */
+  GapSurvey(FirstRead read, long readTo) {
+    this.read = read;
+    this.readTo = readTo;
+    offset = readTo;
+  }
+
+  /** Returns where to fetch next. */
+  long offset() {
+    return offset;
+  }
+
+  /** Takes what a fetch from there has brought. */
+  void take(Iterable<? extends RecordBatch> batches, long logEnd) {
+    for (RecordBatch any : batches) {
+      if (offset >= end()) {
+        break;
+      }
+      if (any instanceof DefaultRecordBatch batch && FetchedBatches.hasGap(batch, offset)) {
+        if (looksBack) {
+          giveUp();
+          return;
+        }
+        cleanBefore = batch.nextOffset();
+      }
+      offset = Math.max(offset, any.nextOffset());
+    }
+    if (offset < end() && offset >= logEnd) {
+      giveUp();
+    } else if (offset >= end() && !looksBack) {
+      looksBack = true;
+      offset = read.from();
+    }
+  }
+
+  /** Ends it without proof for any gap, as when the log has lost what was to be looked at. */
+  void giveUp() {
+    cleanBefore = 0;
+    looksBack = true;
+    offset = readTo;
+  }
+
+  boolean isOver() {
+    return looksBack && offset >= readTo;
+  }
+
+  FirstRead result() {
+    return read.withCleanBefore(cleanBefore);
+  }
+
+  private long end() {
+    return looksBack ? readTo : read.to();
+  }
+}
