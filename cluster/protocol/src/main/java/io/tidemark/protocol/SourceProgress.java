@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param beganMillis the wall time before which nothing was read, or 0 if that is not known
  * @param deletesGoneMillis compaction has been free to remove the deletes from before this wall
  *     time
+ * @param sightedMillis the source's name still stood for this log at this wall time, or 0
  * @param rejected null if an earlier release has read the source and the list is yet to be made
  * @param holes null if there have been none
  */
@@ -28,6 +29,7 @@ public record SourceProgress(
     long currentMillis,
     long beganMillis,
     long deletesGoneMillis,
+    long sightedMillis,
     @Nullable RejectedOffsets rejected,
     @Nullable LogHoles holes) {
   /** Makes the progress that an epoch is planned from. Its summary adds the rest. */
@@ -49,6 +51,7 @@ public record SourceProgress(
         currentMillis,
         beganMillis,
         deletesGoneMillis,
+        0,
         null,
         null);
   }

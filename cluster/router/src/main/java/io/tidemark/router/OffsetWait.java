@@ -9,35 +9,29 @@ import io.tidemark.runtime.Loop;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Waits until all later queries see an event. A source's offsets may be past the event's because
- * they belong to an earlier topic of that name, so without a sign from after the call that the
- * source still follows its topic, the leader gets time to notice that and stop it. It belongs to
- * the client's loop.
+ * they belong to an earlier topic of that name, so the leader has to see the source's own topic
+ * after the call. It belongs to the client's loop.
  */
 final class OffsetWait {
   private static final Duration BETWEEN_WAKE_UPS = Duration.ofMillis(50);
 
-  /** With its brokers down a source shows neither, and what it has read counts. */
-  private static final Duration TIME_TO_NOTICE = Duration.ofSeconds(3);
-
   private final Visibility visibility;
   private final WakeUp wakeUp;
   private final Loop loop;
-  private final Clock clock;
   private final long startedNanos;
   private final String source;
   private final int partition;
   private final long offset;
-  private @Nullable EpochSnapshot first;
   private boolean awaitsSign;
 
-  /** Whether the event was missing at first, so that its arrival is such a sign. */
-  private boolean wasMissing;
+  /** When the call was made by the leader's clock, since this node's may be wrong. */
+  private long calledMillis = Long.MIN_VALUE;
+
+  private long lastCommitMillis = Long.MIN_VALUE;
 
   OffsetWait(
       Visibility visibility,
@@ -50,7 +44,6 @@ final class OffsetWait {
     this.visibility = visibility;
     this.wakeUp = wakeUp;
     this.loop = loop;
-    this.clock = clock;
     this.startedNanos = clock.nanos();
     this.source = source;
     this.partition = partition;
@@ -73,9 +66,8 @@ final class OffsetWait {
   }
 
   private boolean isOver(EpochSnapshot epoch) {
-    first = Objects.requireNonNullElse(first, epoch);
+    placeCall(epoch);
     if (!epoch.contains(source, partition, offset)) {
-      wasMissing = true;
       return false;
     }
     Relation.Source read = epoch.source(source);
@@ -87,12 +79,17 @@ final class OffsetWait {
               .formatted(source, stopped));
     }
     SourceProgress now = requireNonNull(epoch.sources().get(read.id()));
-    // By the leader's clock alone, since this node's may be wrong.
-    long calledMillis =
-        first.committed().wallMillis() + Math.max(0, startedNanos - first.heardNanos()) / 1_000_000;
     awaitsSign = true;
-    return wasMissing
-        || now.completeMillis() > calledMillis
-        || clock.nanos() - startedNanos > TIME_TO_NOTICE.toNanos();
+    return now.sightedMillis() > calledMillis;
+  }
+
+  /**
+   * An epoch's way here makes the call seem earlier, so the quickest counts until a clock falls.
+   */
+  private void placeCall(EpochSnapshot epoch) {
+    long commitMillis = epoch.committed().wallMillis();
+    long millis = commitMillis + Math.ceilDiv(startedNanos - epoch.heardNanos(), 1_000_000);
+    calledMillis = commitMillis < lastCommitMillis ? millis : Math.max(calledMillis, millis);
+    lastCommitMillis = commitMillis;
   }
 }

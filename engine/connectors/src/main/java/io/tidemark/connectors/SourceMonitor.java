@@ -8,8 +8,18 @@ public interface SourceMonitor extends AutoCloseable {
   /** Returns the latest finding without blocking. */
   Finding latest();
 
+  /** Returns the latest word on which log has the source's name, also if it is unreachable now. */
+  default @Nullable Sighting sighting() {
+    return latest() instanceof Found found
+        ? new Sighting(found.identity(), found.askedMillis())
+        : null;
+  }
+
   @Override
   void close();
+
+  /** A log's {@linkplain Found#identity identity}, and the wall time before that was asked for. */
+  record Sighting(String identity, long askedMillis) {}
 
   /** What is known of the source. */
   sealed interface Finding {}

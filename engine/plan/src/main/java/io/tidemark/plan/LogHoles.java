@@ -1,13 +1,14 @@
 package io.tidemark.plan;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.toMap;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where compaction or retention has removed records that an upsert source had not read. A record
@@ -100,13 +101,17 @@ public record LogHoles(
             ? firstReads
             : List.copyOf(
                 Stream.concat(firstReads.stream(), more.firstReads.stream())
-                    .collect(toMap(FirstRead::partition, read -> read, FirstRead::plus, TreeMap::new))
+                    .collect(
+                        toMap(FirstRead::partition, read -> read, FirstRead::plus, TreeMap::new))
                     .values()));
   }
 
   /** Returns those that still matter to a source at these offsets. */
   public LogHoles after(long[] offsets) {
-    return new LogHoles(needed(holes.stream(), offsets), compacted, latestMillis,
+    return new LogHoles(
+        needed(holes.stream(), offsets),
+        compacted,
+        latestMillis,
         firstReads.stream().filter(read -> read.to > position(offsets, read.partition)).toList());
   }
 

@@ -33,9 +33,12 @@ class OffsetWaitTest {
 
     log.setReachable(false);
     simulation.runFor(Duration.ofSeconds(3));
-    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompleted();
+    CompletableFuture<Void> inOutage = session.cluster().waitForOffset(source, 0, 0);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(inOutage).isNotDone();
 
     log.setReachable(true);
+    assertThat(settled(inOutage)).isCompleted();
     simulation.nodes().getFirst().jumpWallClock(Duration.ofHours(1));
     simulation.nodes().get(1).jumpWallClock(Duration.ofHours(-1));
     simulation.runFor(Duration.ofSeconds(30));
@@ -75,6 +78,32 @@ class OffsetWaitTest {
 
     log.setIdentity("another");
     assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompletedExceptionally();
+  }
+
+  @Test
+  void norIsAnEventOfItThatArrivesDuringTheCall() {
+    log.append(0, 1, 2, 3);
+    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompleted();
+    log.append(0, 1, 2, 3);
+    simulation.runFor(Duration.ofMillis(20));
+
+    log.setIdentity("another");
+    CompletableFuture<Void> wait = session.cluster().waitForOffset(source, 0, log.ends()[0] - 1);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(wait).isCompletedExceptionally();
+  }
+
+  @Test
+  void aWaitEndsThoughTheLeadersClockFallsMeanwhile() {
+    log.append(0, 1, 2, 3);
+    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompleted();
+    log.setReachable(false);
+    CompletableFuture<Void> wait = session.cluster().waitForOffset(source, 0, 0);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    simulation.nodes().forEach(node -> node.jumpWallClock(Duration.ofHours(-1)));
+    log.setReachable(true);
+    assertThat(settled(wait)).isCompleted();
   }
 
   private CompletableFuture<Void> settled(CompletableFuture<Void> future) {

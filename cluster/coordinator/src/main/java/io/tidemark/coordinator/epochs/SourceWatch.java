@@ -108,6 +108,15 @@ public final class SourceWatch implements AutoCloseable {
     return finding(source) instanceof SourceMonitor.Found found ? found : null;
   }
 
+  /** Returns a source's {@link SourceProgress#sightedMillis}. */
+  long sightedMillis(RelationId source, String identity, long nowMillis) {
+    Watched entry = watched.get(source);
+    SourceMonitor.Sighting seen = entry == null ? null : entry.monitor.sighting();
+    return seen != null && seen.identity().equals(identity) && seen.askedMillis() <= nowMillis
+        ? seen.askedMillis()
+        : 0;
+  }
+
   @Nullable LogEnds ends(RelationId source) {
     Watched entry = watched.get(source);
     return entry == null ? null : entry.ends;

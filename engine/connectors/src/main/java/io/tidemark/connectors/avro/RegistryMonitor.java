@@ -38,6 +38,11 @@ public final class RegistryMonitor implements SourceMonitor {
   }
 
   @Override
+  public @Nullable Sighting sighting() {
+    return brokers.sighting();
+  }
+
+  @Override
   public void close() {
     brokers.close();
   }

@@ -234,7 +234,8 @@ final class FetchAnswers {
           partition.index, asked.offset(), fetched, data.highWatermark(), askedMillis, first);
       synchronized (partitions) {
         if (isCurrent(asked)) {
-          partition.append(fetched, data.lastStableOffset(), data.highWatermark(), askedMillis, first);
+          partition.append(
+              fetched, data.lastStableOffset(), data.highWatermark(), askedMillis, first);
           granted -= fetched.heapBytes();
           partition.trouble = null;
           partition.batchBytes = batchBytes == null ? partition.batchBytes : batchBytes;

@@ -351,8 +351,8 @@ final class Fetcher {
   }
 
   /**
-   * Asks for the gaps or markers that partitions wait for, and returns whether any do. It
-   * keeps nothing, so it needs no room. A marker may lie behind another, open transaction.
+   * Asks for the gaps or markers that partitions wait for, and returns whether any do. It keeps
+   * nothing, so it needs no room. A marker may lie behind another, open transaction.
    */
   private boolean search(Layout layout, Node leader, Line line, List<PartitionBuffer> led) {
     Map<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();

@@ -1,12 +1,12 @@
 package io.tidemark.connectors.kafka;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.plan.LogHoles.FirstRead;
 import io.tidemark.plan.LogHoles;
+import io.tidemark.plan.LogHoles.FirstRead;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notes the {@link LogHoles} in what a reader fetches. Until it is told to watch, it notes only

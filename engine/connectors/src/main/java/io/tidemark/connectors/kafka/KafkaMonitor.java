@@ -96,6 +96,11 @@ final class KafkaMonitor implements SourceMonitor {
   }
 
   @Override
+  public @Nullable Sighting sighting() {
+    return link.sighting();
+  }
+
+  @Override
   public void close() {
     thread.stop();
   }

@@ -211,7 +211,8 @@ final class PartitionBuffer {
   }
 
   /** Takes batches whose bytes the budget has granted, and which may be the first ever read. */
-  void append(FetchedBatches fetched, long lastStableOffset, long logEnd, long askedMillis, boolean first)
+  void append(
+      FetchedBatches fetched, long lastStableOffset, long logEnd, long askedMillis, boolean first)
       throws UnreadableLog {
     if (!fetched.all().isEmpty()
         && fetched.all().getFirst().partitionLeaderEpoch() < leastNextEpoch) {

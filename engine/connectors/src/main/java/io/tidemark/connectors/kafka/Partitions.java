@@ -1,8 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
@@ -10,8 +7,11 @@ import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -170,13 +170,11 @@ final class Partitions {
 
   /** What is held back may be waiting for the very reader that has just found no room. */
   synchronized void parkHeldBack() {
-      for (PartitionBuffer partition : all()) {
-        if (!partition.busy
-            && partition.heldBytes() > 0
-            && partition.isHeldBack(horizonMillis)) {
-          partition.park();
-        }
+    for (PartitionBuffer partition : all()) {
+      if (!partition.busy && partition.heldBytes() > 0 && partition.isHeldBack(horizonMillis)) {
+        partition.park();
       }
+    }
   }
 
   /** Queues the partition if it has something to deliver. */

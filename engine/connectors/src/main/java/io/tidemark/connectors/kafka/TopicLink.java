@@ -1,6 +1,7 @@
 package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceMonitor.Sighting;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
@@ -68,6 +69,7 @@ final class TopicLink implements AutoCloseable {
   private long nextRefreshNanos;
   private @Nullable Layout layout;
   private @Nullable String problem;
+  private volatile @Nullable Sighting sighting;
 
   TopicLink(KafkaSource source, SourceType.Surroundings surroundings) {
     this.source = source;
@@ -101,6 +103,11 @@ final class TopicLink implements AutoCloseable {
   /** Returns the latest layout, if there is one. Each refresh gives a new object. */
   @Nullable Layout layout() {
     return layout;
+  }
+
+  /** Returns the latest layout's identity, if there is one. Safe from any thread. */
+  @Nullable Sighting sighting() {
+    return sighting;
   }
 
   /** Returns why the latest attempt to refresh failed, or null if it did not. */
@@ -196,6 +203,8 @@ final class TopicLink implements AutoCloseable {
       return OUTDATED;
     }
     layout = told;
+    sighting =
+        new Sighting(told.identity(), response.receivedTimeMs() - response.requestLatencyMs());
     return null;
   }
 
