@@ -102,6 +102,17 @@ class UnknownValuesTest {
   }
 
   @Test
+  void aRejectedRecordThatIsReadBeforeItsKeysRowDoesNotHideIt() {
+    send("1,NULL,NULL,1,30,0,f,NULL,t,0", "2,NULL,NULL,1,30,1,f,NULL,t,0");
+    engine.replace("ALTER SOURCE items ADD COLUMN aisle int");
+    send("1,5,old,7,0,10,0,f", "2,NULL,NULL,NULL,0,10,1,t");
+    assertThatThrownBy(() -> engine.read("total")).hasMessageContaining("was rejected");
+    assertThat(engine.lookUp("items", "2")).isEmpty();
+    assertThat(send("1,6,new,8,1,40,2,f").read("copy")).containsExactly("1,6,new");
+    assertThat(engine.failedRows()).isZero();
+  }
+
+  @Test
   void aValueThatComesLateFromAnotherPartitionCompletesTheRow() {
     send("1,4,NULL,1,30,0,f,\\x04,f," + Long.MIN_VALUE);
     assertThat(engine.read("total")).containsExactly("4");
@@ -111,7 +122,7 @@ class UnknownValuesTest {
   @Test
   void eachValueComesFromTheLastRecordThatHasItHoweverThePartitionsInterleave() {
     Random random = new Random(1);
-    for (int key = 0; key < 40; key++) {
+    for (int key = 0; key < 80; key++) {
       List<Deque<String>> partitions =
           Stream.<Deque<String>>generate(ArrayDeque::new).limit(3).toList();
       int[] values = new int[2];
@@ -119,11 +130,13 @@ class UnknownValuesTest {
         int leftOut = time == 0 ? 0 : 2 * random.nextInt(1, 4);
         values[0] = (leftOut & 2) == 0 ? time : values[0];
         values[1] = (leftOut & 4) == 0 ? time : values[1];
+        // The later keys also come back to partitions.
+        int partition = key < 40 ? time / 2 : random.nextInt(3);
         partitions
-            .get(time / 2)
+            .get(partition)
             .add(
                 "%d,%d,%d,%d,%d,%d,f,\\x0%d,f,-9223372036854775808"
-                    .formatted(key, time, time, time / 2, time, time, leftOut));
+                    .formatted(key, time, time, partition, time, time, leftOut));
       }
       while (!partitions.stream().allMatch(Deque::isEmpty)) {
         Optional.ofNullable(partitions.get(random.nextInt(3)).poll()).ifPresent(this::send);

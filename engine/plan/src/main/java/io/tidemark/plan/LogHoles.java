@@ -73,6 +73,10 @@ public record LogHoles(
       return new Hole(partition, offset, Long.MAX_VALUE, UNDATED);
     }
 
+    private boolean isOfRetention() {
+      return to == Long.MAX_VALUE && wholeSinceMillis > BEFORE_READING;
+    }
+
     public boolean isUndated() {
       return wholeSinceMillis == UNDATED;
     }
@@ -123,11 +127,22 @@ public record LogHoles(
     return partition < offsets.length ? offsets[partition] : 0;
   }
 
-  /** Returns those of one partition. */
+  /**
+   * Returns those that matter to one partition. Its keys may have lost records to retention in the
+   * partitions that they come from.
+   */
   public LogHoles in(int partition) {
     return holes.isEmpty()
         ? this
-        : new LogHoles(holes.stream().filter(hole -> hole.partition == partition).toList());
+        : new LogHoles(
+            holes.stream()
+                .filter(hole -> hole.partition == partition || hole.isOfRetention())
+                .map(hole ->
+                    hole.partition == partition
+                        ? hole
+                        : new Hole(partition, 0, Long.MAX_VALUE, Hole.BEFORE_READING))
+                .distinct()
+                .toList());
   }
 
   private static List<Hole> needed(Stream<Hole> holes, long[] offsets) {

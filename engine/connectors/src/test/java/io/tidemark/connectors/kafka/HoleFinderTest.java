@@ -44,6 +44,12 @@ class HoleFinderTest {
   }
 
   @Test
+  void itKeepsOtherPartitionsFromTakingValuesThatWereReadThere() {
+    LogHoles holes = new LogHoles(List.of(LogHoles.Hole.ofRetention(0, 5)));
+    assertThat(holes.in(1).wholeSinceMillis(1, 0)).isEqualTo(LogHoles.Hole.BEFORE_READING);
+  }
+
+  @Test
   void aHoleIsLaterThanAllThatWasReadBeforeIt() {
     HoleFinder earlier = new HoleFinder();
     earlier.watch(LogHoles.NONE, new long[1]);

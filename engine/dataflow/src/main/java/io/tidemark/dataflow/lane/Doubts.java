@@ -13,11 +13,11 @@ final class Doubts {
   /** The columns whose values are not known. */
   final BitSet outdated;
 
-  /** The columns whose values come from another partition, in which later records may be unread. */
+  /** The columns that the last record left out. A record in between may lie unread elsewhere. */
   final SortedMap<Integer, Lender> borrowed = new TreeMap<>();
 
   /**
-   * That partition, or -1 if none has had the key yet, and the key's greatest time there so far.
+   * The partition of a value, or -1 if none has had the key yet, and the key's time there.
    */
   record Lender(long partition, long millis) {}
 

@@ -74,7 +74,7 @@ final class PartialUpdates {
    * Applies some rows of a batch to their key.
    *
    * @param stored by key, the decoded row or else the tombstone
-   * @param flaw that of the key's stored row
+   * @param flaw that of the key's stored row, or of a tombstone that stands for a rejected record
    */
   Outcome apply(
       Batch batch,
@@ -164,12 +164,14 @@ final class PartialUpdates {
         return;
       }
       leftOut.stream().filter(column -> !isKnown(column, step.row)).forEach(doubts.outdated::set);
-      if (step.partition != owner
-          && field(columns, Upserts.WHOLE_SINCE_MILLIS, step.row) != Long.MIN_VALUE) {
+      if (step.partition == owner
+          ? mayPrecedeHole(millis, step.row)
+          : field(columns, Upserts.WHOLE_SINCE_MILLIS, step.row) != Long.MIN_VALUE) {
         // The key's last record may have been in the hole, so no other partition can stand in.
         doubts.outdated.or(leftOut);
         doubts.borrowed.clear();
-      } else if (step.partition != owner) {
+      } else {
+        // A key that stays in its partition may have been in another one in between.
         Doubts.Lender lender = new Doubts.Lender(owner, millis);
         leftOut.stream().forEach(column -> doubts.borrowed.putIfAbsent(column, lender));
       }
@@ -193,6 +195,13 @@ final class PartialUpdates {
       boolean hasValues =
           field(columns, Upserts.UNREAD, step.row) == 0
               && field(columns, Upserts.TOMBSTONE, step.row) == 0;
+      if (mayBeDeleted && !hasRow && hasValues) {
+        // The rejected record was of a key that has a row after all.
+        hasRow = true;
+        changed = true;
+        doubts.outdated.set(0, width);
+        source.primaryKey().forEach(doubts.outdated::clear);
+      }
       BitSet given = new BitSet();
       BitSet lost = new BitSet();
       doubts.borrowed.replaceAll((column, lender) -> {
@@ -302,7 +311,7 @@ final class PartialUpdates {
     }
 
     private @Nullable Flaw flawOf(Vector[] record) {
-      if (!hasRow || (!mayBeDeleted && doubts.outdated.isEmpty())) {
+      if (!mayBeDeleted && (!hasRow || doubts.outdated.isEmpty())) {
         return null;
       }
       int[] keyColumns = source.primaryKey().stream().mapToInt(Integer::intValue).toArray();

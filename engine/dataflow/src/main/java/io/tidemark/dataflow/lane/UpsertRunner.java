@@ -90,7 +90,7 @@ final class UpsertRunner implements NodeRunner {
     }
     Vector[] stored = format.decodeToEnds(keys, known, null, keys.size);
     forgetFalseTimes(batch, stored, turn.timeMicros() / 1000);
-    Map<Integer, List<Integer>> partial = keysWithPartialUpdates(batch);
+    Map<Integer, List<Integer>> partial = keysWithPartialUpdates(batch, known);
     Map<Integer, PartialUpdates.Outcome> outcomes = new HashMap<>();
     partial.forEach((key, rows) ->
         outcomes.put(
@@ -100,7 +100,7 @@ final class UpsertRunner implements NodeRunner {
                 rows,
                 stored,
                 key,
-                Flaw.after(before, key, format.endOf(key)),
+                Flaw.after(known, key, format.endOf(key)),
                 before,
                 tombstones)));
     BytesVector merged = new BytesVector();
@@ -156,13 +156,14 @@ final class UpsertRunner implements NodeRunner {
   }
 
   /** Returns the batch's rows of those keys for which the last record may not tell everything. */
-  private Map<Integer, List<Integer>> keysWithPartialUpdates(Batch batch) {
+  private Map<Integer, List<Integer>> keysWithPartialUpdates(Batch batch, BytesVector known) {
     Map<Integer, List<Integer>> rows = new TreeMap<>();
     for (int row = 0; row < batch.size(); row++) {
       int key = numbers[row];
       if (!batch.column(width + Upserts.LEFT_OUT).isNull(row)
           || field(batch.columns(), Upserts.UNREAD, row) != 0
-          || (!before.isNull(key) && !tombstones.isNull(key))) {
+          || (!tombstones.isNull(key)
+              && (!before.isNull(key) || Flaw.after(known, key, format.endOf(key)) != null))) {
         rows.putIfAbsent(key, new ArrayList<>());
       }
     }
