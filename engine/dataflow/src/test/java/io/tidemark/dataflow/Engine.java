@@ -230,11 +230,9 @@ final class Engine {
   Engine send(Relation source, List<List<String>> events) {
     List<List<String>> full = new ArrayList<>();
     for (List<String> event : events) {
-      boolean isWhole = event.size() == source.columns().size() + Upserts.LEFT_OUT;
+      int given = event.size() - source.columns().size() - Upserts.LEFT_OUT;
       full.add(
-          isWhole
-              ? Stream.concat(event.stream(), Rows.parse("NULL,f,NULL").stream()).toList()
-              : event);
+          Stream.concat(event.stream(), Rows.parse("NULL,f,NULL,0").stream().skip(given)).toList());
     }
     Batch batch = Rows.toBatch(Upserts.eventTypes(source), full, null);
     writes.add(() -> anyLane().ingest(source.id(), batch, _ -> true));

@@ -58,6 +58,16 @@ class UpsertSourceTest {
   }
 
   @Test
+  void aRecordThatWasWrittenJustNowTakesItsKeyFromOneThatIsDatedAhead() {
+    long now = engine.at(Instant.parse("2027-01-04T22:00:00Z")).now().toEpochMilli();
+    String event = "a,%d,0,%d,%1$d,f,NULL,f,NULL,%d";
+    send("a,1,1," + (now + 60_000) + ",0,f");
+    assertThat(send(event.formatted(2, now, now - 60_000)).read("prices")).containsExactly("a,1");
+    assertThat(send(event.formatted(3, now - 60_000, now)).read("prices")).containsExactly("a,1");
+    assertThat(send(event.formatted(4, now, now - 2000)).read("prices")).containsExactly("a,4");
+  }
+
+  @Test
   void anOlderRecordOfAnotherPartitionLeavesADeletedKeyDeleted() {
     send("a,2,1,10,0,f", "a,NULL,1,50,1,t", "b,NULL,1,50,2,t");
     assertThat(send("a,1,0,40,7,f", "b,1,0,40,8,f").read("prices")).isEmpty();

@@ -27,6 +27,9 @@ public final class Upserts {
   /** The log may have lost the successor of a record from before this time. NULL if it has not. */
   public static final int WHOLE_SINCE_MILLIS = 6;
 
+  /** A wall time of the reader's at which the record was not in the log yet, or 0. */
+  public static final int WRITTEN_AFTER_MILLIS = 7;
+
   public static final List<SqlType> RECORD_TYPES =
       List.of(
           SqlType.INTEGER,
@@ -35,6 +38,7 @@ public final class Upserts {
           SqlType.BOOLEAN,
           SqlType.BYTEA,
           SqlType.BOOLEAN,
+          SqlType.BIGINT,
           SqlType.BIGINT);
 
   private Upserts() {}

@@ -107,6 +107,7 @@ final class AvroDecoder implements RecordDecoder {
     rewritten.timeMillis = record.timeMillis;
     rewritten.wasCounted = record.wasCounted;
     rewritten.wholeSinceMillis = record.wholeSinceMillis;
+    rewritten.writtenAfterMillis = record.writtenAfterMillis;
     return rewritten;
   }
 

@@ -130,8 +130,7 @@ final class KafkaReader implements SourceReader {
       try {
         slicer.cut(order, maxEvents - count, maxBytes);
         partitions.checkIn(order, slicer);
-        slicer.decode(
-            order.partition().index, holes().in(order.partition().index), slicer.positions);
+        slicer.decode(order, holes().in(order.partition().index), slicer.positions);
       } catch (UnreadableLog e) {
         partitions.fail(e.inPartition(order.partition().index));
         break;

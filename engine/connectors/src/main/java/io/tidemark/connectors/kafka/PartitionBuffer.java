@@ -24,7 +24,7 @@ final class PartitionBuffer {
   private static final long NOT_BLOCKED = Long.MIN_VALUE;
 
   /** A batch, and the bytes that are free once it is read: batches of one fetch share an array. */
-  private record Held(DefaultRecordBatch batch, long freedBytes) {}
+  private record Held(DefaultRecordBatch batch, long freedBytes, long writtenAfterMillis) {}
 
   /** A fetch that waits for the markers of its transactions. */
   private record Unsettled(FetchedBatches fetched, long askedMillis, boolean first) {}
@@ -85,6 +85,10 @@ final class PartitionBuffer {
   private long fetchOffset;
   private long stableEnd = NO_ANSWER;
   private long deletesKnownMillis;
+
+  /** When the log last had nothing from the fetch offset on, or 0. */
+  private long endSeenMillis;
+
   private long lastMillis = Backlog.UNKNOWN;
   private int fetchedMark = SourceReader.NO_MARK;
   private int deliveredMark = SourceReader.NO_MARK;
@@ -246,8 +250,9 @@ final class PartitionBuffer {
     }
     int left = fetched.committed().size();
     for (DefaultRecordBatch batch : fetched.committed()) {
-      batches.add(new Held(batch, --left == 0 ? fetched.heapBytes() : 0));
+      batches.add(new Held(batch, --left == 0 ? fetched.heapBytes() : 0, endSeenMillis));
     }
+    endSeenMillis = isCaughtUp() ? waited.askedMillis : endSeenMillis;
     deletesKnownMillis = waited.first || isCaughtUp() ? waited.askedMillis : deletesKnownMillis;
   }
 
@@ -258,7 +263,8 @@ final class PartitionBuffer {
       passGap();
       return null;
     }
-    return new Slicer.Order(this, first.batch, resting, position, limit, horizonMillis);
+    return new Slicer.Order(
+        this, first.batch, resting, position, limit, horizonMillis, first.writtenAfterMillis);
   }
 
   /** Moves past a slice that was cut by the order. */
@@ -296,6 +302,7 @@ final class PartitionBuffer {
     free(heldBytes);
     batches.clear();
     deletesKnownMillis = fetchOffset == position ? deletesKnownMillis : 0;
+    endSeenMillis = fetchOffset == position ? endSeenMillis : 0;
     unsettled = null;
     fetchOffset = position;
     fetchedMark = deliveredMark;

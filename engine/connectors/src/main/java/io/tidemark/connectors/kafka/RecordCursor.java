@@ -29,6 +29,9 @@ final class RecordCursor {
   /** See {@link io.tidemark.plan.Upserts#WHOLE_SINCE_MILLIS}. */
   long wholeSinceMillis = Long.MIN_VALUE;
 
+  /** See {@link io.tidemark.plan.Upserts#WRITTEN_AFTER_MILLIS}. */
+  long writtenAfterMillis;
+
   /** Where the next record begins. */
   int at;
 

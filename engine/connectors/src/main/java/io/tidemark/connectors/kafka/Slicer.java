@@ -42,6 +42,7 @@ final class Slicer {
    *
    * @param position records before it are passed over
    * @param resting the batch as the last slice left it, if there was one
+   * @param writtenAfterMillis when the log was last seen to end before the batch, or 0
    */
   record Order(
       PartitionBuffer partition,
@@ -49,7 +50,8 @@ final class Slicer {
       @Nullable OpenBatch resting,
       long position,
       long limit,
-      long horizonMillis) {}
+      long horizonMillis,
+      long writtenAfterMillis) {}
 
   // What the last cut gave.
   End end = End.BATCH;
@@ -132,7 +134,9 @@ final class Slicer {
   }
 
   /** Adds the last slice's records to the decoder's rows. */
-  void decode(int partition, LogHoles holes, SourceReader.Sink sink) throws UnreadableLog {
+  void decode(Order order, LogHoles holes, SourceReader.Sink sink) throws UnreadableLog {
+    int partition = order.partition().index;
+    record.writtenAfterMillis = order.writtenAfterMillis();
     if (oversizedBytes > 0) {
       String reason = "the record has %d bytes, and the limit is 16 MiB".formatted(oversizedBytes);
       sink.rejected(partition, lastOffset, reason, new byte[0]);

@@ -143,6 +143,7 @@ final class UpsertDecoder implements RecordDecoder {
     addNumber(Upserts.OFFSET, record.offset);
     addNumber(Upserts.TOMBSTONE, deletes ? 1 : 0);
     addNumber(Upserts.UNREAD, unread ? 1 : 0);
+    addNumber(Upserts.WRITTEN_AFTER_MILLIS, record.writtenAfterMillis);
     if (deletes || values.leftOut().isEmpty()) {
       positions[Upserts.LEFT_OUT].addNull();
       positions[Upserts.WHOLE_SINCE_MILLIS].addNull();

@@ -16,9 +16,7 @@ final class Doubts {
   /** The columns that the last record left out. A record in between may lie unread elsewhere. */
   final SortedMap<Integer, Lender> borrowed = new TreeMap<>();
 
-  /**
-   * The partition of a value, or -1 if none has had the key yet, and the key's time there.
-   */
+  /** The partition of a value, or -1 if none has had the key yet, and the key's time there. */
   record Lender(long partition, long millis) {}
 
   Doubts() {

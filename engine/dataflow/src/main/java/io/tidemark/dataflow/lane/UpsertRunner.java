@@ -43,6 +43,12 @@ final class UpsertRunner implements NodeRunner {
   /** A time this far ahead is false. A nearer one may be right, and this node's clock slow. */
   private static final long FALSE_MILLIS = Duration.ofDays(365).toMillis();
 
+  /** A record bears the epoch's clock out if it was written, and is dated, this close to it. */
+  private static final long JUST_NOW_MILLIS = Duration.ofSeconds(10).toMillis();
+
+  /** A time this far ahead of a clock that is borne out is false. */
+  private static final long AHEAD_MILLIS = 3 * JUST_NOW_MILLIS;
+
   private final OperatorNode.Upserting node;
   private final PartialUpdates partialUpdates;
   private final RowReader reader;
@@ -143,13 +149,19 @@ final class UpsertRunner implements NodeRunner {
     new ValueChanges(keys, before, after).apply(turn.state(), node.table(), reader, activeRoutes);
   }
 
-  /** A record of the present follows one that was read earlier, however far ahead that is dated. */
+  /**
+   * A record of the present follows one that was read earlier, however far ahead that is dated. In
+   * a backlog, an old record looks like one of the present to a clock that is slow.
+   */
   private void forgetFalseTimes(Batch batch, Vector[] stored, long nowMillis) {
     long[] storedMillis = ((LongVector) stored[width + Upserts.TIME_MILLIS]).values;
     for (int row = 0; row < batch.size(); row++) {
-      if (storedMillis[numbers[row]] > nowMillis + FALSE_MILLIS
-          && Math.abs(field(batch.columns(), Upserts.TIME_MILLIS, row) - nowMillis)
-              <= PRESENT_MILLIS) {
+      long offMillis = Math.abs(field(batch.columns(), Upserts.TIME_MILLIS, row) - nowMillis);
+      long ageMillis =
+          Math.abs(field(batch.columns(), Upserts.WRITTEN_AFTER_MILLIS, row) - nowMillis);
+      long aheadMillis =
+          Math.max(offMillis, ageMillis) <= JUST_NOW_MILLIS ? AHEAD_MILLIS : FALSE_MILLIS;
+      if (offMillis <= PRESENT_MILLIS && storedMillis[numbers[row]] > nowMillis + aheadMillis) {
         storedMillis[numbers[row]] = Long.MIN_VALUE;
       }
     }
