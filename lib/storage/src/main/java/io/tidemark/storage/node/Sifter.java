@@ -27,6 +27,9 @@ final class Sifter {
   /** The files that the round has yet to visit. */
   private final Set<Long> pending = new HashSet<>();
 
+  /** Bounds a round, although checkpoints may add small segments as fast as it joins them. */
+  private int joinsLeft;
+
   private boolean isInRound;
   private boolean hasFreed;
   private boolean hasLackedRoom;
@@ -79,6 +82,7 @@ final class Sifter {
       hasFreed = false;
       hasLackedRoom = false;
       oldestPinOfRound = oldestPin;
+      joinsLeft = state.stack().segments().size();
       pending.clear();
       pending.addAll(state.stack().ids());
     }
@@ -94,7 +98,7 @@ final class Sifter {
         return true;
       }
       Sieve small = Sieve.ofSmallSegments(stack, files.maxFileBytes());
-      isInRound = small != null && rewrite(small, checkpointer);
+      isInRound = small != null && joinsLeft-- > 0 && rewrite(small, checkpointer);
       // A file for which there was no room gets another round, if others have made some.
       leftBytes = hasFreed && hasLackedRoom ? 0 : oldBytes();
       return true;
