@@ -74,15 +74,17 @@ final class HistoryCheck {
   }
 
   /**
-   * Returns whether a worker has replicas, and neither its folder nor the placement shows them to
-   * be this cluster's. The folders of release 0.1.0 do not say which of two clusters with one id
-   * they belong to.
+   * Returns whether a worker is another cluster's, or has replicas that neither its folder nor the
+   * placement shows to be this one's. The folders of release 0.1.0 do not say which of two clusters
+   * with one id they belong to.
    */
   boolean isStranger(ClusterState state, NodeId worker) {
-    return state.placement().version() > 0
-        && !state.placement().addresses().containsKey(worker)
-        && knows(worker, known -> known.generation() > 0)
-        && workers.status(worker).anonymous();
+    Placement placement = state.placement();
+    return knows(worker, known -> known.beganApartFrom(placement.lineage()))
+        || (placement.version() > 0
+            && !placement.addresses().containsKey(worker)
+            && knows(worker, known -> known.generation() > 0)
+            && workers.status(worker).anonymous());
   }
 
   /** Returns whether this worker has just shown that it belongs among those ahead, or no more. */

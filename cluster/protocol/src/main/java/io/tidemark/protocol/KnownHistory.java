@@ -1,6 +1,7 @@
 package io.tidemark.protocol;
 
 import io.tidemark.types.Stamp;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a worker knows the coordinators' log to have recorded. A log that lacks any of it is an old
@@ -11,26 +12,41 @@ import io.tidemark.types.Stamp;
  * @param committed an epoch that had committed when its generation ended, or has by now
  * @param keptEpoch the newest commit that it would still know of after a restart, as far as a sole
  *     coordinator needs that
+ * @param originEpoch as in {@link Lineage#originEpoch}
  */
-public record KnownHistory(long generation, long generationId, Stamp committed, long keptEpoch) {
+public record KnownHistory(
+    long generation,
+    long generationId,
+    Stamp committed,
+    long keptEpoch,
+    @Nullable Long originEpoch) {
   /** What a worker with an empty folder knows. */
-  public static final KnownHistory NONE = new KnownHistory(0, Lineage.NO_ID, Stamp.ORIGIN, 0);
+  public static final KnownHistory NONE = new KnownHistory(0, Lineage.NO_ID, Stamp.ORIGIN, 0, null);
 
   /** Adds that a generation has begun. */
   public KnownHistory entering(long number, long id) {
-    return number > generation ? new KnownHistory(number, id, committed, keptEpoch) : this;
+    return number > generation
+        ? new KnownHistory(number, id, committed, keptEpoch, originEpoch)
+        : this;
   }
 
   /** Adds that an epoch has committed. */
   public KnownHistory committing(Stamp stamp) {
     return stamp.epoch() > committed.epoch()
-        ? new KnownHistory(generation, generationId, stamp, keptEpoch)
+        ? new KnownHistory(generation, generationId, stamp, keptEpoch, originEpoch)
         : this;
   }
 
   /** Adds that a commit is noted on the disk. */
   public KnownHistory keeping(long epoch) {
-    return new KnownHistory(generation, generationId, committed, Math.max(keptEpoch, epoch));
+    return new KnownHistory(
+        generation, generationId, committed, Math.max(keptEpoch, epoch), originEpoch);
+  }
+
+  /** Tells whether this is surely another cluster's history, and no old or new part of that one. */
+  public boolean beganApartFrom(Lineage lineage) {
+    Long theirs = lineage.originEpoch();
+    return originEpoch != null && theirs != null && !originEpoch.equals(theirs);
   }
 
   /** Adds what follows from an epoch having been sealed. */

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where each generation took over from the one before. It tells, from a replica's newest stamp
@@ -46,6 +47,16 @@ public record Lineage(List<Stamp> starts, SortedMap<Long, Long> ids) {
       more.pollFirstEntry();
     }
     return new Lineage(starts, more);
+  }
+
+  /**
+   * Returns the epoch from which the first generation went on, or null if that is forgotten. It is
+   * zero unless the cluster was restored, and so tells a cluster from its restored copy.
+   */
+  public @Nullable Long originEpoch() {
+    return starts.isEmpty() || starts.getFirst().generation() > 1
+        ? null
+        : starts.getFirst().epoch();
   }
 
   public long idOf(long generation) {

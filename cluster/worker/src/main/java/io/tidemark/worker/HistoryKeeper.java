@@ -38,9 +38,10 @@ final class HistoryKeeper {
 
   /** The newest generation that the worker has entered, and a commit that it has heard of. */
   @Stored("generation-file")
-  record Saved(int format, long generation, long id, @Nullable Stamp committed) {
+  record Saved(
+      int format, long generation, long id, @Nullable Stamp committed, @Nullable Long originEpoch) {
     KnownHistory known() {
-      KnownHistory entered = KnownHistory.NONE.entering(generation, id);
+      KnownHistory entered = new KnownHistory(generation, id, Stamp.ORIGIN, 0, originEpoch);
       return committed == null ? entered : entered.committing(committed).keeping(committed.epoch());
     }
   }
@@ -113,14 +114,26 @@ final class HistoryKeeper {
     placed = true;
     long id = placement.lineage().idOf(placement.generation());
     if (id != Lineage.NO_ID && id != known.generationId()) {
-      known = new KnownHistory(placement.generation(), id, known.committed(), known.keptEpoch());
+      known =
+          new KnownHistory(
+              placement.generation(),
+              id,
+              known.committed(),
+              known.keptEpoch(),
+              placement.lineage().originEpoch());
       save();
     }
     return true;
   }
 
   private void save() {
-    Saved saved = new Saved(FORMAT, known.generation(), known.generationId(), known.committed());
+    Saved saved =
+        new Saved(
+            FORMAT,
+            known.generation(),
+            known.generationId(),
+            known.committed(),
+            known.originEpoch());
     aside.execute(() -> file.save(saved));
   }
 }

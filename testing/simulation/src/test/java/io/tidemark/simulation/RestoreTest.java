@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.coordinator.RestorePointFile;
+import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.protocol.RestorePoint;
+import io.tidemark.router.Snapshot;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.storage.node.BulkLoader;
 import java.time.Duration;
@@ -30,7 +32,7 @@ class RestoreTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void oneCoordinatorWithTheBackupIsEnoughWhoeverLeads(int filled) {
-    restore(backup(), filled);
+    restore(simulation, backup(), filled);
 
     assertThat(query("SELECT name FROM tidemark.sources")).containsExactly("cheques", "wires");
   }
@@ -43,24 +45,50 @@ class RestoreTest {
     RestorePoint origin = backup();
     cheques.setIdentity(EventLog.IDENTITY);
 
-    restore(origin, 0, 1, 2);
+    restore(simulation, origin, 0, 1, 2);
 
     assertThat(query("SELECT name, state FROM tidemark.sources"))
         .containsExactly("cheques stopped", "wires running");
   }
 
+  /** The folders of release 0.1.0 do not say which of the two they belong to, nor do those here. */
+  @Test
+  void aWorkerOfTheOriginalDoesNotStopTheRestoredCopy() {
+    Payments four = new Payments(SimulatedCluster.Shape.small(4));
+    RestorePoint origin = originOf(four.outcome(four.session(0).latest()).orElseThrow());
+    assertThat(four.pay(0, 5)).isTrue();
+    four.kill(3);
+    SimulatedDisk.Image stray = four.disk(3).copy();
+    restore(four.simulation, origin, 0, 1, 2);
+    assertThat(four.pay(0, 1)).isTrue();
+
+    four.kill(3);
+    four.disk(3).restore(stray);
+    four.start(3);
+    four.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(four.pay(0, 1)).isTrue();
+    assertThat(four.count(0)).contains(2);
+    assertThat(four.count(3)).isEmpty();
+  }
+
   private RestorePoint backup() {
-    return Codec.decode(await(session().latest()).origin(), RestorePoint.class).restored();
+    return originOf(await(session().latest()));
+  }
+
+  private static RestorePoint originOf(Snapshot snapshot) {
+    return Codec.decode(snapshot.origin(), RestorePoint.class).restored();
   }
 
   /** Starts the cluster anew, with the backup on these nodes. Its views have no rows. */
-  private void restore(RestorePoint origin, int... filled) {
+  private static void restore(Simulation simulation, RestorePoint origin, int... filled) {
     List<SimulatedNode> nodes = simulation.nodes();
     nodes.forEach(SimulatedNode::kill);
     simulation.runFor(Duration.ofSeconds(1));
     for (SimulatedNode node : nodes) {
       node.disk().wipe();
-      ReplicatedLogs.create(node.disk().root(), nodes.stream().map(SimulatedNode::id).toList());
+      ReplicatedLogs.create(
+          node.disk().root(), nodes.stream().limit(3).map(SimulatedNode::id).toList());
     }
     for (int number : filled) {
       RestorePointFile.write(nodes.get(number).disk().root(), origin);
