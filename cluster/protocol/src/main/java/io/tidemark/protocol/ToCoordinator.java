@@ -187,7 +187,8 @@ public sealed interface ToCoordinator {
    * @param run names its process
    * @param stopping whether it asks for leave to stop
    */
-  record Presence(int era, long run, String address, boolean stopping) implements ToCoordinator {}
+  record Presence(int era, long run, String address, boolean stopping, long wallMillis)
+      implements ToCoordinator {}
 
   /** Asks for the highest epoch that the coordinator knows of, and tells it of the gateway's. */
   record Confirm(long round, Knowledge knowledge) implements ToCoordinator {}

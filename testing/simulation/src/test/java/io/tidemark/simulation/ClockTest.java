@@ -7,15 +7,22 @@ import io.tidemark.fakes.Simulation;
 import io.tidemark.router.Snapshot;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The time of epochs never falls, so no single clock may carry it off. */
 class ClockTest {
   private final Simulation simulation = new Simulation(1);
-  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, new Bank().logs);
+  private SimulatedCluster cluster;
 
-  @Test
-  void oneClockThatIsAheadForAWhileLeavesTheTimeRight() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 1})
+  void oneClockThatIsAheadForAWhileLeavesTheTimeRight(int coordinators) {
+    cluster =
+        new SimulatedCluster(
+            simulation,
+            SimulatedCluster.Shape.small(3).withCoordinators(coordinators),
+            new Bank().logs);
     simulation.runFor(Duration.ofSeconds(3));
     Duration before = aheadOfSimulation();
     for (SimulatedNode node : simulation.nodes()) {

@@ -85,21 +85,38 @@ public final class NodeRegistry {
   /**
    * Returns the time of day, unless that is well ahead of what a majority of the coordinators has
    * reached. An epoch's time never falls, so one clock that jumps would otherwise hold it for good.
+   * A sole coordinator goes by a majority of all nodes instead, once two others can outvote it.
    */
   public long agreedWallMillis() {
     List<NodeId> voters = voters();
-    return voters.stream()
-        .flatMap(node ->
-            node.equals(network.self())
-                ? Stream.of(clock.wallMillis())
-                : Stream.ofNullable(coordinators.get(node))
-                    .map(last ->
-                        last.message.wallMillis() + (clock.nanos() - last.atNanos) / 1_000_000))
+    List<Long> others = voters.size() > 1 ? clocksOfCoordinators(voters) : clocksOfNodes();
+    int electors = voters.size() > 1 || others.size() < 2 ? voters.size() : others.size() + 1;
+    long own = clock.wallMillis();
+    return Stream.concat(Stream.of(own), others.stream())
         .sorted(Comparator.reverseOrder())
-        .skip(voters.size() / 2)
+        .skip(electors / 2)
         .findFirst()
-        .map(reached -> Math.min(clock.wallMillis(), reached + TOLERATED_SKEW_MILLIS))
-        .orElseGet(clock::wallMillis);
+        .map(reached -> Math.min(own, reached + TOLERATED_SKEW_MILLIS))
+        .orElse(own);
+  }
+
+  private List<Long> clocksOfCoordinators(List<NodeId> voters) {
+    return voters.stream()
+        .filter(node -> !node.equals(network.self()))
+        .flatMap(node -> Stream.ofNullable(coordinators.get(node)))
+        .map(last -> last.message.wallMillis() + millisSince(last))
+        .toList();
+  }
+
+  private List<Long> clocksOfNodes() {
+    return nodes.entrySet().stream()
+        .filter(node -> !node.getKey().equals(network.self()) && presence(node.getKey()) != null)
+        .map(node -> node.getValue().message.wallMillis() + millisSince(node.getValue()))
+        .toList();
+  }
+
+  private long millisSince(Heard<?> heard) {
+    return (clock.nanos() - heard.atNanos) / 1_000_000;
   }
 
   /** Tells all nodes if the coordinators have changed, since their queries wait for that. */

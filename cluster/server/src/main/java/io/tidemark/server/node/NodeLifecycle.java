@@ -163,7 +163,8 @@ public final class NodeLifecycle {
    */
   private void call() {
     ToCoordinator presence =
-        new ToCoordinator.Presence(roster.era(), run, config.advertise(), stopping);
+        new ToCoordinator.Presence(
+            roster.era(), run, config.advertise(), stopping, platform.clock().wallMillis());
     Stream.concat(roster.coordinators().stream(), config.coordinators().keySet().stream())
         .distinct()
         .forEach(node -> network.send(node, Channel.COORDINATOR, presence));
