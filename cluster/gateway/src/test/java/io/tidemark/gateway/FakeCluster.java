@@ -48,6 +48,7 @@ final class FakeCluster implements Cluster {
   static final Relation NOTES =
       new Relation.Table(new RelationId(1001), "notes", COLUMNS, List.of(0), List.of(0));
 
+  volatile boolean diskFull;
   final AtomicLong epoch = new AtomicLong();
   final AtomicInteger holds = new AtomicInteger();
   volatile @Nullable Sessions sessions;
@@ -180,6 +181,10 @@ final class FakeCluster implements Cluster {
       byte[] request, CompletableFuture<?> cancel, Duration lockTimeout) {
     withdrawals.add(cancel);
     writes.add(request);
+    if (diskFull && Requests.create().mayStoreRows(request)) {
+      return CompletableFuture.failedFuture(
+          new SqlException(SqlState.INSUFFICIENT_RESOURCES, "the disk is full"));
+    }
     return changeOutcome.thenApply(
         _ -> Requests.create().write(request, catalog, shard(), epoch.get() + 1, (_, _) -> {}));
   }

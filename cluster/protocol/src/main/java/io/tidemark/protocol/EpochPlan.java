@@ -16,24 +16,26 @@ import org.jspecify.annotations.Nullable;
  * @param catalog the definitions, or null if they are those of the epoch before
  * @param eventBudget how many live events each lane may read at most
  * @param freeDiskShare how much of the fullest worker's disk is free
+ * @param isReserveLow whether some worker must keep the rest of its reserve for freeing space
  */
 public record EpochPlan(
     Stamp stamp,
     @Nullable Catalog catalog,
     int eventBudget,
     double freeDiskShare,
+    boolean isReserveLow,
     List<Feed> feeds,
     List<Load> loads,
     Caution caution) {
   /** Makes a plan for warming up, which writes nothing to a disk. */
   public EpochPlan(
       Stamp stamp, @Nullable Catalog catalog, int eventBudget, List<Feed> feeds, List<Load> loads) {
-    this(stamp, catalog, eventBudget, 1, feeds, loads, Caution.NONE);
+    this(stamp, catalog, eventBudget, 1, false, feeds, loads, Caution.NONE);
   }
 
   /** Returns this plan for an epoch that will never close, so that readers stay where they are. */
   public EpochPlan withoutEvents() {
-    return new EpochPlan(stamp, catalog, 0, freeDiskShare, feeds, loads, caution);
+    return new EpochPlan(stamp, catalog, 0, freeDiskShare, isReserveLow, feeds, loads, caution);
   }
 
   /** Returns the largest {@linkplain Replay#budget budget} of a replay, or 0. */
@@ -46,7 +48,8 @@ public record EpochPlan(
   }
 
   public EpochPlan withCatalog(Catalog definitions) {
-    return new EpochPlan(stamp, definitions, eventBudget, freeDiskShare, feeds, loads, caution);
+    return new EpochPlan(
+        stamp, definitions, eventBudget, freeDiskShare, isReserveLow, feeds, loads, caution);
   }
 
   /**

@@ -28,12 +28,18 @@ public sealed interface ShardRequest {
    * @param build has the transaction's DDL, if there is any
    * @param deadlineMicros it does not run in an epoch with a later timestamp, so that one that was
    *     held up on its way cannot overwrite what its client has written since
+   * @param isRepeat whether it has been sent before
    */
-  record Write(RequestId id, byte[] request, @Nullable RelationId build, long deadlineMicros)
+  record Write(
+      RequestId id,
+      byte[] request,
+      @Nullable RelationId build,
+      long deadlineMicros,
+      boolean isRepeat)
       implements ShardRequest {
     /** Asks for the outcome of a write that was sent before, and makes it fail if it has none. */
     public static Write withdrawal(RequestId id) {
-      return new Write(id, new byte[0], null, Long.MAX_VALUE);
+      return new Write(id, new byte[0], null, Long.MAX_VALUE, true);
     }
 
     public boolean isWithdrawal() {

@@ -29,6 +29,12 @@ public sealed interface ShardResponse {
    */
   record Miss(long id, boolean collected) implements ShardResponse {}
 
+  /**
+   * This sending of a write will never run, and nothing records that. It settles the write only if
+   * there has been no other.
+   */
+  record Declined(RequestId id, Outcome.Failed reason) implements ShardResponse {}
+
   /** The outcome of a write, which is committed as of the epoch. */
   record Written(RequestId id, long epoch, Outcome outcome) implements ShardResponse {}
 }

@@ -55,13 +55,15 @@ public sealed interface ToCoordinator {
    * @param memoryPressure 0 while eviction keeps up, 1 when the budget is used up
    * @param freeDiskShare free bytes, over those and the store's files
    * @param freeDiskBytes how much its tables may still grow
+   * @param isReserveLow whether it has used a quarter of what its disk reserves for commits
    */
   record Strain(
       double busy,
       double syncing,
       double memoryPressure,
       double freeDiskShare,
-      long freeDiskBytes) {}
+      long freeDiskBytes,
+      boolean isReserveLow) {}
 
   /** The latest statuses of a group, as an array of {@link Signed}, from its relay. */
   record Gathered(Packed statuses) implements ToCoordinator {}

@@ -286,6 +286,7 @@ public final class ClusterClient implements Cluster {
       case ShardResponse.Answer answer -> reads.receive(answer);
       case ShardResponse.Answers answers -> batches.receive(answers);
       case ShardResponse.Miss miss -> reads.receive(miss);
+      case ShardResponse.Declined declined -> loop.execute(() -> writes.decline(declined));
       case ShardResponse.Written written -> loop.execute(() -> writes.acknowledge(written));
     }
   }

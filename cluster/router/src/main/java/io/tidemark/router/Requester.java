@@ -33,6 +33,7 @@ final class Requester {
     final CompletableFuture<byte[]> result;
     long heardNanos;
     long sentNanos;
+    int sendings;
     boolean underWay;
 
     Open(
@@ -77,6 +78,15 @@ final class Requester {
     return request.result;
   }
 
+  /** Fails a request whose receiver has dropped it, unless another sending may yet run. */
+  void decline(RequestId id, Outcome.Failed reason) {
+    Open request = id.client() == client ? open.get(id.sequence()) : null;
+    if (request != null && request.sendings == 1) {
+      open.remove(id.sequence());
+      request.result.completeExceptionally(reason.toException());
+    }
+  }
+
   void tick() {
     long now = clock.nanos();
     new TreeMap<>(open)
@@ -98,6 +108,7 @@ final class Requester {
 
   private void send(long number, Open request) {
     request.sentNanos = clock.nanos();
+    request.sendings++;
     // A build may take hours, and the receipts of all later requests must not wait for its end.
     List<Long> underWay = new ArrayList<>();
     long settledBelow = number;

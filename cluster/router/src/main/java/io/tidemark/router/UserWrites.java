@@ -99,6 +99,10 @@ final class UserWrites {
     }
   }
 
+  void decline(ShardResponse.Declined declined) {
+    requester.decline(declined.id(), declined.reason());
+  }
+
   /** Sends the open writes again soon, if the placement has a new generation or leader for them. */
   void follow(Placement placement) {
     NodeId leader =

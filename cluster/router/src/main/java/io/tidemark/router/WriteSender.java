@@ -64,6 +64,7 @@ final class WriteSender implements Consumer<RequestId> {
             && receiver != null
             && placement.generation() != generation
             && !placement.memberNodes().contains(receiver);
+    boolean isRepeat = receiver != null;
     receiver = placement.shards().get(Dataflow.SINGLETON_SHARD).leader();
     generation = placement.generation();
     network.send(
@@ -71,6 +72,6 @@ final class WriteSender implements Consumer<RequestId> {
         Channel.REQUEST,
         withdrawn
             ? ShardRequest.Write.withdrawal(id)
-            : new ShardRequest.Write(id, offer.request, offer.build, deadlineMicros));
+            : new ShardRequest.Write(id, offer.request, offer.build, deadlineMicros, isRepeat));
   }
 }

@@ -42,6 +42,9 @@ public interface ShardRequests {
   byte[] write(
       byte[] request, @Nullable RelationId build, WriteTarget target, WriteAdmission admission);
 
+  /** Tells whether a write may store rows, and not only remove some or ask about another write. */
+  boolean mayStoreRows(byte[] request);
+
   /** Does an epoch's part of the writes that are too large for one. Every epoch must call it. */
   void resumeWrites(WriteTarget target, WriteAdmission admission);
 

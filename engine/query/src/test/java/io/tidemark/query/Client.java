@@ -111,6 +111,16 @@ public final class Client {
             upload));
   }
 
+  byte[] deleteByKeys(String sql) {
+    BoundStatement bound = bind(sql);
+    return await(
+        Transaction.deleteByKeys(
+            (Statement.Delete) bound.statement(),
+            database.catalog(),
+            context(bound, access),
+            access::defer));
+  }
+
   /** Returns the request of an UPDATE or DELETE that finds its rows as a query does. */
   byte[] scan(Upload upload, String sql) {
     BoundStatement bound = bind(sql);

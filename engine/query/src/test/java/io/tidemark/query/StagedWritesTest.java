@@ -313,6 +313,26 @@ class StagedWritesTest {
   }
 
   @Test
+  void aFullDiskTakesTheKeysOfADeletionThatIsTooLargeForAnEpoch() {
+    commit(client.request(upload(), LOAD.formatted("keyed", 1, 20_000)));
+    byte[] outdated = client.deleteByKeys("DELETE FROM keyed WHERE n > 2");
+    commit(client.request("UPDATE keyed SET n = 0 WHERE id = 9"));
+    diskFull = true;
+    assertThat(failureOf(() -> commit(outdated))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(failureOf(() -> client.deleteByKeys("DELETE FROM keyed")))
+        .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+
+    int rowsBefore = storedRows() - historyEntries();
+    WriteResult begun = send(client.deleteByKeys("DELETE FROM keyed WHERE n > 2"));
+    assertThat(locks()).isOne();
+    assertThat(storedRows() - historyEntries()).isLessThan(rowsBefore);
+    assertThat(finish(begun).number()).isEqualTo(13_999);
+    assertThat(commit(client.deleteByKeys("DELETE FROM keyed WHERE n > 2")).number()).isZero();
+    diskFull = false;
+    assertHolds("keyed", "6001|6000");
+  }
+
+  @Test
   void piecesThatNobodyCommitsAreDeleted() {
     byte[] request = client.request(upload(), LOAD.formatted("keyed", 1, 60_000));
     timeMicros += TimeUnit.MICROSECONDS.convert(Duration.ofMinutes(31));

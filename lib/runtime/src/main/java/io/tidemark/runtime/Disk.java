@@ -44,6 +44,11 @@ public interface Disk {
     return true;
   }
 
+  /** Tells whether a quarter of the bytes that are kept for commits has been used. */
+  default boolean isReserveLow() {
+    return false;
+  }
+
   /** Returns all the bytes of a small file. */
   default byte[] readAll(String name) {
     try (File file = open(name)) {

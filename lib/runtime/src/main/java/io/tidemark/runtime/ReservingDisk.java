@@ -85,6 +85,11 @@ public final class ReservingDisk implements Disk {
   }
 
   @Override
+  public boolean isReserveLow() {
+    return !ballast.isHeld && disk.freeBytes() < ballast.bytes - ballast.bytes / 4;
+  }
+
+  @Override
   public String toString() {
     return disk.toString();
   }

@@ -48,6 +48,9 @@ public interface Store extends AutoCloseable {
   /** Returns how much the files may grow, without what is reserved for commits. */
   long freeDiskBytes();
 
+  /** Tells whether a quarter of what the disk reserves for commits has been used. */
+  boolean isReserveLow();
+
   /** Says what holds each byte. It visits every table, and may wait a moment for writers. */
   List<Holding> holdings();
 

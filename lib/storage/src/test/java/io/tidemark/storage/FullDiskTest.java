@@ -73,6 +73,19 @@ class FullDiskTest extends StoreStory {
   }
 
   @Test
+  void aDropFreesALogThatIsTooShortToBeTrimmedOtherwise() {
+    assertThat(grow(1000)).isTrue();
+    node.machine.disk().setCapacity(node.machine.disk().usedBytes());
+
+    for (int epoch = 0; epoch < 4; epoch++) {
+      Stamp stamp = commit();
+      node.store.retain(new Retention(stamp, stamp.epoch(), new long[0], PRICES::equals));
+      settle();
+    }
+    assertThat(node.store.freeDiskBytes()).isGreaterThan(500_000);
+  }
+
+  @Test
   void anEvictionThatDoesNotFitIsPutOff() {
     for (int epoch = 0; epoch < 8; epoch++) {
       assertThat(grow(500)).isTrue();

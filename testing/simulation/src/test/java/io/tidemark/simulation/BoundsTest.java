@@ -112,6 +112,37 @@ class BoundsTest {
   }
 
   @Test
+  void smallUpdatesLeaveAFullDiskEnoughOfItsReserveForADrop() {
+    for (SimulatedNode node : simulation.nodes()) {
+      node.keepDiskReserve(256 << 10);
+      node.restart();
+    }
+    simulation.runFor(Duration.ofSeconds(10));
+    await(session().define("CREATE TABLE pages (id bigint PRIMARY KEY, body text)"));
+    await(
+        session()
+            .write(
+                "INSERT INTO pages SELECT i, repeat('x', 1000) FROM generate_series(1, $1) i",
+                1000));
+    simulation.nodes().stream()
+        .map(SimulatedNode::disk)
+        .filter(disk -> disk.usedBytes() > 1_000_000)
+        .forEach(disk -> disk.setCapacity(disk.usedBytes()));
+
+    String update = "UPDATE pages SET body = repeat(md5(body), 31) WHERE id = $1";
+    for (int id = 1; id <= 400; id++) {
+      CompletableFuture<?> written = session().write(update, id);
+      simulation.await("an UPDATE", Duration.ofSeconds(10), written::isDone);
+    }
+    assertFails(() -> await(session().write(update, 1)), SqlState.INSUFFICIENT_RESOURCES);
+
+    await(session().define("DROP TABLE pages"));
+    simulation.runFor(Duration.ofSeconds(20));
+    await(session().define("CREATE TABLE pages (id bigint PRIMARY KEY, body text)"));
+    await(session().write("INSERT INTO pages VALUES ($1, '')", 1));
+  }
+
+  @Test
   void eventsThatWaitForAFullDiskDoNotSpendItsReserveOnEmptyEpochs() {
     SimulatedNode full = simulation.nodes().getLast();
     full.keepDiskReserve(1 << 20);

@@ -131,6 +131,7 @@ final class EpochPlanner {
             changed ? catalog : null,
             pacing.eventsPerLane(workers.worstStrain(), feeds),
             workers.worstStrain().freeDiskShare(),
+            workers.worstStrain().isReserveLow(),
             feeds,
             loads,
             pacing

@@ -41,7 +41,7 @@ class PinLimitsTest {
   }
 
   private void report(String fault, double freeShare) {
-    Strain strain = new Strain(0, 0, 0, freeShare, 0);
+    Strain strain = new Strain(0, 0, 0, freeShare, 0, false);
     workers.accept(
         WORKER,
         new WorkerStatus(

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An INSERT, UPDATE, DELETE or TRUNCATE that is a transaction of its own. Its client has seen
  * nothing of it yet, so after a conflict it is bound and run again, at the newest epoch. A long one
- * then reserves its table first.
+ * then reserves its table first. A DELETE for which a disk has no room is tried with only its keys.
  */
 final class LoneWrite implements Execution {
   /** It gives up after so many conflicts, and this much time. */
@@ -46,6 +46,10 @@ final class LoneWrite implements Execution {
   private boolean unfinished;
 
   private @Nullable ReservedTable reserved;
+  private boolean deletesKeyedRows;
+
+  /** Why a DELETE could not run in the usual way, if it now goes by its rows' keys. */
+  private @Nullable SqlException lackOfRoom;
 
   private int conflicts;
 
@@ -77,7 +81,13 @@ final class LoneWrite implements Execution {
       Step step = requireNonNull(attempt).next();
       return step instanceof Step.Done && unfinished ? startAgain() : step;
     } catch (SqlException e) {
-      if (e.state() != SqlState.SERIALIZATION_FAILURE
+      if (e.state() == SqlState.INSUFFICIENT_RESOURCES && deletesKeyedRows) {
+        if (lackOfRoom != null) {
+          throw lackOfRoom;
+        }
+        lackOfRoom = e;
+        scans = true;
+      } else if (e.state() != SqlState.SERIALIZATION_FAILURE
           || (++conflicts >= LEAST_TRIES && System.nanoTime() - startNanos > LEAST_NANOS)) {
         throw e;
       }
@@ -133,6 +143,10 @@ final class LoneWrite implements Execution {
   private Execution start(Vector[] values) {
     Statement.Write write = (Statement.Write) planning.plan().statement();
     Catalog catalog = planning.snapshot().catalog();
+    deletesKeyedRows =
+        write instanceof Statement.Delete
+            && catalog.get(write.table()) instanceof Relation.Table table
+            && !table.primaryKey().isEmpty();
     if (scans && conflicts > 0 && reserved == null) {
       return reserve(write, (Relation.Table) catalog.get(write.table()));
     }
@@ -145,10 +159,14 @@ final class LoneWrite implements Execution {
     return Pending.afterCancellable(
         Writes.startOn(
             background,
-            scans
-                ? () -> Transaction.scan(write, catalog, context, background, memory, upload)
-                : () ->
-                    Transaction.autocommit(write, catalog, context, background, memory, upload)),
+            lackOfRoom != null && deletesKeyedRows
+                ? () ->
+                    Transaction.deleteByKeys((Statement.Delete) write, catalog, context, background)
+                : scans
+                    ? () -> Transaction.scan(write, catalog, context, background, memory, upload)
+                    : () ->
+                        Transaction.autocommit(
+                            write, catalog, context, background, memory, upload)),
         request -> send(write, request));
   }
 

@@ -131,6 +131,9 @@ public final class EpochPipeline {
 
   /** Takes a write for the shard of users' tables, which this worker leads or is about to. */
   public void receive(NodeId gateway, ShardRequest.Write write) {
+    if (open != null && open.plan.isReserveLow() && writes.decline(gateway, write)) {
+      return;
+    }
     boolean first = !writes.hasWaiting();
     writes.offer(gateway, write);
     if (first) {

@@ -69,6 +69,22 @@ final class WriteSequencer {
     this.requests = requests;
   }
 
+  /**
+   * Refuses a write without an epoch, and tells whether it could. Even a stored refusal takes disk
+   * space, so clients that keep trying would use up the reserve that a DROP needs.
+   */
+  boolean decline(NodeId gateway, Write write) {
+    if (write.isRepeat() || write.build() != null || !requests.mayStoreRows(write.request())) {
+      return false;
+    }
+    Outcome.Failed reason =
+        new Outcome.Failed(
+            SqlState.INSUFFICIENT_RESOURCES,
+            "a worker's disk is full; only DROP, and a DELETE of up to 16,000 rows with a primary key, still work");
+    network.send(gateway, Channel.RESPONSE, new ShardResponse.Declined(write.id(), reason));
+    return true;
+  }
+
   /** Queues a write. One that does not fit is dropped, and the gateway sends it again. */
   void offer(NodeId gateway, Write write) {
     Queued queued = new Queued(gateway, write);

@@ -133,7 +133,8 @@ public final class StatusReports {
         busy.disk(),
         store == null ? 0 : store.pressure(),
         store == null ? 1 : store.freeDiskShare(),
-        store == null ? Long.MAX_VALUE : store.freeDiskBytes());
+        store == null ? Long.MAX_VALUE : store.freeDiskBytes(),
+        store != null && store.isReserveLow());
   }
 
   private void reportStorage(Loop aside, Supplier<@Nullable Store> store) {

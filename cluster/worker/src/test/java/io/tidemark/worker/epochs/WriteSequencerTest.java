@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 class WriteSequencerTest implements ShardRequests {
   private static final NodeId GATEWAY = new NodeId("gateway");
   private static final RequestId ID = new RequestId(1, 1, 1);
-  private static final Write SALE = new Write(ID, new byte[] {1}, null, Long.MAX_VALUE);
+  private static final Write SALE = new Write(ID, new byte[] {1}, null, Long.MAX_VALUE, false);
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedNode worker = simulation.addNode(new NodeId("worker"), _ -> {});
@@ -109,7 +109,10 @@ class WriteSequencerTest implements ShardRequests {
 
   @Test
   void aTransactionThatRecoveryHasGivenUpDoesNotRunAndIsToldOfNoConflict() {
-    run(1, new Write(ID, new byte[] {1}, new RelationId(Catalog.FIRST_USER_ID), Long.MAX_VALUE));
+    run(
+        1,
+        new Write(
+            ID, new byte[] {1}, new RelationId(Catalog.FIRST_USER_ID), Long.MAX_VALUE, false));
     commit(1);
 
     assertThat(runs).isZero();
@@ -146,6 +149,11 @@ class WriteSequencerTest implements ShardRequests {
   public byte[] write(byte[] request, RelationId build, WriteTarget target, WriteAdmission room) {
     runs++;
     return request;
+  }
+
+  @Override
+  public boolean mayStoreRows(byte[] request) {
+    return true;
   }
 
   @Override

@@ -27,6 +27,7 @@ public enum RequestKind {
   AS_HOLDER(49),
   RESERVE(50),
   EXTEND_RESERVATION(51),
+  DELETE_KEYS(52),
   BACKUP_PAGE(6);
 
   private static final List<RequestKind> ALL = List.of(values());

@@ -76,6 +76,7 @@ public final class ShardReads {
           AS_HOLDER,
           RESERVE,
           EXTEND_RESERVATION,
+          DELETE_KEYS,
           ON_TERMS ->
           throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a write was sent as a read");
     };

@@ -3,6 +3,7 @@ package io.tidemark.query.write;
 import io.tidemark.query.ShardRequests;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteTarget;
+import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.worker.ShardReads;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.RelationId;
@@ -36,6 +37,11 @@ public final class Requests implements ShardRequests {
   public byte[] write(
       byte[] request, @Nullable RelationId build, WriteTarget target, WriteAdmission admission) {
     return ShardWrites.write(request, build, target, admission).toBytes();
+  }
+
+  @Override
+  public boolean mayStoreRows(byte[] request) {
+    return ShardWrites.mayStoreRows(new WireReader(request));
   }
 
   @Override

@@ -64,6 +64,22 @@ public final class ShardWrites {
     writes.area.save();
   }
 
+  /** Works as {@link ShardRequests#mayStoreRows} does. */
+  static boolean mayStoreRows(WireReader in) {
+    return switch (RequestKind.read(in)) {
+      case AS_HOLDER -> {
+        var _ = in.readLong();
+        yield mayStoreRows(in);
+      }
+      case ON_TERMS -> {
+        var _ = Terms.readFrom(in);
+        yield mayStoreRows(in);
+      }
+      case CHANGE_ROWS, RUN_STATEMENT, STAGE -> true;
+      default -> false;
+    };
+  }
+
   private WriteResult run(WireReader in, int bytes, @Nullable RelationId build, long holder) {
     return switch (RequestKind.read(in)) {
       case AS_HOLDER -> run(in, bytes, build, in.readLong());
@@ -118,6 +134,7 @@ public final class ShardWrites {
             reservations.forEach(reservation -> reservation.take(holder));
             yield WriteResult.done(0);
           }
+          case DELETE_KEYS -> staged.deleteKeys(DeletedKeys.readFrom(in), terms);
           case COMMIT_STAGED -> staged.commit(in, terms, build);
           default -> throw noWrite();
         };

@@ -9,6 +9,7 @@ import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteTarget;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
+import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.query.write.StagedWrite.Phase;
@@ -41,6 +42,11 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
 
   private static final int MOST_FINAL_TRUNCATIONS = 64;
 
+  /** Makes steps that remove a piece's worth of rows. Returns the last key, or null at the end. */
+  private interface Removal {
+    byte @Nullable [] cut(Relation.Table table, Consumer<byte[]> steps);
+  }
+
   /** Goes on while the epoch has room, and returns whether the write is over. */
   boolean advance(WriteAdmission admission) {
     RelationId build = write.build;
@@ -50,6 +56,7 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
               SqlState.CANNOT_CONNECT_NOW,
               "the transaction was given up before its writes ended, and had no effect; try again"));
     }
+    DeletedKeys deleted = deletedKeys();
     for (boolean room = true; ; ) {
       boolean undoing = write.phase == Phase.UNDOING;
       if (undoing
@@ -64,8 +71,11 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
         room = apply(area.get(write, Entry.STEP, --write.nextStep), true, admission);
       } else if (write.nextStep < write.steps) {
         room = apply(area.get(write, Entry.STEP, write.nextStep++), false, admission);
+      } else if (deleted != null) {
+        room =
+            removeForGood((table, steps) -> removeNextOf(deleted.keys(), table, steps), admission);
       } else if (onlyTruncates()) {
-        room = truncateForGood(admission);
+        room = removeForGood(this::removeNextRows, admission);
       } else {
         checkNextPiece(admission);
         room = admission.spend(0, 0);
@@ -127,8 +137,21 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
             });
   }
 
+  /** Returns the keys of a write that has nothing else, or null. */
+  private @Nullable DeletedKeys deletedKeys() {
+    if (write.pieces != 1 || write.nextPiece > 0 || write.steps > 0) {
+      return null;
+    }
+    WireReader piece = new WireReader(area.get(write, Entry.PIECE, 0));
+    var _ = piece.readInt();
+    WireReader request = new WireReader(piece.readBytes());
+    return RequestKind.read(request) == RequestKind.DELETE_KEYS
+        ? DeletedKeys.readFrom(request)
+        : null;
+  }
+
   /** Removes the next rows without storing them, and returns whether there is room for more. */
-  private boolean truncateForGood(WriteAdmission admission) {
+  private boolean removeForGood(Removal next, WriteAdmission admission) {
     int slot = new WireReader(area.get(write, Entry.PIECE, write.nextPiece)).readInt();
     RelationId id = new RelationId(write.tables[slot]);
     Deque<byte[]> steps = new ArrayDeque<>();
@@ -136,7 +159,7 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
     if (id.value() != StagedWrite.PASSED_OVER
         && target.catalog().find(id).orElse(null) instanceof Relation.Table table) {
       try {
-        last = removeNextRows(table, steps::add);
+        last = next.cut(table, steps::add);
       } catch (HeapGuard.Exhausted | SqlException _) {
         // Memory is short. The rows that are gone cannot come back, so it tries again.
         return false;
@@ -189,7 +212,34 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
     return isLast;
   }
 
-  /** Makes steps that remove a piece's worth of rows. Returns the last key, or null at the end. */
+  /** Is the {@link Removal} of some sorted keys. Those that an earlier epoch got to have no row. */
+  private byte @Nullable [] removeNextOf(
+      BytesVector all, Relation.Table table, Consumer<byte[]> steps) {
+    StoredLayout layout = StoredLayout.of(table);
+    BytesVector keys = new BytesVector();
+    BytesVector values = new BytesVector();
+    byte[] after = write.truncatedUpTo;
+    int next = 0;
+    for (;
+        next < all.size && keys.size < RowSource.BATCH_ROWS && values.used < Upload.PIECE_BYTES;
+        next++) {
+      byte[] key = all.bytes(next);
+      if (after == null || Arrays.compareUnsigned(key, after) > 0) {
+        byte[] value = new Entries(target.shard(), layout.table()).get(key);
+        if (value != null) {
+          keys.add(key);
+          values.add(value);
+        }
+      }
+    }
+    if (keys.size > 0) {
+      RowDecoder decoder = layout.newDecoder(Shape.whole(table.types()).needed());
+      cut(table, opposite(decoder.decode(keys, values)), steps);
+    }
+    return next == all.size ? null : all.bytes(next - 1);
+  }
+
+  /** Is the {@link Removal} of all rows. */
   private byte @Nullable [] removeNextRows(Relation.Table table, Consumer<byte[]> steps) {
     StoredLayout layout = StoredLayout.of(table);
     RowDecoder decoder = layout.newDecoder(Shape.whole(table.types()).needed());
@@ -204,9 +254,7 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
       int count = keys.size;
       if (count > 0) {
         cut(table, opposite(decoder.decode(keys, values)), steps);
-        long[] vacated = WrittenKeys.sorted(WrittenKeys.hashes(keys));
-        new WriteHistory(target, table.id())
-            .recordPart(table, new WrittenKeys(vacated, WrittenKeys.NONE, WrittenKeys.NONE));
+        new WriteHistory(target, table.id()).recordPart(table, WrittenKeys.vacating(keys));
       }
       if (!more) {
         return null;

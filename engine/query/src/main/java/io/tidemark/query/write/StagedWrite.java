@@ -51,7 +51,10 @@ final class StagedWrite {
   int steps;
   int nextStep;
 
-  /** The last key that the next piece has removed, if that is a TRUNCATE and has begun. */
+  /**
+   * The last key that the next piece has removed, if that is a TRUNCATE or only keys, and has
+   * begun.
+   */
   byte @Nullable [] truncatedUpTo;
 
   /** How many rows of the next piece have been merged, if that is an upsert. */

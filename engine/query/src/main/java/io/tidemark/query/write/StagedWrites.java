@@ -1,9 +1,11 @@
 package io.tidemark.query.write;
 
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewError;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteResult;
 import io.tidemark.query.WriteTarget;
+import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.query.write.StagedWrite.Phase;
@@ -108,6 +110,28 @@ final class StagedWrites {
       }
     }
     return begin(write, terms, build);
+  }
+
+  /** Begins to remove rows for good. Nothing can fail once they are known to be unchanged. */
+  WriteResult deleteKeys(DeletedKeys deleted, Terms terms) {
+    Relation.Table table = TableChange.tableIn(target.catalog(), deleted.table());
+    WriteHistory history = new WriteHistory(target, table.id());
+    WrittenKeys keys = WrittenKeys.vacating(deleted.keys());
+    if (history.mayBeChanged(keys.vacated(), terms.of(table.id()).sinceEpoch())) {
+      throw Constraints.conflict();
+    }
+    if (givesWay(null)) {
+      return WriteResult.LOCKED;
+    }
+    if (!admission.admits(new WriteAdmission.Demand(deleted.keys().size, 0, 0, false))) {
+      return WriteResult.BUSY;
+    }
+    StagedWrite write = open();
+    write.tables = new int[] {table.id().value()};
+    write.rowCount = deleted.keys().size;
+    history.recordPart(table, keys);
+    addPiece(write, 0, 0, deleted.writeTo(RequestKind.DELETE_KEYS.begin()).toBytes());
+    return begin(write, terms, null);
   }
 
   WriteResult await(WireReader in) {

@@ -79,6 +79,15 @@ public interface Transaction {
     return EditRequests.scanned(write, catalog, context, executor, memory, upload);
   }
 
+  /**
+   * Does the same for a DELETE from a table with a key, but with only the rows' keys, for which
+   * even a full disk has room. It fails with 53000 if they are too many.
+   */
+  static CompletableFuture<byte[]> deleteByKeys(
+      Statement.Delete delete, Catalog catalog, QueryContext context, Executor executor) {
+    return DeletedKeys.find(delete, catalog, context, executor);
+  }
+
   /** Returns how many rows a request changed, given its result. */
   static long rowCount(byte[] result) {
     return WriteResult.of(result).number();

@@ -28,6 +28,10 @@ record WrittenKeys(long[] vacated, long[] rewritten, long[] added) {
         vacated, rewritten, those(hashes(change.table(), change.added()), rewritten, false));
   }
 
+  static WrittenKeys vacating(BytesVector keys) {
+    return new WrittenKeys(sorted(hashes(keys)), NONE, NONE);
+  }
+
   static long[] hashes(Relation.Table table, RowLog rows) {
     StoredLayout layout = StoredLayout.of(table);
     return sorted(rows.batches().map(layout::keysOf).flatMapToLong(WrittenKeys::hashes));

@@ -25,6 +25,7 @@ final class Compactor {
   private static final int EMPTY_DELTA_BYTES = 16;
 
   private static final int FILES_PER_ALLOWANCE = 16;
+  private static final int RESERVED_BYTES_PER_LITTLE_BYTE = 8;
 
   /** Opening a store copies the last file, on a full disk into the reserve. */
   private static final long MAX_LOG_FILE_BYTES = 64 << 20;
@@ -104,6 +105,7 @@ final class Compactor {
     long allowance =
         logAllowance.bytes(
             all, logged, Math.max(0, freeBytes - merges.wantedBytes()), files.log.bytes());
+    allowance = freeBytes > 0 ? allowance : Math.min(allowance, allowanceOnFullDisk(all));
     limitLogFiles(allowance);
     long step = Math.max(1, allowance / Math.max(1, all.size()));
     pacedUpTo = Math.max(pacedUpTo, logged - allowance);
@@ -125,6 +127,20 @@ final class Compactor {
         return;
       }
     }
+  }
+
+  /**
+   * Even a short log may be all that a DROP has to give back. Trimming it is begun only if that
+   * takes little of the reserve, since no file goes before all replicas have had their checkpoint.
+   */
+  private long allowanceOnFullDisk(List<StoredReplica> all) {
+    long littleBytes = files.folder.reservedBytes() / RESERVED_BYTES_PER_LITTLE_BYTE;
+    long growth =
+        all.stream()
+            .mapToLong(replica ->
+                Math.max(0, replica.state.wholeBytes() - replica.state.stack().dataBytes()))
+            .sum();
+    return growth < littleBytes ? littleBytes : Long.MAX_VALUE;
   }
 
   /** Evictions move the positions meanwhile, and a sort needs them to stand still. */

@@ -50,6 +50,7 @@ final class NodeFiles {
   private volatile long fullAt;
 
   private volatile long keptForMergesBytes;
+  private volatile boolean isReserveLow;
 
   NodeFiles(Disk folder, Loop loop, Budget budget) {
     this.segments = new SegmentFile.Context(budget, new AtomicLong(), this::fail);
@@ -109,7 +110,13 @@ final class NodeFiles {
   /** Returns the free bytes beyond the reserve, which is negative once that is being used. */
   long measureFreeBytes() {
     fullAt = log.end() - log.queuedBytes() + Math.min(folder.freeBytes(), Long.MAX_VALUE / 2);
+    isReserveLow = folder.isReserveLow();
     return unreservedBytes();
+  }
+
+  /** Goes by the last measurement. */
+  boolean isReserveLow() {
+    return isReserveLow;
   }
 
   private long unreservedBytes() {

@@ -177,6 +177,11 @@ final class NodeStore implements Store {
   }
 
   @Override
+  public boolean isReserveLow() {
+    return files.isReserveLow();
+  }
+
+  @Override
   public List<Holding> holdings() {
     Holdings holdings = new Holdings();
     replicas.forEach(replica -> replica.state.addTo(holdings));

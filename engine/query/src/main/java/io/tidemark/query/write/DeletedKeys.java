@@ -1,0 +1,75 @@
+package io.tidemark.query.write;
+
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.QueryContext;
+import io.tidemark.query.QueryMemory;
+import io.tidemark.query.planning.PlannedQuery;
+import io.tidemark.query.planning.PreparedQuery;
+import io.tidemark.query.wire.RequestKind;
+import io.tidemark.query.wire.WireReader;
+import io.tidemark.query.wire.WireWriter;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+
+/**
+ * The rows that a DELETE removes, by their primary keys alone. Any other large write stores its
+ * rows before it frees them, for which a full disk has no room.
+ *
+ * @param keys sorted, and no more than fit one piece of an upload
+ */
+record DeletedKeys(RelationId table, BytesVector keys) {
+  /** Works as {@link Transaction#deleteByKeys} does. */
+  static CompletableFuture<byte[]> find(
+      Statement.Delete delete, Catalog catalog, QueryContext context, Executor executor) {
+    return StatementRun.start(
+        executor,
+        run -> {
+          Relation.Table table = TableChange.tableIn(catalog, delete.table());
+          RowEdit edit = new RowEdit(delete, table, context, Pace.unhurried());
+          PreparedQuery matching =
+              new PlannedQuery(edit.matching(), catalog, QueryMemory.OF_PROCESS);
+          StoredLayout layout = StoredLayout.of(table);
+          BytesVector found = new BytesVector();
+          return run.drain(matching, context, rows -> gather(layout.keysOf(rows), found))
+              .thenApply(_ ->
+                  new DeletedKeys(table.id(), sorted(found))
+                      .writeTo(Terms.of(table, context.epoch()).begin(RequestKind.DELETE_KEYS))
+                      .toBytes());
+        });
+  }
+
+  static DeletedKeys readFrom(WireReader in) {
+    DeletedKeys deleted = new DeletedKeys(new RelationId(in.readInt()), new BytesVector());
+    in.readVector(deleted.keys);
+    return deleted;
+  }
+
+  WireWriter writeTo(WireWriter out) {
+    return out.writeLong(table.value()).writeVector(keys, 0);
+  }
+
+  private static void gather(BytesVector keys, BytesVector found) {
+    IntStream.range(0, keys.size).forEach(row -> found.addFrom(keys, row));
+    if (found.size > Upload.PIECE_ROWS || found.used > Upload.PIECE_BYTES) {
+      throw new SqlException(SqlState.INSUFFICIENT_RESOURCES, "this DELETE has too many keys");
+    }
+  }
+
+  private static BytesVector sorted(BytesVector keys) {
+    BytesVector sorted = new BytesVector();
+    IntStream.range(0, keys.size)
+        .mapToObj(keys::bytes)
+        .sorted(Arrays::compareUnsigned)
+        .forEach(sorted::add);
+    return sorted;
+  }
+}
