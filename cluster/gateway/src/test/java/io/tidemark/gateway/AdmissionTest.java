@@ -31,6 +31,7 @@ class AdmissionTest {
   private final List<Cluster.Confirmation> arriving = new ArrayList<>();
   private long answerNanos = 20 * MICRO;
   private boolean clientsAskAgain;
+  private boolean othersFillTheRests;
   private long answered;
   private long refused;
 
@@ -93,6 +94,19 @@ class AdmissionTest {
   }
 
   @Test
+  void workThatDoesNotQueueCannotStarveWhatDoes() {
+    cluster.pressure = Pressure.BEHIND;
+    clientsAskAgain = true;
+    othersFillTheRests = true;
+    arrive(1000);
+
+    runFor(5 * SECOND);
+
+    assertThat(refused).isZero();
+    assertThat(answered).isBetween(25_000L, 60_000L);
+  }
+
+  @Test
   void strainedWorkersGetNothingNewAndWhatWaitsTooLongIsRefused() {
     cluster.pressure = Pressure.STRAINED;
     arrive(10);
@@ -129,6 +143,7 @@ class AdmissionTest {
       arriving.clear();
       long restNanos = admission.serve();
       nanos += restNanos == Admission.EMPTY ? MICRO : restNanos;
+      cpuNanos += othersFillTheRests ? Math.max(0, restNanos) : 0;
     }
   }
 

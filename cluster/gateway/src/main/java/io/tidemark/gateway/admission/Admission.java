@@ -39,6 +39,12 @@ public final class Admission {
   private static final long SLICE_NANOS = 1_000_000;
 
   private static final long MAX_REST_NANOS = Duration.ofMillis(20).toNanos();
+  /**
+   * Twice what can be owed. If such a rest has not paid, the loop's time goes to work that does not
+   * queue, such as open transactions, and that must not starve the queue.
+   */
+  private static final long FUTILE_REST_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final long STRAINED_REST_NANOS = Duration.ofMillis(2).toNanos();
 
   /** Statements that were confirmed together. */
@@ -55,6 +61,12 @@ public final class Admission {
   private @Nullable CpuShare share;
 
   private long countedCpuNanos;
+
+  /** How long the queue has rested for the budget since it last started a statement. */
+  private long restedNanos;
+
+  /** So many of the oldest groups start whatever is owed. */
+  private int excusedGroups;
 
   /**
    * Makes the queue of a loop that may use {@code cpuBudget} of a CPU while ingest is behind. All
@@ -86,18 +98,25 @@ public final class Admission {
     long startNanos = clock.nanos();
     long nanos = startNanos;
     long owedNanos = owed(now, startNanos);
+    if (restedNanos >= FUTILE_REST_NANOS) {
+      excusedGroups = waiting.size();
+    }
     for (Group group = waiting.peek(); group != null; group = waiting.peek()) {
       if (!group.statements.hasNext()) {
         waiting.remove();
+        excusedGroups = Math.max(0, excusedGroups - 1);
       } else if (nanos - startNanos > SLICE_NANOS) {
         return 0;
       } else if (nanos - group.sinceNanos > MAX_WAIT_NANOS) {
         group.statements.next().failed(REFUSAL);
       } else if (now == Pressure.STRAINED) {
         return STRAINED_REST_NANOS;
-      } else if (owedNanos > 0) {
-        return Math.min(owedNanos, MAX_REST_NANOS);
+      } else if (owedNanos > 0 && excusedGroups == 0) {
+        long restNanos = Math.min(owedNanos, MAX_REST_NANOS);
+        restedNanos += restNanos;
+        return restNanos;
       } else {
+        restedNanos = 0;
         group.statements.next().confirmed(requireNonNull(confirmed));
       }
       nanos = clock.nanos();
