@@ -1,5 +1,6 @@
 package io.tidemark.worker;
 
+import io.tidemark.runtime.CpuShare;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
@@ -36,6 +37,11 @@ import org.slf4j.LoggerFactory;
  * Answers reads at exactly the epoch that they name, or says that it cannot. Safe from any thread.
  */
 final class ReadServer {
+  private static final double POINT_READS_SHARE = 0.2;
+
+  /** A point read that took longer has lost its CPU meanwhile. Asking for CPU time costs too much. */
+  private static final long MAX_READ_NANOS = 500_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(ReadServer.class);
 
   /** These threads mostly wait, and a disk serves several reads at once. */
@@ -48,7 +54,7 @@ final class ReadServer {
   private final ShardRequests requests;
   private final Worker worker;
   private final Utilisation utilisation;
-  private final ReadTimeBudget budget;
+  private final CpuShare pointReads;
   private final ReadQueue scans;
   private final ReadQueue coldReads;
 
@@ -62,7 +68,7 @@ final class ReadServer {
     this.clock = platform.clock();
     this.requests = requests;
     this.worker = worker;
-    budget = new ReadTimeBudget(cpus, clock.nanos());
+    pointReads = new CpuShare(cpus * POINT_READS_SHARE, clock.nanos());
     scans = queue(cpus, i -> platform.newBulkLoop("scan-" + i), utilisation::busyLanes);
     coldReads = queue(DISK_READERS, i -> platform.newLoop("cold-read-" + i), () -> 0);
   }
@@ -78,11 +84,11 @@ final class ReadServer {
     }
     long startNanos = clock.nanos();
     try {
-      respond(gateway, answer(read, ShardReader::inMemory, budget.isOverdrawn(startNanos)));
+      respond(gateway, answer(read, ShardReader::inMemory, isOverdrawn(startNanos)));
     } catch (NotInMemory e) {
       enqueue(coldReads, gateway, read);
     }
-    budget.spend(startNanos, clock.nanos());
+    spend(startNanos, clock.nanos());
   }
 
   /** Answers the reads of a batch that succeed from memory. */
@@ -94,13 +100,21 @@ final class ReadServer {
       bytes += answers.getLast().length;
       long startNanos = nanos;
       nanos = clock.nanos();
-      budget.spend(startNanos, nanos);
+      spend(startNanos, nanos);
     }
     respond(
         gateway,
         new ShardResponse.Answers(
-            reads.id(), answers, budget.isOverdrawn(nanos), utilisation.lanesPercent()));
-    budget.spend(nanos, clock.nanos());
+            reads.id(), answers, isOverdrawn(nanos), utilisation.lanesPercent()));
+    spend(nanos, clock.nanos());
+  }
+
+  private void spend(long startNanos, long endNanos) {
+    pointReads.spend(Math.min(endNanos - startNanos, MAX_READ_NANOS), endNanos);
+  }
+
+  private boolean isOverdrawn(long nowNanos) {
+    return pointReads.owedNanos(nowNanos) > 0;
   }
 
   private byte[] answerAtOnce(Stamp stamp, int shard, byte[] request) {
