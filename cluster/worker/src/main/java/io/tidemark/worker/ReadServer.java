@@ -1,6 +1,5 @@
 package io.tidemark.worker;
 
-import io.tidemark.runtime.CpuShare;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
@@ -8,6 +7,7 @@ import io.tidemark.query.ShardRequests;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.CpuBudget;
+import io.tidemark.runtime.CpuShare;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
@@ -39,7 +39,9 @@ import org.slf4j.LoggerFactory;
 final class ReadServer {
   private static final double POINT_READS_SHARE = 0.2;
 
-  /** A point read that took longer has lost its CPU meanwhile. Asking for CPU time costs too much. */
+  /**
+   * A point read that took longer has lost its CPU meanwhile. Asking for CPU time costs too much.
+   */
   private static final long MAX_READ_NANOS = 500_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(ReadServer.class);

@@ -39,6 +39,7 @@ public final class Admission {
   private static final long SLICE_NANOS = 1_000_000;
 
   private static final long MAX_REST_NANOS = Duration.ofMillis(20).toNanos();
+
   /**
    * Twice what can be owed. If such a rest has not paid, the loop's time goes to work that does not
    * queue, such as open transactions, and that must not starve the queue.
