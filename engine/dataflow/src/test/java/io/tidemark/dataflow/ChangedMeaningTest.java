@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -93,17 +94,36 @@ class ChangedMeaningTest {
     assertThat(engine.commit().read("v")).containsExactly("1", value);
   }
 
+  /** That release gave a source no {@code key_version}. */
+  private void adoptFirstReleasesSource(String create) {
+    Relation.Source calls = (Relation.Source) engine.create(create).relation("calls");
+    engine.adopt(engine.catalog().updating(calls.with(Map.of("format", "avro"), false)));
+  }
+
   @Test
   void theFirstReleaseReadAColumnThatTurnsOutToHaveDurations() {
-    engine.create(Sql.source("calls", "id int, took interval"));
+    adoptFirstReleasesSource(Sql.source("calls", "id int, took interval"));
     createInFirstLayout("SELECT sum(took) FROM calls");
     engine.create("CREATE MATERIALIZED VIEW newer AS SELECT sum(took) FROM calls");
     engine.insert("calls", "1,00:00:05").readDuration("calls", "other").commit();
     assertThat(engine.read("v")).containsExactly("00:00:05");
-    engine.readDuration("calls", "Took");
-    assertNeedsReplacing("SELECT sum(took) FROM calls", "00:00:05");
+
+    // This keeps the state, and with it the doubt.
+    String query = "SELECT sum(took), 1 AS one FROM calls";
+    engine.replace("CREATE OR REPLACE MATERIALIZED VIEW v AS " + query).publish();
+    engine.readDuration("calls", "Took").commit();
+    assertThatThrownBy(() -> engine.read("v")).hasMessageContaining("durations in column \"took\"");
+    engine.replace("CREATE OR REPLACE MATERIALIZED VIEW v AS " + query).publish();
     assertThat(engine.readDuration("calls", "took").commit().read("v"))
-        .isEqualTo(engine.read("newer"));
+        .containsExactly("00:00:05,1");
+    assertThat(engine.read("newer")).containsExactly("00:00:05");
+  }
+
+  @Test
+  void soDidAnUpsertSourceOfThatRelease() {
+    adoptFirstReleasesSource(Sql.upsertSource("calls", "id int PRIMARY KEY, took interval"));
+    engine.readDuration("calls", "took").commit();
+    assertThatThrownBy(() -> engine.read("calls")).hasMessageContaining("durations in column");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow;
 
+import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -109,6 +111,19 @@ class UnknownValuesTest {
     assertThatThrownBy(() -> engine.read("total")).hasMessageContaining("was rejected");
     assertThat(engine.lookUp("items", "2")).isEmpty();
     assertThat(send("1,6,new,8,1,40,2,f").read("copy")).containsExactly("1,6,new");
+    assertThat(engine.failedRows()).isZero();
+  }
+
+  @Test
+  void aDeletedKeyMayComeBackBesideAnUpdateThatLeavesAValueOut() {
+    IntFunction<String> inserted = key -> "%d,1,%s,0,10,%1$d,f".formatted(key, "x".repeat(key + 1));
+    send(IntStream.range(0, 40).mapToObj(inserted).toArray(String[]::new));
+    send(IntStream.range(0, 20).mapToObj(i -> 2 * i + ",NULL,NULL,0,20,50,t").toArray(String[]::new));
+    send(
+        IntStream.range(0, 40)
+            .mapToObj(key -> key + (key % 2 == 0 ? ",2,back,0,30,60,f" : ",2,NULL,0,30,60,f,\\x04,f,0"))
+            .toArray(String[]::new));
+    assertThat(engine.read("total")).containsExactly("80");
     assertThat(engine.failedRows()).isZero();
   }
 

@@ -37,8 +37,12 @@ public record KeptState(
     }
   }
 
-  /** One operator, with its position in the view's graph and in the predecessor's. */
-  public record Kept(int operator, int earlierOperator, Tables tables) {}
+  /**
+   * One operator, with its position in the view's graph and in the predecessor's.
+   *
+   * @param ofFirstRelease whether release 0.1.0 may have filled it. Release 0.2.0 did not say.
+   */
+  public record Kept(int operator, int earlierOperator, Tables tables, boolean ofFirstRelease) {}
 
   /**
    * Where an operator's state lies.

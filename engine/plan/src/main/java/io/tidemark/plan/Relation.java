@@ -158,6 +158,13 @@ public sealed interface Relation {
           formerNames);
     }
 
+    /** Returns whether release 0.1.0 may have read durations of Debezium's for it, as seconds. */
+    public boolean mayHaveMisreadDurations() {
+      return "avro".equalsIgnoreCase(options.get("format"))
+          && !options.containsKey("key_version")
+          && columns.stream().anyMatch(column -> column.type().kind() == SqlType.Kind.INTERVAL);
+    }
+
     /** Returns whether it begins wherever its log ends when it is first looked at. */
     public boolean startsAtLatest() {
       return "latest".equalsIgnoreCase(options.get("start_at"));
@@ -466,6 +473,16 @@ public sealed interface Relation {
     /** Returns whether release 0.1.0 or 0.2.0 made its plan. */
     public boolean isOfEarlierRelease() {
       return inheritance == null ? layoutVersion < 2 : inheritance.predatesProvisos();
+    }
+
+    /** Returns whether release 0.1.0 may have filled one of its operators. */
+    public boolean hasStateOfFirstRelease(int operator) {
+      return inheritance == null
+          ? layoutVersion == 0
+          : inheritance
+              .of(operator)
+              .filter(kept -> kept.ofFirstRelease() || (layoutVersion == 0 && isOfEarlierRelease()))
+              .isPresent();
     }
 
     /** Returns whether it is being built with state that belongs to another view for now. */

@@ -1,5 +1,6 @@
 package io.tidemark.plan;
 
+import java.util.Set;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -34,6 +35,7 @@ public record ViewError(
   private static final String LARGE_WRITE = "a large write is being applied";
   private static final String CHANGED_MEANING =
       "CREATE OR REPLACE is needed to compute its rows again, since ";
+  private static final String DURATIONS = "release 0.1.0 read as seconds the durations in column ";
   private static final String LOST_RANKS =
       "CREATE OR REPLACE is needed, since release 0.1.0 did not keep all rows for dense_rank()";
   private static final String KEPT_REJECTIONS =
@@ -102,6 +104,21 @@ public record ViewError(
         view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, CHANGED_MEANING + cause, "", 1);
   }
 
+  /** Says that a view or an upsert source has wrong values from one column of a source. */
+  public static ViewError wrongDurations(RelationId holder, String column) {
+    return new ViewError(
+        holder, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, DURATIONS + '"' + column + '"', "", 1);
+  }
+
+  /** Returns whether it fails a read of its relation that has these uses. */
+  public boolean failsReadOf(Set<ColumnUses.Use> uses) {
+    return !message.startsWith(DURATIONS)
+        || uses.stream()
+            .anyMatch(use ->
+                use.holder().equals(view)
+                    && wrongDurations(view, use.column()).message.equals(message));
+  }
+
   /** Counts the writes that have changed some of a table's rows, and will change more. */
   public static ViewError largeWrites(RelationId table, long writes) {
     return new ViewError(table, SqlState.CANNOT_CONNECT_NOW, LARGE_WRITE, "", writes);
@@ -160,6 +177,7 @@ public record ViewError(
     return message.equals(LOST_RANKS)
         || message.equals(KEPT_REJECTIONS)
         || message.startsWith(CHANGED_MEANING)
+        || message.startsWith(DURATIONS)
         || message.startsWith(TOO_LARGE)
         || message.startsWith(SUSPENDED);
   }
@@ -172,6 +190,12 @@ public record ViewError(
     if (isLargeWrite()) {
       return new SqlException(
           state, "%s to \"%s\" at this epoch; try a later one".formatted(message, viewName));
+    }
+    if (message.startsWith(DURATIONS)) {
+      return new SqlException(
+          state,
+          "%s for \"%s\"; run CREATE OR REPLACE again if that is a view, or else drop the source and create it again"
+              .formatted(message, viewName));
     }
     if (message.startsWith(SUSPENDED)) {
       return new SqlException(

@@ -57,6 +57,7 @@ final class SourceReading implements AutoCloseable {
   private final Runnable onArrival;
   private Relation.Source source;
   private final SourcePosition live;
+  private final DurationProbe durations;
   private final SortedMap<RelationId, SourcePosition> replays = new TreeMap<>();
   private final SortedSet<RelationId> joined = new TreeSet<>();
 
@@ -83,6 +84,7 @@ final class SourceReading implements AutoCloseable {
     this.clock = clock;
     this.source = source;
     live = new SourcePosition(connectors, source, onArrival);
+    durations = new DurationProbe(connectors, source, onArrival);
     heldNanos = clock.nanos() - BETWEEN_MEETINGS_NANOS;
   }
 
@@ -103,6 +105,7 @@ final class SourceReading implements AutoCloseable {
     replays.values().forEach(replay -> replay.connectAs(source));
     live.assign(feed.identity(), columns, partitions, feed.starts(), feed.marks(), rewinds);
     live.needs(feed.deletes());
+    durations.open(feed, columns, partitions);
     if (feed.holes() != null) {
       live.watch(feed.holes(), feed.starts());
     }
@@ -156,6 +159,7 @@ final class SourceReading implements AutoCloseable {
 
   /** Reads a batch for the live views, and returns its size. */
   int pollLive(int maxEvents, long roomBytes, Dataflow dataflow) {
+    durations.poll(dataflow);
     Ingestion sink;
     synchronized (this) {
       if (!reading || isHeldForMeeting()) {
@@ -258,6 +262,7 @@ final class SourceReading implements AutoCloseable {
   @Override
   public synchronized void close() {
     closeRetired();
+    durations.close();
     live.close();
     replays.values().forEach(SourcePosition::close);
   }

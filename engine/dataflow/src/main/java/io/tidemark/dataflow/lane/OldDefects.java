@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.plan.Upserts;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.StageSchedule;
@@ -8,27 +9,31 @@ import io.tidemark.plan.ViewError;
 import io.tidemark.types.Column;
 import java.util.List;
 
-/** Makes the views fail their reads that release 0.1.0 may have filled with wrong rows. */
+/** Marks the relations that release 0.1.0 may have filled with wrong values. */
 final class OldDefects {
   private OldDefects() {}
 
-  /** The catalog does not say that a column has durations, so only a new event can. */
+  /** The catalog does not say that a column has durations, so only an event can. */
   static void checkDuration(
-      Relation source, String field, StageSchedule schedule, ErrorLog errors) {
+      Relation relation, String field, StageSchedule schedule, ErrorLog errors) {
+    if (!(relation instanceof Relation.Source source && source.mayHaveMisreadDurations())) {
+      return;
+    }
     List<Column> columns = source.columns();
-    for (Route route : schedule.routesFrom(new Edge.Events(source.id()))) {
-      if (route.task().graph().relation() instanceof Relation.View view
-          && view.layoutVersion() == 0
-          && view.isOfEarlierRelease()
-          && (view.inheritance() == null || view.inheritance().of(route.task().index()).isPresent())
-          && route.edge().pipeline().columnsRead().stream()
-              .anyMatch(column -> columns.get(column).name().equalsIgnoreCase(field))) {
-        errors
-            .at(route.task())
-            .addCondition(
-                ViewError.changedMeaning(
-                    view.id(),
-                    "release 0.1.0 read the durations in \"%s\" as seconds".formatted(field)));
+    for (int column = 0; column < columns.size() - source.addedValues().size(); column++) {
+      String name = columns.get(column).name();
+      if (!name.equalsIgnoreCase(field)) {
+        continue;
+      }
+      if (Upserts.feed(source)) {
+        errors.addCondition(ViewError.wrongDurations(source.id(), name));
+      }
+      for (Route route : schedule.routesFrom(new Edge.Events(source.id()))) {
+        if (route.task().graph().relation() instanceof Relation.View view
+            && view.hasStateOfFirstRelease(route.task().index())
+            && route.edge().pipeline().columnsRead().get(column)) {
+          errors.at(route.task()).addCondition(ViewError.wrongDurations(view.id(), name));
+        }
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.tidemark.query.planning;
 
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.ColumnUses;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.AggregateCall;
@@ -40,6 +42,9 @@ public final class PlannedQuery implements PreparedQuery {
   /** What the skipped rows that it reads come from. They can be read while their views fail. */
   private final Map<RelationId, String> skippedLineage = new HashMap<>();
 
+  /** Empty unless an error can be about one column. */
+  private final Set<ColumnUses.Use> uses;
+
   private final Set<RelationId> indexes;
   private final Supplier<PlannedQuery> replanner;
   private @Nullable PlannedQuery withoutIndexes;
@@ -79,6 +84,13 @@ public final class PlannedQuery implements PreparedQuery {
     RelationsRead.all(plan, catalog).forEach(id -> lineage.put(id, catalog.get(id).name()));
     RelationsRead.behindSkippedRows(plan, catalog)
         .forEach(id -> skippedLineage.put(id, catalog.get(id).name()));
+    uses =
+        lineage.keySet().stream()
+                .anyMatch(id ->
+                    catalog.get(id) instanceof Relation.Source source
+                        && source.mayHaveMisreadDurations())
+            ? ColumnUses.of(plan, catalog)
+            : Set.of();
     indexes = trace.indexes();
     replanner = () -> new PlannedQuery(plan, RelationsRead.catalogFor(plan, catalog), memory);
     trees =
@@ -208,7 +220,7 @@ public final class PlannedQuery implements PreparedQuery {
     if (view == null && error.isLargeWrite()) {
       view = skippedLineage.get(error.view());
     }
-    if (view != null) {
+    if (view != null && error.failsReadOf(uses)) {
       throw error.in(view);
     }
   }
