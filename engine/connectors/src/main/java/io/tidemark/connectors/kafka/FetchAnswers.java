@@ -219,15 +219,16 @@ final class FetchAnswers {
       requireWhole(asked, fetched);
       requireSameLog(partition.index, fetched);
       boolean first = tombstones.isFirst(asked);
-      if (!tombstones.allow(asked, fetched)) {
-        return Next.GO_ON;
-      }
       GapSurvey survey =
           holes.surveyFor(partition.index, asked.offset(), fetched, data.highWatermark(), first);
       if (survey != null) {
         synchronized (partitions) {
           partition.survey = survey;
         }
+        return Next.GO_ON;
+      }
+      if (!holes.hasOnlyOldGaps(partition.index, asked.offset(), fetched)
+          && !tombstones.allow(asked, fetched)) {
         return Next.GO_ON;
       }
       holes.search(

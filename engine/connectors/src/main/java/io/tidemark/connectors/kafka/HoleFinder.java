@@ -50,6 +50,19 @@ final class HoleFinder {
         : null;
   }
 
+  /** Returns whether a survey has shown that a fetch's gaps hide nothing from this source. */
+  boolean hasOnlyOldGaps(int partition, long offset, FetchedBatches fetched) {
+    long cleanBefore = cleanBefore(partition);
+    return offset < cleanBefore && !fetched.hasGapFrom(cleanBefore);
+  }
+
+  private long cleanBefore(int partition) {
+    FirstRead read = all.firstReadOf(partition);
+    return read == null || read.cleanBefore() == FirstRead.UNSURVEYED
+        ? 0
+        : Math.min(read.to(), read.cleanBefore());
+  }
+
   synchronized void note(FirstRead read) {
     all = all.plus(new LogHoles(read));
   }
@@ -86,7 +99,7 @@ final class HoleFinder {
     }
     FirstRead read = all.firstReadOf(partition);
     long firstReadEnd = read == null ? 0 : read.to();
-    long cleanBefore = read == null ? 0 : Math.min(read.to(), read.cleanBefore());
+    long cleanBefore = cleanBefore(partition);
     long from = offset;
     for (DefaultRecordBatch batch : hasGap ? fetched.all() : List.<DefaultRecordBatch>of()) {
       millis = Math.max(millis, batch.maxTimestamp());

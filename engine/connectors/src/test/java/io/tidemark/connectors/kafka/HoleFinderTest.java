@@ -84,6 +84,8 @@ class HoleFinderTest {
     beginFirstRead();
     assertThat(finder.all().wholeSinceMillis(0, 1)).isEqualTo(Long.MIN_VALUE);
     survey(0, 1, 4, 7, 8, 9);
+    assertThat(finder.hasOnlyOldGaps(0, 2, fetched(4, 7, 8))).isTrue();
+    assertThat(finder.hasOnlyOldGaps(0, 2, fetched(4, 7, 9))).isFalse();
     fetch(2, 10, 4);
     finder.watch(LogHoles.NONE, new long[] {5});
     fetch(5, 20, 7);
