@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,6 +45,38 @@ class StoredRejectionsTest {
     assertThat(listed(reason)).isOne();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "{\"price\": 50}; 0",
+        "{\"Price\" : \"50.5\", \"q\": 1}; 0",
+        "{\"price\": 500}; 1",
+        "{\"price\": 500, \"old\": {\"price\": 5}}; 1",
+        "{\"price\": 5, \"note\": \"...; 1"
+      })
+  void anOverflowIsNotItsOwnIfTheNumberFits(String payload, int listed) {
+    assertThat(listed("column \"price\": numeric field overflow", payload)).isEqualTo(listed);
+  }
+
+  @Test
+  void aFloodLeavesTheEventsOfTheSourceThatHadItsNameBefore() {
+    Engine engine = new Engine(1024, 1).create("CREATE SOURCE orders (n int) WITH (connector = 'test')");
+    Relation rejections = engine.relation("tidemark.rejections");
+    engine.change(
+        rejections,
+        IntStream.range(0, 5000).mapToObj(n -> List.of("orders", "0", "" + n, "early", "")).toList(),
+        1);
+    engine.commit().replace("ALTER SOURCE orders RENAME TO old_orders");
+    engine.create("CREATE SOURCE orders (n int) WITH (connector = 'test')");
+    for (int epoch = 0; epoch < 4; epoch++) {
+      engine.commit().change(rejections, nCopies(2000, List.of("orders", "0", "0", "late", "")), 1);
+    }
+    assertThat(engine.commit().read("tidemark.rejected_events"))
+        .filteredOn(row -> row.contains("early"))
+        .hasSize(5000);
+  }
+
   @Test
   void aFloodOfOneSourcesEventsLeavesThoseOfAnother() {
     Engine engine =
@@ -67,6 +100,10 @@ class StoredRejectionsTest {
   }
 
   private static long listed(String reason) {
+    return listed(reason, "{}");
+  }
+
+  private static long listed(String reason, String payload) {
     Engine engine =
         new Engine(2, 1)
             .create(
@@ -74,7 +111,7 @@ class StoredRejectionsTest {
                 CREATE SOURCE orders (q bigint, at timestamptz, code varchar(5), price numeric(4, 2),
                   sizes int[], extra jsonb, "q"": x" int) WITH (connector = 'test')
                 """);
-    List<String> event = List.of("orders", "0", "1", reason, "{}");
+    List<String> event = List.of("orders", "0", "1", reason, payload);
     engine.change(engine.relation("tidemark.rejections"), List.of(event), 1).commit();
     return engine.storedRejections("orders").count();
   }

@@ -1,5 +1,9 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.types.text.TextFormat;
+import io.tidemark.types.Vector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.Column;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TypeNames;
@@ -10,7 +14,8 @@ import java.util.regex.Pattern;
 /**
  * Tells by its reason that a stored rejected event is not a source's own. Release 0.1.0 kept those
  * of a dropped source, under nothing but its name. But a reason may name a column and its type, and
- * a source never loses a column, nor changes one's name or type.
+ * a source never loses a column, nor changes one's name or type. A numeric's overflow names no
+ * precision, but the event may show a number that fits.
  */
 final class RejectionReasons {
   private static final String COLUMN = "column \"";
@@ -22,17 +27,35 @@ final class RejectionReasons {
           Pattern.compile("(?:value )?\"[^\"]*\" is out of range for type ([a-z ]+)$"),
           Pattern.compile("value too long for type ([a-z ]+\\([0-9]+\\))$"));
 
+  private static final String OVERFLOW = "numeric field overflow";
+
   private RejectionReasons() {}
 
   /** Returns false only if the source cannot have given this reason. */
-  static boolean mayBeFrom(Relation.Source source, String reason) {
+  static boolean mayBeFrom(Relation.Source source, String reason, String payload) {
     return !reason.startsWith(COLUMN)
         || source.columns().stream()
             .anyMatch(column -> {
               String start = COLUMN + column.name() + "\": ";
               return reason.startsWith(start)
-                  && fits(column.type(), reason.substring(start.length()));
+                  && fits(column.type(), reason.substring(start.length()))
+                  && !(reason.equals(start + OVERFLOW) && hasRoomFor(column, payload));
             });
+  }
+
+  /** Returns whether each field of the column's name, at any depth, is a number that fits it. */
+  private static boolean hasRoomFor(Column column, String payload) {
+    Pattern field =
+        Pattern.compile(
+            "\"" + Pattern.quote(column.name()) + "\"\\s*:\\s*\"?([^\\s\",}]*)",
+            Pattern.CASE_INSENSITIVE);
+    List<String> values = field.matcher(payload).results().map(found -> found.group(1)).toList();
+    try {
+      values.forEach(value -> TextFormat.parse(column.type(), value, Vector.of(column.type())));
+    } catch (SqlException _) {
+      return false;
+    }
+    return !values.isEmpty() && payload.stripTrailing().endsWith("}");
   }
 
   private static boolean fits(SqlType type, String problem) {

@@ -141,7 +141,7 @@ final class RejectionSweep {
   boolean trim(
       OperatorNode.Appending rejections, ShardWriter state, Supplier<ActiveRoutes> readers) {
     BytesVector stored = new BytesVector();
-    state.get(rejections.counter(), vectorOf(COUNT, TRIMMED, SPARED), stored);
+    state.get(rejections.counter(), vectorOf(COUNT, TRIMMED, SPARED, OWNERS), stored);
     long lastSurplus = Counts.read(stored, 0) - keptChunks;
     long trimmed = Counts.read(stored, 1);
     long last = Math.min(lastSurplus, trimmed + keptChunks);
@@ -150,6 +150,7 @@ final class RejectionSweep {
     }
     Chunks format = new Chunks(rejections.input().types(), rejections.input().key());
     SparedRejections spared = new SparedRejections(stored.isNull(2) ? "" : stored.text(2));
+    RejectionOwners owners = RejectionOwners.parse(stored.isNull(3) ? "" : stored.text(3));
     for (long first = trimmed + 1; first <= last; first += PAGE_CHUNKS) {
       for (long number = first; number <= Math.min(last, first + PAGE_CHUNKS - 1); number++) {
         BytesVector key = keyOf(number);
@@ -157,7 +158,8 @@ final class RejectionSweep {
         state.get(rejections.table(), key, chunk);
         Batch events = format.read(key, chunk);
         for (int row = 0; row < events.size(); row++) {
-          spared.add(((BytesVector) events.column(0)).text(row), number);
+          String name = ((BytesVector) events.column(0)).text(row);
+          spared.add(name, owners.of(name, number).findFirst().orElse(0), number);
         }
       }
       spared
@@ -212,12 +214,13 @@ final class RejectionSweep {
         int partition = (int) ((LongVector) events.column(1)).values[row];
         long offset = ((LongVector) events.column(2)).values[row];
         String reason = ((BytesVector) events.column(3)).text(row);
+        String payload = ((BytesVector) events.column(4)).text(row);
         owners
             .of(((BytesVector) events.column(0)).text(row), Varints.read(after, 0))
             .filter(id ->
                 sources.stream()
                     .filter(source -> source.id().value() == id)
-                    .allMatch(source -> RejectionReasons.mayBeFrom(source, reason)))
+                    .allMatch(source -> RejectionReasons.mayBeFrom(source, reason, payload)))
             .forEach(source ->
                 found
                     .computeIfAbsent(
