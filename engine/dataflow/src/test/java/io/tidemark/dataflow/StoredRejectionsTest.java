@@ -1,6 +1,5 @@
 package io.tidemark.dataflow;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Release 0.1.0 left a dropped source's rejected events under a name that another may have now. */
@@ -61,11 +61,14 @@ class StoredRejectionsTest {
 
   @Test
   void aFloodLeavesTheEventsOfTheSourceThatHadItsNameBefore() {
-    Engine engine = new Engine(1024, 1).create("CREATE SOURCE orders (n int) WITH (connector = 'test')");
+    Engine engine =
+        new Engine(1024, 1).create("CREATE SOURCE orders (n int) WITH (connector = 'test')");
     Relation rejections = engine.relation("tidemark.rejections");
     engine.change(
         rejections,
-        IntStream.range(0, 5000).mapToObj(n -> List.of("orders", "0", "" + n, "early", "")).toList(),
+        IntStream.range(0, 5000)
+            .mapToObj(n -> List.of("orders", "0", "" + n, "early", ""))
+            .toList(),
         1);
     engine.commit().replace("ALTER SOURCE orders RENAME TO old_orders");
     engine.create("CREATE SOURCE orders (n int) WITH (connector = 'test')");

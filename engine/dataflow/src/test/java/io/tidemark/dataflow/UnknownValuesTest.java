@@ -1,7 +1,5 @@
 package io.tidemark.dataflow;
 
-import java.util.stream.IntStream;
-import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +10,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -118,10 +118,14 @@ class UnknownValuesTest {
   void aDeletedKeyMayComeBackBesideAnUpdateThatLeavesAValueOut() {
     IntFunction<String> inserted = key -> "%d,1,%s,0,10,%1$d,f".formatted(key, "x".repeat(key + 1));
     send(IntStream.range(0, 40).mapToObj(inserted).toArray(String[]::new));
-    send(IntStream.range(0, 20).mapToObj(i -> 2 * i + ",NULL,NULL,0,20,50,t").toArray(String[]::new));
+    send(
+        IntStream.range(0, 20)
+            .mapToObj(i -> 2 * i + ",NULL,NULL,0,20,50,t")
+            .toArray(String[]::new));
     send(
         IntStream.range(0, 40)
-            .mapToObj(key -> key + (key % 2 == 0 ? ",2,back,0,30,60,f" : ",2,NULL,0,30,60,f,\\x04,f,0"))
+            .mapToObj(
+                key -> key + (key % 2 == 0 ? ",2,back,0,30,60,f" : ",2,NULL,0,30,60,f,\\x04,f,0"))
             .toArray(String[]::new));
     assertThat(engine.read("total")).containsExactly("80");
     assertThat(engine.failedRows()).isZero();

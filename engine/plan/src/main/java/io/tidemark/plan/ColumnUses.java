@@ -1,11 +1,11 @@
 package io.tidemark.plan;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the sources' columns on whose values a query's result depends, also through views. */
 public final class ColumnUses {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.coordinator.epochs.Resumptions;
 import io.tidemark.coordinator.epochs.SourceWatch;
+import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.NeededDeletes;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.Command;
@@ -53,18 +54,7 @@ class ResumptionsTest {
   }
 
   private void decide(Statement.Ddl ddl) {
-    Clock clock =
-        new Clock() {
-          @Override
-          public long nanos() {
-            return 0;
-          }
-
-          @Override
-          public long wallMillis() {
-            return 0;
-          }
-        };
+    Clock clock = new ManualClock();
     // No source has been read, so none is asked.
     new Resumptions(clock, log.state, new SourceWatch(clock, null), decided::add)
         .take(

@@ -2,12 +2,12 @@ package io.tidemark.worker.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.NeededDeletes;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
-import io.tidemark.runtime.Clock;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
@@ -17,7 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class SourceReadingTest implements Clock {
+class SourceReadingTest {
   @ParameterizedTest
   @CsvSource({"true, 2", "false, 0"})
   void onlyASourceThatIsReadReportsItsOffsets(boolean isRead, int reported) {
@@ -44,21 +44,11 @@ class SourceReadingTest implements Clock {
             null,
             false,
             List.of());
-    try (SourceReading reading = new SourceReading(null, this, source, () -> {})) {
+    try (SourceReading reading = new SourceReading(null, new ManualClock(), source, () -> {})) {
       reading.open(feed, catalog, new WantedColumns(new BitSet()), new int[] {0, 1}, false, 1);
 
       assertThat(reading.readings().getFirst().offsets()).hasSize(reported);
       assertThat(reading.readings().getFirst().marks()).hasSize(reported);
     }
-  }
-
-  @Override
-  public long nanos() {
-    return 0;
-  }
-
-  @Override
-  public long wallMillis() {
-    return 0;
   }
 }

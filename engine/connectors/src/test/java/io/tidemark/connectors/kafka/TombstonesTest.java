@@ -3,8 +3,9 @@ package io.tidemark.connectors.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.NeededDeletes;
-import io.tidemark.runtime.Clock;
+import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.compress.Compression;
@@ -18,9 +19,9 @@ import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.junit.jupiter.api.Test;
 
 /** A reader passes gaps of compaction, while {@code delete.retention.ms} changes. */
-class TombstonesTest implements Clock {
-  private long millis = 1000;
-  private final Tombstones tombstones = new Tombstones(null, this);
+class TombstonesTest {
+  private final ManualClock clock = new ManualClock();
+  private final Tombstones tombstones = new Tombstones(null, clock);
 
   @Test
   void onlyAnAnswerFromAfterAGapWasSeenStopsTheReader() throws UnreadableLog {
@@ -39,8 +40,8 @@ class TombstonesTest implements Clock {
   }
 
   private boolean passesGapAfter(long pauseMillis) throws UnreadableLog {
-    tombstones.needs(new NeededDeletes(millis, 0, new long[0], List.of()));
-    millis += pauseMillis;
+    tombstones.needs(new NeededDeletes(clock.wallMillis(), -1, new long[0], List.of()));
+    clock.advance(Duration.ofMillis(pauseMillis));
     PartitionBuffer partition = new PartitionBuffer(this, new FetchBudget(1 << 20), "log", 0, 0);
     MemoryRecords later =
         MemoryRecords.withRecords(5, Compression.NONE, new SimpleRecord(new byte[1]));
@@ -57,15 +58,5 @@ class TombstonesTest implements Clock {
     DescribeConfigsResponse body =
         new DescribeConfigsResponse(new DescribeConfigsResponseData().setResults(List.of(result)));
     tombstones.asked().accept(new ClientResponse(null, null, "1", 0, 0, false, null, null, body));
-  }
-
-  @Override
-  public long nanos() {
-    return millis * 1_000_000;
-  }
-
-  @Override
-  public long wallMillis() {
-    return millis;
   }
 }

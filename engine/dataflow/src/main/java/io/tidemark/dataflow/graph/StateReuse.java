@@ -391,7 +391,12 @@ public final class StateReuse {
       List<Proviso> provisos) {
     List<KeptState.Kept> nodes = new ArrayList<>();
     kept.forEach((node, oldNode) ->
-        nodes.add(new KeptState.Kept(node, oldNode, oldCompiler.tablesOf(oldNode), old.hasStateOfFirstRelease(oldNode))));
+        nodes.add(
+            new KeptState.Kept(
+                node,
+                oldNode,
+                oldCompiler.tablesOf(oldNode),
+                old.hasStateOfFirstRelease(oldNode))));
     return view.inheriting(
         view.plan(),
         view.layoutVersion(),

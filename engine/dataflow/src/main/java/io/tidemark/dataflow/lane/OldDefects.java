@@ -1,10 +1,10 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.plan.Upserts;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.Column;
 import java.util.List;

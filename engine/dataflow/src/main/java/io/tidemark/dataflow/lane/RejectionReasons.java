@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.types.text.TextFormat;
-import io.tidemark.types.Vector;
-import io.tidemark.types.SqlException;
-import io.tidemark.types.Column;
 import io.tidemark.plan.Relation;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TypeNames;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

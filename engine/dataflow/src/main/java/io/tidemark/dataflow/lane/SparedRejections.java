@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.tidemark.plan.Relation;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * The old chunks of a shard in which each source's rejected events stay. They give way only to
- * later ones of the same source and name, so that one source's flood does not wipe out another's few.
+ * later ones of the same source and name, so that one source's flood does not wipe out another's
+ * few.
  */
 final class SparedRejections {
   private static final int MOST_CHUNKS = 64;

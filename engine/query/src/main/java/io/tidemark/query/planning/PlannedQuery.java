@@ -1,12 +1,12 @@
 package io.tidemark.query.planning;
 
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.ColumnUses;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.ColumnUses;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.ViewError;
 import io.tidemark.query.Cursor;
