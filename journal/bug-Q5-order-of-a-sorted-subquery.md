@@ -12,8 +12,10 @@ sort that a view drops leaves a note for that. In a query, rows that arrive in o
 
 A tester of this fix found that rows did not always arrive in order. A left join, and so a correlated subquery, gave the rows without a match last.
 It now gives them in their place. An inner or semi join may swap its sides, so a sort below one becomes keys too. A constant key counts as none.
+A tester of the clients found three joins over which a view and its query still differed: a full join, a left join that `WHERE` makes inner, and one
+whose left side is a single row. They now have keys in both.
 
-**Test.** `sql-order-through-joins.case`, `sql-order-of-sorted-subqueries.case`, `limit-over-sorted-subquery.case`, `KeptRankingsTest`.
+**Test.** `sql-order-through-joins.case`, `sql-order-through-joins-in-views.case`, `sql-order-of-sorted-subqueries.case`, `limit-over-sorted-subquery.case`, `KeptRankingsTest`.
 
 **Tried in vain.** Breaking ties by all columns caused [Q30](bug-Q30-collections-lose-their-pairing.md),
 [Q31](bug-Q31-subquery-changes-a-limit.md) and [B23](bug-B23-subquery-over-ranking-loses-state.md). So a view's ranking that has an order of its

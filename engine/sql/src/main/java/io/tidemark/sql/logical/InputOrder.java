@@ -1,5 +1,6 @@
 package io.tidemark.sql.logical;
 
+import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.AggregateCall;
@@ -150,17 +151,30 @@ public final class InputOrder {
   }
 
   private boolean arrivesInOrder(LogicalNode input) {
-    return !inView && !losesOrder(input) && LogicalNodes.correlations(input).isEmpty();
+    return !inView && !losesOrder(input, Set.of()) && LogicalNodes.correlations(input).isEmpty();
   }
 
-  /** An inner or a semi join may stream either side past the other. */
-  private static boolean losesOrder(LogicalNode node) {
+  /** Takes the columns that conditions above a plan read. */
+  private static boolean losesOrder(LogicalNode node, Set<ColumnRef> tested) {
+    Set<ColumnRef> below =
+        node instanceof LogicalNode.Filter filter
+            ? Sets.union(tested, Exprs.columns(filter.conditions())).immutableCopy()
+            : tested;
     return node instanceof LogicalNode.Ordered
         || (node instanceof LogicalNode.Join join
-            && (join.kind() == Rel.JoinKind.SEMI
-                || (join.kind() == Rel.JoinKind.INNER && !LogicalNodes.isOneRow(join.right())))
-            && !KNOWN.given(join.left(), Reach.SORTS).order().isEmpty())
-        || LogicalNodes.inputs(node).stream().anyMatch(InputOrder::losesOrder);
+            && maySwapSides(join, tested)
+            && !KNOWN.given(join, Reach.SORTS).order().isEmpty())
+        || LogicalNodes.inputs(node).stream().anyMatch(input -> losesOrder(input, below));
+  }
+
+  /** A condition on a left join's right side can make it an inner one. */
+  private static boolean maySwapSides(LogicalNode.Join join, Set<ColumnRef> tested) {
+    return switch (join.kind()) {
+      case SEMI, FULL -> true;
+      case INNER -> !LogicalNodes.isOneRow(join.right());
+      case LEFT -> !Collections.disjoint(tested, LogicalNodes.columns(join.right()));
+      case ANTI -> false;
+    };
   }
 
   /** As in PostgreSQL, rows keep their order if an operator's own is the start of it. */
@@ -245,8 +259,12 @@ public final class InputOrder {
           case POSITIONS -> lateral || !LogicalNodes.correlations(join.right()).isEmpty();
           case ALL -> true;
         };
+    if (join.kind() == Rel.JoinKind.FULL) {
+      // The rows that have no left side come last.
+      left = new Rows(left.node(), left.order().stream().map(key -> new Order(key.column(), key.descending(), false)).toList());
+    }
     Rows right =
-        counts && LogicalNodes.keepsRight(join.kind())
+        (counts || LogicalNodes.isOneRow(join.left())) && LogicalNodes.keepsRight(join.kind())
             ? given(join.right(), lateral ? Reach.ALL : reach)
             : new Rows(join.right(), List.of());
     return new Rows(
