@@ -8,9 +8,10 @@ events did not fit. The same text was enough if the first source was from 0.2.0,
 **Cause.** A move compared the offsets of the two sources, but not what they had rejected.
 
 **Fix.** The replacement fails with `55000` if the new source has rejected more events than the old one, in all that the view has counted or
-in any span of its own rejections. It may accept more.
+in any span of its own rejections. It may accept more. The same tester then emptied a view by moving it to a new Debezium source, which compaction
+had left without the large values. A move now also fails if more rows have unknown values than before.
 
-**Test.** `FurtherRejectionsTest`, `replace-onto-stricter-source.case`.
+**Test.** `FurtherRejectionsTest`, `replace-onto-stricter-source.case`, `replace-onto-upserts-that-know-less.case`.
 
 **What is left.** Among over 64 scattered rejections, only their numbers are compared. A source that rejects some events there and accepts
 as many others passes. To ask for equal lists would refuse a sound move whenever the sources are not exactly level.

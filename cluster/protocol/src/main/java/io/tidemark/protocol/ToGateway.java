@@ -40,9 +40,15 @@ public sealed interface ToGateway {
    * Answers {@link ToCoordinator.Confirm}, with an update if the gateway is behind.
    *
    * @param periodNanos how long after the start of this round the gateway may start its next
+   * @param wallMillis the coordinator's time of day
    */
   record Confirmed(
-      long round, int era, long highestEpoch, long periodNanos, @Nullable Update update)
+      long round,
+      int era,
+      long highestEpoch,
+      long periodNanos,
+      long wallMillis,
+      @Nullable Update update)
       implements ToGateway {}
 
   /** Another gateway's order, or this one's own, which goes to all of {@code gateways}. */

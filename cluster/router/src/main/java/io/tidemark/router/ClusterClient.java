@@ -156,7 +156,7 @@ public final class ClusterClient implements Cluster {
                 Snapshot snapshot =
                     snapshotOf(
                         new EpochFeed.Heard(
-                            found.epoch(), requireNonNull(found.catalog()), List.of()));
+                            found.epoch(), requireNonNull(feed.catalogOf(found)), List.of()));
                 pinned.put(epoch, snapshot);
                 lease.follow(epoch);
                 return snapshot;

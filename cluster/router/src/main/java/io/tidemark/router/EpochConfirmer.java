@@ -82,6 +82,7 @@ final class EpochConfirmer {
     long askedNanos;
     long highestEpoch;
     long periodNanos;
+    long wallMillis;
     boolean hedged;
 
     Round(
@@ -177,6 +178,7 @@ final class EpochConfirmer {
       current.answered.add(coordinator);
       current.highestEpoch = Math.max(current.highestEpoch, answer.highestEpoch());
       current.periodNanos = Math.max(current.periodNanos, answer.periodNanos());
+      current.wallMillis = Math.max(current.wallMillis, answer.wallMillis());
       if (current.answered.size() < witnesses.majority()) {
         return;
       }
@@ -187,6 +189,9 @@ final class EpochConfirmer {
       usualNanos += (Math.min(tookNanos, 2 * usualNanos + HEDGE_NANOS) - usualNanos) / 16;
       lease.confirming(0);
       told = current.told;
+      if (told != null && feed.mayHaveComeLate(told)) {
+        told.noteTime(current.wallMillis);
+      }
       for (Group group : groups) {
         group.neededEpoch =
             group.neededEpoch == NOT_ASKED ? current.highestEpoch : group.neededEpoch;

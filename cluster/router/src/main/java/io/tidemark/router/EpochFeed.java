@@ -19,6 +19,7 @@ final class EpochFeed {
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile @Nullable EpochSnapshot newest;
   private volatile long lastUnleasedEpoch;
+  private volatile long firstEpoch;
   private volatile Placement placement = Placement.NONE;
 
   /** A committed epoch with its catalog, and the epochs that users had pinned by then. */
@@ -40,6 +41,11 @@ final class EpochFeed {
   /** Returns whether the leader has been hearing from this gateway since it committed an epoch. */
   boolean isLeased(EpochSnapshot snapshot) {
     return snapshot.epoch() > lastUnleasedEpoch;
+  }
+
+  /** Returns whether this gateway may have heard of an epoch long after it committed. */
+  boolean mayHaveComeLate(EpochSnapshot snapshot) {
+    return snapshot.epoch() == firstEpoch || !isLeased(snapshot);
   }
 
   /** Calls the listener, on any thread, after each change. */
@@ -87,6 +93,7 @@ final class EpochFeed {
         placement.version() > 0 && (last == null || update.epoch().epoch() > last.epoch());
     Catalog catalog = isNews ? catalogOf(update) : null;
     if (catalog != null) {
+      firstEpoch = last == null ? update.epoch().epoch() : firstEpoch;
       lastUnleasedEpoch = update.unleased() ? update.epoch().epoch() : lastUnleasedEpoch;
       newest = snapshots.apply(new Heard(update.epoch(), catalog, update.pinned()));
       changed = true;

@@ -46,6 +46,9 @@ final class EpochSnapshot implements Snapshot {
   private final @Nullable ShardReader[] readers;
   private volatile @Nullable Holdings holdings;
 
+  /** The time of day at {@code heardNanos}, by the clocks of other nodes. */
+  private volatile long heardMillis;
+
   EpochSnapshot(ClusterClient client, EpochFeed.Heard heard, int shardCount) {
     this.client = client;
     this.heard = heard;
@@ -54,6 +57,16 @@ final class EpochSnapshot implements Snapshot {
     this.shardCount = shardCount;
     this.readers = new ShardReader[shardCount];
     this.heardNanos = client.clock().nanos();
+    this.heardMillis = heard.epoch().wallMillis();
+  }
+
+  /** Takes another node's time of day, for an epoch that was not new when it was heard. */
+  void noteTime(long wallMillis) {
+    heardMillis = Math.max(heardMillis, wallMillis - millisSinceHeard());
+  }
+
+  private long millisSinceHeard() {
+    return (client.clock().nanos() - heardNanos) / 1_000_000;
   }
 
   @Override
@@ -96,10 +109,7 @@ final class EpochSnapshot implements Snapshot {
         SourceProgress progress = heard.epoch().sources().get(relation);
         // Whichever clock is ahead counts, so that skew can refuse a fresh read but not pass a
         // stale one.
-        long nowMillis =
-            Math.max(
-                client.clock().wallMillis(),
-                heard.epoch().wallMillis() + (client.clock().nanos() - heardNanos) / 1_000_000);
+        long nowMillis = Math.max(client.clock().wallMillis(), heardMillis + millisSinceHeard());
         yield Duration.ofMillis(
             nowMillis - (progress == null ? 0 : Math.max(0, progress.currentMillis())));
       }

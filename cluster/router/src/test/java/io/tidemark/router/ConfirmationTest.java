@@ -139,7 +139,7 @@ class ConfirmationTest {
                           from,
                           Channel.CONFIRMED,
                           new ToGateway.Confirmed(
-                              request.round(), era, Math.max(told, committed), 0, update()));
+                              request.round(), era, Math.max(told, committed), 0, 0, update()));
                 }
               });
     }

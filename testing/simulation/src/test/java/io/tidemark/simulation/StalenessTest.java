@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StalenessTest {
@@ -41,6 +42,56 @@ class StalenessTest {
       Duration staleness = epoch.staleness(epoch.catalog().find("seen").orElseThrow().id());
       assertThat(staleness).isGreaterThanOrEqualTo(Duration.ofMillis(250L * i));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 1", "3600, 1", "3600, 3"})
+  void anOutageCountsAlthoughClocksWereAheadBeforeIt(int secondsAhead, int wrongClocks) {
+    SimulatedCluster cluster = new SimulatedCluster(simulation, 3, bank.logs);
+    simulation.runFor(Duration.ofSeconds(2));
+    Session session = cluster.sessionOn(simulation.nodes().getFirst());
+    await(session.define(Bank.SCHEMA.getFirst()));
+    await(session.define("CREATE MATERIALIZED VIEW seen AS SELECT count(*) FROM wires"));
+    var ahead = wrongClocks == 1 ? List.of(simulation.node(leader(session))) : simulation.nodes();
+
+    ahead.forEach(node -> node.jumpWallClock(Duration.ofSeconds(secondsAhead)));
+    simulation.runFor(Duration.ofSeconds(3));
+    await(session.define("ALTER SOURCE wires PAUSE"));
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.nodes().forEach(node -> node.kill());
+    bank.logs.get("wires").append(simulation.random(), 0);
+    ahead.forEach(node -> node.jumpWallClock(Duration.ofSeconds(-secondsAhead)));
+    simulation.runFor(Duration.ofSeconds(45));
+    simulation.nodes().forEach(node -> node.start());
+    simulation.runFor(Duration.ofSeconds(10));
+
+    Snapshot epoch = await(cluster.sessionOn(simulation.nodes().getFirst()).latest());
+    assertThat(epoch.staleness(epoch.catalog().find("seen").orElseThrow().id()))
+        .isGreaterThan(Duration.ofSeconds(53));
+  }
+
+  @Test
+  void aGatewayThatStartsWithASlowClockDoesNotTakeAnOldEpochForNew() {
+    SimulatedCluster cluster = new SimulatedCluster(simulation, 3, bank.logs);
+    simulation.runFor(Duration.ofSeconds(2));
+    var slow = simulation.nodes().getFirst();
+    await(cluster.sessionOn(slow).define(Bank.SCHEMA.getFirst()));
+    await(
+        cluster
+            .sessionOn(slow)
+            .define("CREATE MATERIALIZED VIEW seen AS SELECT count(*) FROM wires"));
+    simulation.runFor(Duration.ofSeconds(1));
+    long last = await(cluster.sessionOn(slow).latest()).epoch();
+
+    simulation.nodes().forEach(node -> node.kill());
+    slow.jumpWallClock(Duration.ofMinutes(-1));
+    simulation.runFor(Duration.ofSeconds(30));
+    simulation.nodes().forEach(node -> node.start());
+
+    Snapshot epoch = await(cluster.sessionOn(slow).latest());
+    assertThat(epoch.epoch()).isLessThanOrEqualTo(last + 1);
+    assertThat(epoch.staleness(epoch.catalog().find("seen").orElseThrow().id()))
+        .isGreaterThan(Duration.ofSeconds(30));
   }
 
   @Test

@@ -307,8 +307,25 @@ final class EpochPlanner {
             latest.currentMillis(),
             isUnread(source, latest)
                 ? clock.wallMillis()
-                : Math.max(known.beganMillis(), relation.gaps().acceptedMillis()),
+                : beganMillis(
+                    known.beganMillis(),
+                    relation.gaps().acceptedMillis(),
+                    latest.completeMillis(),
+                    clock.wallMillis()),
             deletesGoneMillis(known.deletesGoneMillis(), found, clock.wallMillis())));
+  }
+
+  /**
+   * A clock that was ahead leaves these moments in the future, where they would excuse every gap.
+   * The source's proof of how far it has read then takes their place.
+   */
+  static long beganMillis(
+      long earlierMillis, long acceptedMillis, long completeMillis, long nowMillis) {
+    long began = Math.max(earlierMillis, acceptedMillis > nowMillis ? 0 : acceptedMillis);
+    if (began <= nowMillis) {
+      return began;
+    }
+    return completeMillis == Backlog.UNKNOWN ? nowMillis : 0;
   }
 
   /**

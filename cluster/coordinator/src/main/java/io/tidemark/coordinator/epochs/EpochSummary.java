@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewErrors;
 import io.tidemark.protocol.BackfillProgress;
@@ -133,9 +132,7 @@ final class EpochSummary {
   private @Nullable RejectedOffsets rejected(EpochPlan.Feed feed, long[] offsets) {
     SourceProgress before = previous.sources().get(feed.source());
     RejectedOffsets list = before == null ? RejectedOffsets.NONE : before.rejected();
-    if (Upserts.feed(planned.catalog().get(feed.source()))) {
-      return RejectedOffsets.NONE;
-    } else if (list == null) {
+    if (list == null) {
       return feed.listsStoredRejections()
           ? RejectionLists.fromStored(feed.source(), offsets, results, errors())
           : null;
@@ -249,7 +246,7 @@ final class EpochSummary {
         before == null
             ? LogEnds.Reached.NEVER
             : new LogEnds.Reached(before.completeMillis(), before.currentMillis())
-                .afterClockFell(previous.wallMillis() - wallMillis);
+                .restated(previous, planned.plan().stamp(), wallMillis, timeMicros / 1000);
     LogEnds ends = watch.ends(feed.source());
     return ends == null || previous.stoppedSources().containsKey(feed.source())
         ? earlier

@@ -8,9 +8,11 @@ import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** Checks at the end of each replacement that its new versions have the old ones' events. */
 final class Handovers {
@@ -63,6 +66,7 @@ final class Handovers {
   boolean losesNothing(Catalog catalog, Build build, CommittedEpoch epoch) {
     Coverage coverage = new Coverage(catalog, epoch.sources(), UnaryOperator.identity());
     Set<Move> moves = new LinkedHashSet<>();
+    Set<RelationId> knowingLess = new LinkedHashSet<>();
     for (Relation.View view : BackfillStarts.viewsOf(catalog, build)) {
       RelationId old = build.predecessorOf(view.id()).orElse(null);
       if (old != null && !build.discards() && !view.isIndex()) {
@@ -70,6 +74,9 @@ final class Handovers {
         for (Move move : coverage.moves(old, view.id())) {
           moves.add(move);
           standstill(catalog, move, epoch).ifPresent(losses::add);
+          if (unknownRows(catalog, view.id(), epoch) > unknownRows(catalog, old, epoch)) {
+            knowingLess.add(view.id());
+          }
         }
         if (!losses.isEmpty()) {
           fail.accept(
@@ -79,7 +86,36 @@ final class Handovers {
         }
       }
     }
-    return byBuild.computeIfAbsent(build.id(), _ -> new Handover(clock, moves)).isDue(epoch);
+    boolean isDue =
+        byBuild.computeIfAbsent(build.id(), _ -> new Handover(clock, moves)).isDue(epoch);
+    // Until the new sources have caught up, a later record may still bring what they lack.
+    if (isDue && !knowingLess.isEmpty()) {
+      fail.accept(
+          knowingLess.iterator().next(),
+          BackfillStarts.refusal(
+              catalog,
+              build,
+              knowingLess,
+              "the new source does not know values that the old one has"));
+      return false;
+    }
+    return isDue;
+  }
+
+  /**
+   * Returns the most rows that fail in a view, or one below it, since an upsert source lacks
+   * values.
+   */
+  private static long unknownRows(Catalog catalog, RelationId view, CommittedEpoch epoch) {
+
+    return epoch.errors().stream()
+        .filter(
+            error -> error.isOfRows() && error.state() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)
+        .filter(error -> catalog.withDependents(error.view()).contains(catalog.get(view)))
+        .collect(Collectors.groupingBy(ViewError::view, Collectors.summingLong(ViewError::rows)))
+        .values()
+        .stream()
+        .reduce(0L, Math::max);
   }
 
   /** Returns why a source is not going to get as far as the one whose place it takes. */

@@ -3,6 +3,8 @@ package io.tidemark.coordinator.epochs;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.coordinator.placement.PlacementLimits;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.types.Stamp;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -34,16 +36,29 @@ final class LogEnds {
   record Reached(long completeMillis, long currentMillis) {
     static final Reached NEVER = new Reached(Backlog.UNKNOWN, Backlog.UNKNOWN);
 
+    private static final long LONGEST_REST_MILLIS = PlacementLimits.LONGEST_REST_NANOS / 1_000_000;
+
     /**
-     * Restates the moments if the clock has fallen between two commits, or they would seem recent
-     * for that long. It has also fallen by the time between the commits, which is not known.
+     * Restates the moments of one commit by the clock of the next. If that has fallen, they would
+     * seem recent for as long. It has also fallen by the time between the commits, which is not
+     * known. After an outage, only the other coordinators' clocks can tell.
+     *
+     * @param agreedMillis the time that a majority of those has reached
      */
-    Reached afterClockFell(long millis) {
-      if (millis <= 0) {
-        return this;
+    Reached restated(CommittedEpoch previous, Stamp stamp, long wallMillis, long agreedMillis) {
+      long seen = previous.wallMillis() - wallMillis;
+      long fall = seen > 0 ? seen + LONGEST_REST_MILLIS : 0;
+      if (stamp.generation() != previous.stamp().generation()) {
+        long lostLead =
+            previous.wallMillis()
+                - previous.timeMicros() / 1000
+                - Math.max(0, wallMillis - agreedMillis);
+        if (seen > Math.max(0, lostLead) + LONGEST_REST_MILLIS) {
+          return NEVER;
+        }
+        fall = Math.max(fall, lostLead);
       }
-      long by = millis + PlacementLimits.LONGEST_REST_NANOS / 1_000_000;
-      return new Reached(earlier(completeMillis, by), earlier(currentMillis, by));
+      return new Reached(earlier(completeMillis, fall), earlier(currentMillis, fall));
     }
 
     private static long earlier(long moment, long byMillis) {

@@ -62,6 +62,7 @@ final class EpochWitness {
               current.era,
               highest,
               gateway.equals(network.self()) ? 0 : period.afterRound(gateway, clock.nanos()),
+              clock.wallMillis(),
               latest.updateFor(gateway, request.knowledge())));
     }
   }

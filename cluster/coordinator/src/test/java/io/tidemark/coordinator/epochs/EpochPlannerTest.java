@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.SourceMonitor.Found;
+import io.tidemark.connectors.SourceReader.Backlog;
 import org.junit.jupiter.api.Test;
 
 class EpochPlannerTest {
@@ -11,6 +12,14 @@ class EpochPlannerTest {
   void theMomentBeforeWhichDeletesMayBeGoneOutlastsARaisedSettingButNotAWrongClock() {
     assertThat(goneBefore(goneBefore(0, 1000, 10), 1100, 500)).isEqualTo(990);
     assertThat(goneBefore(goneBefore(0, 1_000_000, 500), 1100, 500)).isEqualTo(1100);
+  }
+
+  @Test
+  void aBeginningInTheFutureExcusesNoGap() {
+    assertThat(EpochPlanner.beganMillis(500, 700, 600, 1000)).isEqualTo(700);
+    assertThat(EpochPlanner.beganMillis(500, 9000, 600, 1000)).isEqualTo(500);
+    assertThat(EpochPlanner.beganMillis(9000, 0, 600, 1000)).isLessThanOrEqualTo(600);
+    assertThat(EpochPlanner.beganMillis(9000, 0, Backlog.UNKNOWN, 1000)).isEqualTo(1000);
   }
 
   private static long goneBefore(long earlier, long now, long retention) {

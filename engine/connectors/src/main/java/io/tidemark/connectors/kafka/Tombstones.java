@@ -66,7 +66,10 @@ final class Tombstones {
    */
   boolean allow(FetchAnswers.Asked asked, FetchedBatches fetched) throws UnreadableLog {
     NeededDeletes deletes = needed;
-    long sinceMillis = Math.max(deletes.sinceMillis(), asked.deletesKnownMillis());
+    // A moment in the future is from a clock that was ahead.
+    long knownMillis =
+        asked.deletesKnownMillis() > clock.wallMillis() ? 0 : asked.deletesKnownMillis();
+    long sinceMillis = Math.max(deletes.sinceMillis(), knownMillis);
 
     if (deletes.sinceMillis() == NeededDeletes.NONE.sinceMillis()
         || isFirst(asked)

@@ -1,8 +1,8 @@
 package io.tidemark.sql.logical;
 
-import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
@@ -261,7 +261,12 @@ public final class InputOrder {
         };
     if (join.kind() == Rel.JoinKind.FULL) {
       // The rows that have no left side come last.
-      left = new Rows(left.node(), left.order().stream().map(key -> new Order(key.column(), key.descending(), false)).toList());
+      left =
+          new Rows(
+              left.node(),
+              left.order().stream()
+                  .map(key -> new Order(key.column(), key.descending(), false))
+                  .toList());
     }
     Rows right =
         (counts || LogicalNodes.isOneRow(join.left())) && LogicalNodes.keepsRight(join.kind())
