@@ -10,8 +10,9 @@ them on the list of whichever source had the name.
 
 **Fix.** Most reasons name a column and its type, and a source never loses a column or changes one. So an event that failed in a
 column or a type which the source lacks is left off its list. If the source has rejected that event too, it has a row of its own.
+A `numeric field overflow` names no precision, so it is left off if the stored event shows a number that fits the column.
 
-**Not fixed.** Other reasons, such as `numeric field overflow` or an unknown Avro schema, fit both sources. Those backfills are
+**Not fixed.** Other reasons, such as a missing key or an unknown Avro schema, fit both sources. Those backfills are
 still refused, since to let them pass could count a corrected event twice. The error now names this possibility, and
 `history = 'available'` for a new view and `'discard'` for a replacement get past it.
 
@@ -19,6 +20,7 @@ still refused, since to let them pass could count a corrected event twice. The e
 `testing/known-bugs/upgrade/recreated-source-refuses-backfills.py` shows what is left.
 
 **Tried in vain.** Nothing else tells the two apart. A row of 0.1.0 has no source id, epoch or time, that release counted no
-rejections, and both sources have read the same offsets.
+rejections, and both sources have read the same offsets. A source that rejected an event for a schema which was registered later
+leaves the very same row as a namesake that had the wrong registry.
 
-**Cost.** The wording of three old error messages is now relied on.
+**Cost.** The wording of four old error messages is now relied on.

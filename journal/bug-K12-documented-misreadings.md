@@ -9,10 +9,11 @@ row. A record time far ahead owned a key across partitions for good.
 
 **Fix.** An event with at most half of the columns is rejected if an object in an unknown field has more of them, and at least two.
 A rejected upsert [fails its key's row](bug-K24-unknown-values-left-rows-stale.md). A stored time that is over a year ahead is
-forgotten when a record of the present comes, since that was certainly written after the other was read.
+forgotten when a record of the present comes, since that was certainly written after the other was read. Thirty seconds ahead
+are enough if the reader saw that record arrive within the last 10 s, and its time agrees with the cluster's clock.
 
 **Test.** `EnvelopeTest`, `wrapper-unknown-sharing-a-name.case`, `UnknownValuesTest` and
-`UpsertSourceTest.aTimeFarAheadDoesNotKeepAKeyFromTheRecordsOfToday`.
+`UpsertSourceTest`.
 
 **Tried in vain.** Searching every event that lacks a column would reject sound ones with a nested field of that name. Sending every
 sparse event to the slow reader took the fast one from sources that read paths, which `PathsTest` noticed. Capping times by a clock
@@ -22,4 +23,8 @@ let old records win under a slow clock. The rule for envelopes changed what exis
 **Cost.** A sound event that is sparse and has such an object is rejected until that field is a column. An envelope with only one
 column inside still passes for a row.
 
-**What is left.** A false time still decides if it is under a year ahead, or is not read in an earlier epoch than its rival.
+**What is left.** In a backlog, a false time still decides if it is under a year ahead, or is not read in an earlier epoch than its rival.
+No reader can mend that. Take two records of a key in two partitions, dated noon and two o'clock. Either the second was written first by a
+producer whose clock was ahead, or both times are right. The log is the same in both cases, and the right rows differ. The reader's
+clock cannot decide, since it may be slow itself, and after two o'clock neither time is in the future. Only the broker can record the order, with
+`message.timestamp.type = LogAppendTime`.

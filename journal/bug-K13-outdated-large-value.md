@@ -11,17 +11,21 @@ left the value out, and got the one from before.
 changed. A reader notes where compaction has left a hole, up to the log's end at that time, and each epoch commits these
 `LogHoles`. Within one, a row from before it gives no values. Each hole keeps its own time, since the log may have been cleaned
 again. That time is later than all that was read before, and a row whose time is after the update's counts as older, since a
-producer's clock may have gone back. The gaps in what a partition held when reading began hide only the values of other partitions. A gap from retention that a source resumes past is a hole without an end.
+producer's clock may have gone back. A gap from retention that a source resumes past is a hole without an end, and no other partition
+takes a value from before it.
 A value that cannot be given is [unknown](bug-K24-unknown-values-left-rows-stale.md).
+
+The gaps that a first read finds are mostly older than it, and then hide only the values of other partitions. Kafka does not date a gap,
+but a log has one record of each key up to its last one. So at its first gap the reader looks for the last, and then checks that what it has
+read is still there (`GapSurvey`). Gaps before that last one are harmless from then on, and any other is a hole. Each replica
+is cleaned by itself, so the last gap is looked for again on another broker, or by another reader.
 
 **Test.** `unchanged-value-after-rejection.case`, `UpsertSourceTest.aValueIsNotTakenFromBeforeAHoleInTheLog`, `UnknownValuesTest` and `HoleFinderTest`.
 
 **Tried in vain.** The first fix rejected such updates whole, which left stock stale. It also
 merged a hole into an earlier one, did not apply holes to rejected records, and took record times to rise. A tester of the
 connectors showed the last two. Counting every gap after the first fetch made most large values of a compacted topic unknown in its
-first view, as a tester of these fixes showed, so that was undone.
+first view, as a tester of these fixes showed, so that was undone. A tester of the clients showed a value that was lent across a gap from retention.
 
 **Cost.** After a hole, values are also unknown whose key lost nothing, since Kafka does not say what it removed or when.
-A record whose key is nowhere readable cannot mark any row.
-
-**What is left.** A cleaning that overtakes the first read leaves gaps that look like older ones.
+A record whose key is nowhere readable cannot mark any row. A first read fetches a partition that has gaps twice.

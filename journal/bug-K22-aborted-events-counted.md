@@ -9,6 +9,7 @@ incomplete list of aborted ones. Kafka's own consumer is misled alike.
 
 **Fix.** Only a marker proves a commit. A fetch that ends inside a transaction is held, while `TransactionEnds` looks through what
 follows for that marker and keeps nothing else. It reads uncommitted for that, since the marker may lie behind another, open transaction.
+A marker counts as compacted only if the log lacks it up to where it ended at that fetch. A new leader may show less, and the fetch is then made again.
 
 **Test.** `PartitionBufferTest`, and `KafkaRulesTest.aTransactionIsReadAlthoughItsMarkerLiesFarBehindAnOpenOne`.
 

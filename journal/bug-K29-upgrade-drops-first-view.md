@@ -9,4 +9,4 @@ although the view had met them through the live reader.
 
 **Fix.** A source with a replay is not read until it has its list.
 
-**Test.** Only the tester's reproduction, since it takes a build of 0.2.0 that is killed half way.
+**Test.** `UpgradedBuildTest`.

@@ -1,21 +1,23 @@
-# V33: ADD COLUMN still dropped counted events, among scattered rejections
+# V33: a replacement counted other events than its view, among scattered rejections
 
-**Found by** a tester of the fixes to the decoders.
+**Found by** a tester of the fixes to the decoders, and a tester of the first fix.
 
 **How it showed.** A source of 64 partitions had rejected two events in each, and a view had started between them. After
-`ADD COLUMN channel integer`, a replacement cut revenue from 64000 to 6400 with no error.
+`ADD COLUMN channel integer`, a replacement cut revenue from 64000 to 6400 with no error. After a missing schema was registered,
+another went from 64 orders to 128.
 
-**Cause.** Inside a joined span the verdict on an event is not known, so [the column's default](bug-V6-added-column-drops-events.md) was not
-used. A replay that starts inside the span is audited only from its end, so nothing noticed the loss.
+**Cause.** Inside a joined span the verdict on an event is not known, and a replay that starts inside one was audited only from its end.
 
-**Fix.** If a replay rejects an event before the audit's start for a reason that may be new, the build fails with `55000`.
-`Rejections.mayBeNew` lists these: an added column, a schema that is not in the registry, and the rules that came after 0.2.0. A
-new rule belongs on that list.
+**Fix.** A replay that starts after its source's origins works out the tally of the rejections that it does not meet, and the source
+keeps this cut for as long as a view starts there (`ViewCuts`). A later replay from there must come to the same tally. The upgrade takes
+the cuts of existing views from the stored rejected events. A replay that starts inside a span without a cut gets `55000`.
 
-**Test.** `RetentionTest.anAddedColumnDropsNoEventOfAViewThatStartedAmongScatteredRejections` and `IngestionTest`.
+**Test.** `RegistryTroubleTest.aReplacementCountsNoRejectedEventIfItsViewStartedAmongScatteredOnes`,
+`RetentionTest.anAddedColumnDropsNoEventOfAViewThatStartedAmongScatteredRejections` and `ViewCutsTest`.
 
-**Cost.** The replacement is also refused if such an event was rightly rejected at the time, since nothing records that.
-`history = 'discard'` waives the check.
+**Tried in vain.** The first fix doubted each rejection before the audit's start whose reason might be new. That needed a list of such
+reasons, refused events that had always been rejected, and could not see an event that is now accepted. It was removed.
 
-**What is left.** A tester of these fixes showed the other side: before the audit's start, a replay can accept an event that the source
-had rejected. There was no time to try a fix. It needs the view's own tally of rejections to be stored.
+**Cost.** Each commit has 24 more bytes for each such start. A replacement that needs history also needs `history = 'discard'` in three
+cases: an earlier release had deleted some of the source's rejected events, two views with the same start have judged events
+differently, or the view moves into a joined span of another source.

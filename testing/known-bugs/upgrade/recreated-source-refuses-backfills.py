@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""After the upgrade, no view can be made over a source that was dropped and created again under 0.1.0 to widen a numeric column.
+"""After the upgrade, no view can be made over a source that was dropped and created again under 0.1.0 to mend an option.
 
-Steps: in release 0.1.0 (commit d2c1bdf), a source with `price numeric(4, 2)` rejects 500. It is dropped and created again with
-`numeric(8, 2)`, and accepts all events. Upgrade, and create a second view.
+Steps: in release 0.1.0 (commit d2c1bdf), an upsert source rejects events that have no key. It is dropped and created again as
+one that only appends, and accepts all events. Upgrade, and create a second view.
 Right: the view counts all events. CONTROL=1 gives the first source another name.
 """
 import os
@@ -25,11 +25,12 @@ def check(rig):
     kafka.create("orders")
     for price in 1, 500, 1:
         kafka.send("orders", None, b'{"price": %d}' % price)
-    for name, digits in ("trial" if os.environ.get("CONTROL") else "orders", 4), ("orders", 8):
-        sql.query(rig.source(name, f"price numeric({digits}, 2)", topic="orders"))
+    for name, upserts in ("trial" if os.environ.get("CONTROL") else "orders", True), ("orders", False):
+        key, options = (" PRIMARY KEY", {"envelope": "upsert"}) if upserts else ("", {})
+        sql.query(rig.source(name, f"id int{key}, price int", topic="orders", **options))
         sql.query(f"CREATE MATERIALIZED VIEW sales AS SELECT sum(price) FROM {name}")
         sql.read(f"SELECT wait_for_offset('{name}', 0, 2)")
-        if digits == 4:
+        if upserts:
             sql.query(f"DROP SOURCE {name} CASCADE")
     cluster.down()
     cluster.launcher, cluster.environment = "bin/tidemark", None

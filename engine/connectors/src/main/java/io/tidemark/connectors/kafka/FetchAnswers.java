@@ -117,7 +117,7 @@ final class FetchAnswers {
       return diverged(asked, data.divergingEpoch().endOffset());
     }
     try {
-      return append(askedMillis, asked, data);
+      return append(leader, askedMillis, asked, data);
     } catch (KafkaException e) {
       if (damagedFetches.merge(partition.index, 1, Integer::sum) >= MAX_DAMAGED_FETCHES) {
         throw new UnreadableLog("a batch from offset " + asked.offset() + " on is damaged", e);
@@ -188,7 +188,7 @@ final class FetchAnswers {
       survey.giveUp();
     }
     if (survey.isOver()) {
-      holes.note(survey.result());
+      holes.note(survey);
       partition.survey = null;
     }
     return Next.GO_ON;
@@ -206,7 +206,7 @@ final class FetchAnswers {
     return Next.GO_ON;
   }
 
-  private Next append(long askedMillis, Asked asked, PartitionData data) throws UnreadableLog {
+  private Next append(Node leader, long askedMillis, Asked asked, PartitionData data) throws UnreadableLog {
     PartitionBuffer partition = asked.partition();
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
     Integer batchBytes = records.firstBatchSize();
@@ -220,7 +220,7 @@ final class FetchAnswers {
       requireSameLog(partition.index, fetched);
       boolean first = tombstones.isFirst(asked);
       GapSurvey survey =
-          holes.surveyFor(partition.index, asked.offset(), fetched, data.highWatermark(), first);
+          holes.surveyFor(leader.id(), partition.index, asked.offset(), fetched, data.highWatermark(), first);
       if (survey != null) {
         synchronized (partitions) {
           partition.survey = survey;

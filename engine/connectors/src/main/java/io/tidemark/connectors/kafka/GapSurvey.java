@@ -11,14 +11,17 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * that all that has been read so far is still there.
  */
 final class GapSurvey {
+  final int broker;
+
   private final FirstRead read;
   private final long readTo;
   private long offset;
   private long cleanBefore;
   private boolean looksBack;
 
-  /** Makes the survey for a reader that has met no gap before an offset. */
-  GapSurvey(FirstRead read, long readTo) {
+  /** Makes the survey of a broker's replica, for a reader that is at an offset. */
+  GapSurvey(int broker, FirstRead read, long readTo) {
+    this.broker = broker;
     this.read = read;
     this.readTo = readTo;
     offset = readTo;

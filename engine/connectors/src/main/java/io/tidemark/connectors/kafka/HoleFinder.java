@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.Objects;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.LogHoles.FirstRead;
 import java.util.HashMap;
@@ -17,6 +18,10 @@ final class HoleFinder {
   private record Reached(long offset, long greatestMillis) {}
 
   private final Map<Integer, Reached> reached = new HashMap<>();
+
+  /** By partition, the broker whose replica this reader has surveyed. */
+  private final Map<Integer, Integer> surveyedAt = new HashMap<>();
+
   private long knownMillis;
   private volatile boolean watching;
   private volatile LogHoles all = LogHoles.NONE;
@@ -38,15 +43,19 @@ final class HoleFinder {
    * @param first as in that method
    */
   synchronized @Nullable GapSurvey surveyFor(
-      int partition, long offset, FetchedBatches fetched, long logEnd, boolean first) {
+      int broker, int partition, long offset, FetchedBatches fetched, long logEnd, boolean first) {
     if (watching && first && !fetched.all().isEmpty()) {
       note(new FirstRead(partition, offset, logEnd, FirstRead.UNSURVEYED));
     }
     FirstRead read = all.firstReadOf(partition);
-    return read != null
-            && read.cleanBefore() == FirstRead.UNSURVEYED
-            && fetched.hasGapBetween(offset, read.to())
-        ? new GapSurvey(read, offset)
+    if (read == null) {
+      return null;
+    } else if (read.cleanBefore() == FirstRead.UNSURVEYED) {
+      return fetched.hasGapBetween(offset, read.to()) ? new GapSurvey(broker, read, offset) : null;
+    }
+    // Each replica is cleaned by itself, so another one may have fewer gaps.
+    return offset < read.cleanBefore() && !Objects.equals(surveyedAt.get(partition), broker)
+        ? new GapSurvey(broker, new FirstRead(partition, offset, read.cleanBefore(), 0), offset)
         : null;
   }
 
@@ -63,7 +72,13 @@ final class HoleFinder {
         : Math.min(read.to(), read.cleanBefore());
   }
 
-  synchronized void note(FirstRead read) {
+  /** Takes a survey that is over. */
+  synchronized void note(GapSurvey survey) {
+    surveyedAt.put(survey.result().partition(), survey.broker);
+    note(survey.result());
+  }
+
+  private void note(FirstRead read) {
     all = all.plus(new LogHoles(read));
   }
 

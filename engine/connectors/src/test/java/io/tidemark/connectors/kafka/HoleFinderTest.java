@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +14,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 class HoleFinderTest {
+  private static final int BROKER = 1;
+
   private final HoleFinder finder = new HoleFinder();
 
   private void fetch(long from, long logEnd, long... offsets) {
@@ -64,19 +67,23 @@ class HoleFinderTest {
   /** Begins to read a log that ends at 10 with the offsets 0 and 1. */
   private void beginFirstRead() {
     finder.watch(LogHoles.NONE, new long[1]);
-    assertThat(finder.surveyFor(0, 0, fetched(0, 1), 10, true)).isNull();
+    assertThat(finder.surveyFor(BROKER, 0, 0, fetched(0, 1), 10, true)).isNull();
     finder.search(0, 0, fetched(0, 1), 10, 5000, true);
   }
 
   /** Makes the survey that the gap at offset 2 needs, of a log that has these offsets. */
   private void survey(long... log) {
-    GapSurvey survey = requireNonNull(finder.surveyFor(0, 2, fetched(4), 10, false));
+    finish(finder, finder.surveyFor(BROKER, 0, 2, fetched(4), 10, false), log);
+    assertThat(finder.surveyFor(BROKER, 0, 2, fetched(4), 10, false)).isNull();
+  }
+
+  private static void finish(HoleFinder finder, @Nullable GapSurvey wanted, long... log) {
+    GapSurvey survey = requireNonNull(wanted);
     while (!survey.isOver()) {
       long[] next = LongStream.of(log).filter(at -> at >= survey.offset()).limit(2).toArray();
       survey.take(fetched(next).all(), 10);
     }
-    finder.note(survey.result());
-    assertThat(finder.surveyFor(0, 2, fetched(4), 10, false)).isNull();
+    finder.note(survey);
   }
 
   @Test
@@ -103,13 +110,24 @@ class HoleFinderTest {
   }
 
   @Test
-  void soDoesOneAfterTheSurveyAlsoForAnotherReader() {
+  void aReplicaThatIsCleanedLessHasFewerOldGaps() {
+    beginFirstRead();
+    survey(0, 1, 4, 8, 9);
+    fetch(2, 10, 4);
+    finish(finder, finder.surveyFor(BROKER + 1, 0, 5, fetched(5), 10, false), 5, 6, 7, 8, 9);
+    fetch(5, 10, 5);
+    fetch(6, 10, 8);
+    assertThat(finder.all().wholeSinceMillis(0, 8)).isEqualTo(81);
+  }
+
+  @Test
+  void aGapAfterTheLastOldOneIsAHoleAlsoForAnotherReader() {
     beginFirstRead();
     survey(0, 1, 4, 5, 6, 7, 8, 9);
     fetch(2, 10, 4, 5);
     HoleFinder next = new HoleFinder();
     next.watch(finder.all().after(new long[] {6}), new long[] {6});
-    assertThat(next.surveyFor(0, 6, fetched(8), 10, false)).isNull();
+    assertThat(next.surveyFor(BROKER, 0, 6, fetched(8), 10, false)).isNull();
     next.search(0, 6, fetched(8), 10, 5000, false);
     assertThat(next.all().wholeSinceMillis(0, 8)).isEqualTo(81);
   }
