@@ -206,7 +206,8 @@ final class FetchAnswers {
     return Next.GO_ON;
   }
 
-  private Next append(Node leader, long askedMillis, Asked asked, PartitionData data) throws UnreadableLog {
+  private Next append(Node leader, long askedMillis, Asked asked, PartitionData data)
+      throws UnreadableLog {
     PartitionBuffer partition = asked.partition();
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
     Integer batchBytes = records.firstBatchSize();
@@ -220,7 +221,8 @@ final class FetchAnswers {
       requireSameLog(partition.index, fetched);
       boolean first = tombstones.isFirst(asked);
       GapSurvey survey =
-          holes.surveyFor(leader.id(), partition.index, asked.offset(), fetched, data.highWatermark(), first);
+          holes.surveyFor(
+              leader.id(), partition.index, asked.offset(), fetched, data.highWatermark(), first);
       if (survey != null) {
         synchronized (partitions) {
           partition.survey = survey;

@@ -1,11 +1,11 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.Objects;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.LogHoles.FirstRead;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.jspecify.annotations.Nullable;
 

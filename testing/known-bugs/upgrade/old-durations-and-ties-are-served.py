@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""An upsert source of 0.1.0 goes on answering with the Debezium durations that this release took for seconds.
+"""A view of 0.1.0 goes on answering with the Debezium durations that this release took for seconds, while its topic is empty.
 The uses of a WITH query in a view of 0.1.0 go on keeping different rows of a tie.
 
 Steps: in release 0.1.0 (commit d2c1bdf), an upsert source and a view of events read a duration of 5 s in Avro. Another view uses a WITH query twice
-over a tie. Upgrade, and send one more event.
+over a tie. A further view reads a topic whose events retention then removes. Upgrade, and send one more event to the first topic.
 Right: each relation gives the right rows, or 55000.
 """
 import os
@@ -44,6 +44,11 @@ def check(rig):
     sql.query("INSERT INTO t VALUES (0, 1, 2), (0, 2, 1)")
     sql.query("CREATE MATERIALIZED VIEW ties AS " + TIES)
     send(1)
+    kafka.create("quiet")
+    kafka.send("quiet", None, framed(1, SCHEMA, {"id": 1, "took": 5_000_000}))
+    sql.query(rig.source("quiet", "took interval", **{**avro, "topic": "quiet"}))
+    sql.query("CREATE MATERIALIZED VIEW idle AS SELECT max(took) FROM quiet")
+    kafka.delete_before("quiet", 1)
     cluster.down()
     cluster.launcher, cluster.environment = "bin/tidemark", None
     sql = cluster.up().session()
@@ -64,6 +69,7 @@ def check(rig):
         return want
 
     return parts({"events": lambda: right("TABLE longest", "00:00:05", "longest AS SELECT max(took) FROM calls"),
+                  "empty topic": lambda: right("TABLE idle", "00:00:05"),
                   "other columns": lambda: right("TABLE counted", "2"),
                   "ties": lambda: right("TABLE ties", "3", "ties AS " + TIES),
                   "upserts": lambda: right("SELECT max(took) FROM latest", "00:00:05")})
