@@ -13,15 +13,19 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Waits until all later queries see an event. A source's offsets may be past the event's because
- * they belong to an earlier topic of that name, so the leader has to see the source's own topic
- * after the call. It belongs to the client's loop.
+ * they belong to an earlier topic of that name, so the leader gets time to see the source's own
+ * topic after the call. It belongs to the client's loop.
  */
 final class OffsetWait {
   private static final Duration BETWEEN_WAKE_UPS = Duration.ofMillis(50);
 
+  /** With its brokers down a source is not seen, and what it has read counts. */
+  private static final Duration TIME_TO_NOTICE = Duration.ofSeconds(3);
+
   private final Visibility visibility;
   private final WakeUp wakeUp;
   private final Loop loop;
+  private final Clock clock;
   private final long startedNanos;
   private final String source;
   private final int partition;
@@ -44,6 +48,7 @@ final class OffsetWait {
     this.visibility = visibility;
     this.wakeUp = wakeUp;
     this.loop = loop;
+    this.clock = clock;
     this.startedNanos = clock.nanos();
     this.source = source;
     this.partition = partition;
@@ -80,7 +85,8 @@ final class OffsetWait {
     }
     SourceProgress now = requireNonNull(epoch.sources().get(read.id()));
     awaitsSign = true;
-    return now.sightedMillis() > calledMillis;
+    return now.sightedMillis() > calledMillis
+        || clock.nanos() - startedNanos > TIME_TO_NOTICE.toNanos();
   }
 
   /**

@@ -33,12 +33,10 @@ class OffsetWaitTest {
 
     log.setReachable(false);
     simulation.runFor(Duration.ofSeconds(3));
-    CompletableFuture<Void> inOutage = session.cluster().waitForOffset(source, 0, 0);
-    simulation.runFor(Duration.ofSeconds(10));
-    assertThat(inOutage).isNotDone();
+    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompleted();
 
     log.setReachable(true);
-    assertThat(settled(inOutage)).isCompleted();
+
     simulation.nodes().getFirst().jumpWallClock(Duration.ofHours(1));
     simulation.nodes().get(1).jumpWallClock(Duration.ofHours(-1));
     simulation.runFor(Duration.ofSeconds(30));

@@ -77,7 +77,10 @@ public final class Variables {
   public void resetAll() {
     afterCommit = initial;
     current =
-        initial.with(Setting.TRANSACTION_READ_ONLY, current.get(Setting.TRANSACTION_READ_ONLY));
+        initial
+            .with(Setting.TRANSACTION_READ_ONLY, current.get(Setting.TRANSACTION_READ_ONLY))
+            .withAccepted(
+                Setting.TRANSACTION_ISOLATION, current.get(Setting.TRANSACTION_ISOLATION));
   }
 
   private static Settings forNextTransaction(Settings settings) {

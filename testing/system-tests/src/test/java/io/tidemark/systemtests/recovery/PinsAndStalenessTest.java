@@ -96,13 +96,9 @@ class PinsAndStalenessTest {
       kafka.kill();
       Thread.sleep(Duration.ofSeconds(3));
       assertThat(run(strict, TOTAL)).isEqualTo("error 57P03");
-      // The offset may be that of a topic which was created again meanwhile.
-      run(admin, "SET statement_timeout = '4s'");
-      assertThat(run(admin, "SELECT wait_for_offset('s', 0, 1)")).isEqualTo("error 57014");
-      run(admin, "RESET statement_timeout");
+      assertThat(run(admin, "SELECT wait_for_offset('s', 0, 1)")).isEqualTo("t");
       assertThat(run(admin, TOTAL)).isEqualTo("11");
       kafka.restart();
-      assertThat(run(admin, "SELECT wait_for_offset('s', 0, 1)")).isEqualTo("t");
       produce(kafka, 100);
       assertThat(run(admin, "SELECT wait_for_offset('s', 0, 2)")).isEqualTo("t");
       awaitAnswer(strict, "111");
