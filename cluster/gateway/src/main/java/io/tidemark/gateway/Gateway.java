@@ -112,7 +112,7 @@ public final class Gateway implements AutoCloseable {
           new Services(
               cluster,
               new QueryBatcher(cluster, loop, admission),
-              new PlanCache(background),
+              new PlanCache(background, PlanCache.SHARE_BYTES / threads),
               turns,
               capacity,
               subscriptions,

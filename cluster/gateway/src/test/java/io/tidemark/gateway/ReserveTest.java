@@ -115,6 +115,34 @@ class ReserveTest extends GatewayFixture {
   }
 
   @Test
+  void aPortalKeepsItsStatementCharged() throws IOException {
+    client.query("BEGIN");
+    List<String> answers = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      String sql = "SELECT 1 /* " + "x".repeat(20_000) + " */";
+      answers.addAll(client.parse("", sql).bind("p" + i, "").sync());
+    }
+    assertThat(answers).containsAnyOf("ERROR 53000", "ERROR 54000");
+
+    client.query("ROLLBACK");
+    assertThat(client.value("SELECT 1 /* " + "x".repeat(20_000) + " */")).isEqualTo("1");
+  }
+
+  @Test
+  void eachSuspendedPortalCountsItsOperators() throws IOException {
+    client.query("BEGIN");
+    client.parse("s", "SELECT " + "g, ".repeat(100) + "g FROM generate_series(1, 2) g").sync();
+    List<String> answers = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      answers.addAll(client.bind("p" + i, "s").execute("p" + i, 1).sync());
+    }
+    assertThat(answers).contains("ERROR 53000");
+
+    client.query("ROLLBACK");
+    assertThat(client.bind("", "s").execute("", 0).sync()).doesNotContain("ERROR 53000");
+  }
+
+  @Test
   void aPortalCountsWhatItsParametersTake() throws IOException {
     client.query("BEGIN");
     client.parse("s", "SELECT cardinality($1::text[])").sync();

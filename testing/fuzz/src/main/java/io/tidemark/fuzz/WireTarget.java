@@ -140,7 +140,7 @@ final class WireTarget {
     return new Services(
         CLUSTER,
         new QueryBatcher(CLUSTER, loop, new Admission(new SystemClock(), CLUSTER::pressure, 1)),
-        new PlanCache(loop),
+        new PlanCache(loop, PlanCache.SHARE_BYTES),
         turns,
         capacity,
         SUBSCRIPTIONS,

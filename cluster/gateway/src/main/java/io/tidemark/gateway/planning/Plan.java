@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param usesShards whether it reads or writes stored rows
  * @param named the relations that its user needs the right to read
  * @param grants those of the catalog that it was planned for
+ * @param bytes about how much heap it takes beyond its text, as by a {@code *} or through a view,
+ *     and again as much for each run
  */
 public record Plan(
     Statement statement,
@@ -42,7 +44,12 @@ public record Plan(
     List<SessionCall> calls,
     boolean usesShards,
     List<Relation> named,
-    Grants grants) {
+    Grants grants,
+    long bytes) {
+  /** What the objects take that every plan has. */
+  static final long LEAST_BYTES = 1 << 10;
+
+  private static final long LARGE_BYTES = 64 << 10;
   private static final long BYTES_PER_NODE = 300;
 
   private Plan(
@@ -60,11 +67,14 @@ public record Plan(
         calls,
         usesShards,
         List.of(),
-        Catalog.EMPTY.grants());
+        Catalog.EMPTY.grants(),
+        0);
   }
 
   static Plan of(BoundStatement bound, Catalog catalog) {
     Plan plan = prepare(bound, catalog);
+    List<Relation> named =
+        bound.named().stream().filter(each -> CatalogSchema.find(each.id()).isEmpty()).toList();
     return new Plan(
         plan.statement,
         plan.parameterTypes,
@@ -72,8 +82,9 @@ public record Plan(
         plan.query,
         plan.calls,
         plan.usesShards,
-        bound.named().stream().filter(each -> CatalogSchema.find(each.id()).isEmpty()).toList(),
-        catalog.grants());
+        named,
+        catalog.grants(),
+        Math.max(LEAST_BYTES, bytesOf(plan.statement, named)));
   }
 
   private static Plan prepare(BoundStatement bound, Catalog catalog) {
@@ -186,8 +197,12 @@ public record Plan(
     };
   }
 
-  /** Estimates the heap that it takes beyond its text, as by a {@code *} or through a view. */
-  long bytes() {
+  /** Returns whether it takes far more memory than a connection is charged for. */
+  public boolean isLarge() {
+    return bytes > LARGE_BYTES;
+  }
+
+  private static long bytesOf(Statement statement, List<Relation> named) {
     return switch (statement) {
       case Statement.Query select -> bytesOf(select.plan());
       case Statement.CopyOut copy -> bytesOf(copy.query().plan());
@@ -197,7 +212,8 @@ public record Plan(
     };
   }
 
-  private static long bytesOf(Rel plan) {
+  /** Estimates the heap that the plan of a query takes. */
+  public static long bytesOf(Rel plan) {
     return BYTES_PER_NODE
         * (columnsIn(plan) + Rels.expressions(plan).stream().mapToLong(Plan::nodesOf).sum());
   }

@@ -13,20 +13,29 @@ import java.util.concurrent.Executor;
 
 /** The texts that one event loop has seen lately. Only that loop uses it. */
 public final class PlanCache {
+  /** The part of the heap that the caches of all loops may take. */
+  public static final long SHARE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   private static final int MAX_TEXTS = 512;
   private static final int MAX_TEXT_LENGTH = 8192;
 
   private record Key(String sql, List<SqlType> declaredTypes) {}
 
   private final Executor planners;
-  private final LinkedHashMap<Key, CompletableFuture<List<Template>>> byRecency =
-      new LinkedHashMap<>(16, 0.75f, true);
-  private final LinkedHashMap<Fingerprint.Template, TextFamily> families =
-      new LinkedHashMap<>(16, 0.75f, true);
+  private final RecentValues<Key, CompletableFuture<List<Template>>> texts;
+  private final RecentValues<Fingerprint.Template, TextFamily> families;
+  private final UnpaidPlans plans;
 
-  /** Makes a cache that parses and binds on {@code planners}, as that may take long. */
-  public PlanCache(Executor planners) {
+  /**
+   * Makes a cache that parses and binds on {@code planners}, as that may take long.
+   *
+   * @param memoryBytes is for its parsed texts, their constants and their plans together
+   */
+  public PlanCache(Executor planners, long memoryBytes) {
     this.planners = planners;
+    texts = new RecentValues<>(MAX_TEXTS, memoryBytes * 2 / 5);
+    families = new RecentValues<>(MAX_TEXTS, memoryBytes / 5);
+    plans = new UnpaidPlans(memoryBytes * 2 / 5);
   }
 
   /** Returns whether a text is short enough to be kept and shared. */
@@ -36,7 +45,7 @@ public final class PlanCache {
 
   /** Parses a text, with its constants lifted out where that is possible. */
   public SqlText parse(String sql, List<SqlType> declaredTypes) {
-    CompletableFuture<List<Template>> known = byRecency.get(new Key(sql, declaredTypes));
+    CompletableFuture<List<Template>> known = texts.get(new Key(sql, declaredTypes));
     if (known != null) {
       return new SqlText(sql, null, known);
     }
@@ -58,10 +67,7 @@ public final class PlanCache {
     TextFamily family = families.get(all.template());
     if (family == null) {
       family = new TextFamily(literals, all.values());
-      families.put(all.template(), family);
-      if (families.size() > MAX_TEXTS) {
-        families.pollFirstEntry();
-      }
+      families.put(all.template(), family, family.bytes());
     }
     return family.split(literals, all.values());
   }
@@ -72,13 +78,10 @@ public final class PlanCache {
     if (!keeps(sql) || declaredTypes.size() > sql.length()) {
       return startParsing(key);
     }
-    CompletableFuture<List<Template>> statements = byRecency.get(key);
+    CompletableFuture<List<Template>> statements = texts.get(key);
     if (statements == null) {
       statements = startParsing(key);
-      byRecency.put(key, statements);
-      if (byRecency.size() > MAX_TEXTS) {
-        byRecency.pollFirstEntry();
-      }
+      texts.put(key, statements, TextMemory.of(sql));
     }
     return statements;
   }
@@ -87,7 +90,7 @@ public final class PlanCache {
     return SharedWork.start(
         () ->
             ParsedStatement.parseAll(key.sql).stream()
-                .map(parsed -> new Template(parsed, key.declaredTypes, planners))
+                .map(parsed -> new Template(parsed, key.declaredTypes, planners, plans))
                 .toList(),
         planners);
   }

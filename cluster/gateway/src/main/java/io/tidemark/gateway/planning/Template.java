@@ -1,4 +1,7 @@
 package io.tidemark.gateway.planning;
+import io.tidemark.gateway.admission.Capacity;
+import java.util.stream.Stream;
+import java.util.Objects;
 
 import io.tidemark.gateway.admission.SharedWork;
 import io.tidemark.plan.Catalog;
@@ -28,6 +31,7 @@ public final class Template {
   private final ParsedStatement parsed;
   private final List<SqlType> declaredTypes;
   private final Executor planners;
+  private final UnpaidPlans unpaid;
   private final @Nullable CompletableFuture<Plan> localPlan;
 
   // Two, so that readers of a pin and readers of the present do not keep replacing each other's.
@@ -36,13 +40,17 @@ public final class Template {
   private @Nullable CompletableFuture<Plan> lastPlan;
 
   private int keepers;
-  private long planBytes = -1;
+
+  /** The plan that the keepers pay for, once it no longer counts among the unpaid ones. */
+  private @Nullable CompletableFuture<Plan> paidPlan;
+
   private Runnable refund = () -> {};
 
-  Template(ParsedStatement parsed, List<SqlType> declaredTypes, Executor planners) {
+  Template(ParsedStatement parsed, List<SqlType> declaredTypes, Executor planners, UnpaidPlans unpaid) {
     this.parsed = parsed;
     this.declaredTypes = declaredTypes;
     this.planners = planners;
+    this.unpaid = unpaid;
     localPlan = planLocally();
   }
 
@@ -52,21 +60,48 @@ public final class Template {
   }
 
   /**
-   * Counts a prepared statement that keeps this and its plans, and returns what undoes that.
-   *
-   * @param charge is given their bytes once for all keepers, and returns what refunds them
+   * Counts a statement that keeps this and a plan, which is charged once for all keepers. Returns
+   * what undoes that.
    */
-  public Runnable keep(Plan plan, LongFunction<Runnable> charge) {
+  public Runnable keep(Plan plan, Capacity capacity) {
     if (keepers == 0) {
-      planBytes = planBytes < 0 ? plan.bytes() : planBytes;
-      refund = charge.apply(planBytes);
+      Capacity.Account shared = capacity.newAccount();
+      shared.set(plan.bytes());
+      refund = shared::clear;
     }
     keepers++;
     return () -> {
       if (--keepers == 0) {
         refund.run();
+        replacePaidPlan(null);
       }
     };
+  }
+
+  /** Forgets a plan, unless it is the one that its keepers use. */
+  @SuppressWarnings("ReferenceEquality")
+  void drop(CompletableFuture<Plan> plan) {
+    if (keepers > 0 && plan == lastPlan) {
+      replacePaidPlan(plan);
+    } else {
+      forget(plan);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void replacePaidPlan(@Nullable CompletableFuture<Plan> plan) {
+    if (paidPlan != null && paidPlan != plan) {
+      forget(paidPlan);
+    }
+    paidPlan = plan;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void forget(CompletableFuture<Plan> plan) {
+    Stream.of(latest, previous)
+        .filter(Objects::nonNull)
+        .forEach(version -> version.plans.values().remove(plan));
+    lastPlan = lastPlan == plan ? null : lastPlan;
   }
 
   /** Returns false if its latest plan touches no stored rows. */
@@ -111,6 +146,7 @@ public final class Template {
       plan =
           SharedWork.start(
               () -> Plan.of(parsed.bind(catalog, declaredTypes, zone), catalog), planners);
+      unpaid.add(this, plan);
       plans.put(zone, plan);
       if (plans.size() > MAX_ZONES) {
         plans.pollFirstEntry();

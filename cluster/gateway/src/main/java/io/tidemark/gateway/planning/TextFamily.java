@@ -11,6 +11,8 @@ import java.util.List;
  * or once it has been seen to vary. The others stay, since the planner makes use of them.
  */
 final class TextFamily {
+  private static final long BYTES_PER_CONSTANT = 64;
+
   private final List<String> firstValues;
   private final BitSet lifted;
   private Fingerprint.Template template;
@@ -19,6 +21,12 @@ final class TextFamily {
     firstValues = values;
     lifted = first.compared();
     template = first.lift(lifted).template();
+  }
+
+  /** Returns about how much memory it takes with its key, which is a second copy of the text. */
+  long bytes() {
+    return 2L * Character.BYTES * template.sql().length()
+        + firstValues.stream().mapToLong(value -> BYTES_PER_CONSTANT + value.length()).sum();
   }
 
   /** Splits a member of the family, given the values of all its constants. */

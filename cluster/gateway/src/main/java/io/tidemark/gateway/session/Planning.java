@@ -1,4 +1,6 @@
 package io.tidemark.gateway.session;
+import io.tidemark.gateway.planning.PlanCache;
+import io.tidemark.gateway.planning.TextMemory;
 
 import static java.util.Objects.requireNonNull;
 
@@ -177,6 +179,17 @@ public final class Planning implements AutoCloseable {
   /** Returns the plan, or throws what is wrong with the statement. */
   public Plan plan() {
     return ClientFutures.result(requireNonNull(plan));
+  }
+
+  /** Works as {@link Template#keep} does, for the statement's plan. */
+  public Runnable keepPlan() {
+    return text.statements().resultNow().get(index).keep(plan(), session.services().capacity());
+  }
+
+  /** Returns about how much memory a run takes that its text has not been charged. */
+  public long runBytes() {
+    String sql = text.sql();
+    return Math.max(0, plan().bytes() - (PlanCache.keeps(sql) ? 0 : TextMemory.of(sql)));
   }
 
   /** Returns the plan's parameters if they were lifted from the text. */

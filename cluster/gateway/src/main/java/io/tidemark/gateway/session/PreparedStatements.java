@@ -1,4 +1,5 @@
 package io.tidemark.gateway.session;
+import io.tidemark.gateway.planning.TextMemory;
 
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.planning.Plan;
@@ -18,7 +19,26 @@ public final class PreparedStatements implements AutoCloseable {
 
   private static final int BYTES_PER_PARAMETER = 16;
 
-  private record Entry(Prepared statement, long bytes, Runnable release) {}
+  /** A statement is charged for as long as its name or a portal refers to it. */
+  private final class Entry {
+    final Prepared statement;
+    private final long bytes;
+    private final Runnable releasePlan;
+    private int users = 1;
+
+    Entry(Prepared statement, long bytes, Runnable releasePlan) {
+      this.statement = statement;
+      this.bytes = bytes;
+      this.releasePlan = releasePlan;
+    }
+
+    void release() {
+      if (--users == 0) {
+        memory.add(-bytes);
+        releasePlan.run();
+      }
+    }
+  }
 
   private final Map<String, Entry> byName = new HashMap<>();
   private final Capacity capacity;
@@ -31,11 +51,22 @@ public final class PreparedStatements implements AutoCloseable {
   }
 
   public Prepared get(String name) {
+    return entry(name).statement;
+  }
+
+  /** Keeps a statement charged even if it is closed, and returns what ends that. */
+  public Runnable retain(String name) {
+    Entry entry = entry(name);
+    entry.users++;
+    return entry::release;
+  }
+
+  private Entry entry(String name) {
     Entry entry = byName.get(name);
     if (entry == null) {
       throw missing(name);
     }
-    return entry.statement;
+    return entry;
   }
 
   /** Makes sure that a statement can take the name. */
@@ -61,13 +92,7 @@ public final class PreparedStatements implements AutoCloseable {
             .statements()
             .resultNow()
             .getFirst()
-            .keep(
-                plan,
-                bytes -> {
-                  Capacity.Account shared = capacity.newAccount();
-                  shared.set(bytes);
-                  return shared::clear;
-                });
+            .keep(plan, capacity);
     try {
       put(name, statement, release);
     } catch (SqlException e) {
@@ -95,8 +120,7 @@ public final class PreparedStatements implements AutoCloseable {
   public void close(String name) {
     Entry entry = byName.remove(name);
     if (entry != null) {
-      memory.add(-entry.bytes);
-      entry.release.run();
+      entry.release();
       closings += name.isEmpty() ? 0 : 1;
     }
   }

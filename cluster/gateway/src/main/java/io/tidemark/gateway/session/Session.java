@@ -1,4 +1,5 @@
 package io.tidemark.gateway.session;
+import io.tidemark.gateway.planning.TextMemory;
 
 import static java.util.Objects.requireNonNull;
 

@@ -1,4 +1,6 @@
 package io.tidemark.gateway.subscribe;
+import io.tidemark.gateway.planning.RecentValues;
+import io.tidemark.gateway.planning.Plan;
 
 import static java.util.Objects.requireNonNull;
 
@@ -56,7 +58,7 @@ public final class Subscriptions implements AutoCloseable {
   private final ScheduledExecutorService thread;
   private final Map<SubscriptionRequest, SubscriptionFeed> feeds = new LinkedHashMap<>();
   private final Deque<SubscriptionFeed> waitingToScan = new ArrayDeque<>();
-  private final LinkedHashMap<PlanKey, Followed.Planned> plans = new LinkedHashMap<>();
+  private final RecentValues<PlanKey, Followed.Planned> plans;
   private @Nullable Snapshot confirmed;
   private boolean confirming;
   private boolean joined;
@@ -74,6 +76,7 @@ public final class Subscriptions implements AutoCloseable {
     this.cluster = cluster;
     this.capacity = capacity;
     this.memoryBytes = memoryBytes;
+    plans = new RecentValues<>(MAX_PLANS, memoryBytes / 4);
     thread = Executors.newSingleThreadScheduledExecutor(threads);
     differences = new Differences(thread, this::makeRoomToRead);
   }
@@ -113,12 +116,14 @@ public final class Subscriptions implements AutoCloseable {
     if (!PlanCache.keeps(request.sql())) {
       return planning.get();
     }
-    if (plans.size() > MAX_PLANS) {
-      plans.pollFirstEntry();
+    PlanKey key =
+        new PlanKey(request.sql(), request.parameterTypes(), request.zone(), catalog.version());
+    Followed.Planned planned = plans.get(key);
+    if (planned == null) {
+      planned = planning.get();
+      plans.put(key, planned, Plan.bytesOf(planned.bound().plan()));
     }
-    return plans.computeIfAbsent(
-        new PlanKey(request.sql(), request.parameterTypes(), request.zone(), catalog.version()),
-        _ -> planning.get());
+    return planned;
   }
 
   boolean hasRoomToKeep(long moreBytes) {

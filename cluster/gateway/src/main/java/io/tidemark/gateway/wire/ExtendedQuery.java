@@ -51,7 +51,8 @@ final class ExtendedQuery {
   void bind(Message message) {
 
     String name = message.string();
-    Prepared statement = session.statements().get(message.string());
+    String statementName = message.string();
+    Prepared statement = session.statements().get(statementName);
     Vector[] parameters =
         readParameters(message, statement.parameterTypes(), session.variables().current().zone());
     FormatCodes results = FormatCodes.read(message);
@@ -66,7 +67,8 @@ final class ExtendedQuery {
     // The usual portal is part of what every connection is charged.
     long charge = name.isEmpty() && bytes < PORTAL_BYTES ? 0 : PORTAL_BYTES + bytes;
     memory.add(charge);
-    portals.put(name, new Portal(client, statement, parameters, results, charge));
+    Runnable release = session.statements().retain(statementName);
+    portals.put(name, new Portal(client, statement, release, parameters, results, charge));
     client.out().signal(MessageWriter.Signal.BIND_COMPLETE);
   }
 

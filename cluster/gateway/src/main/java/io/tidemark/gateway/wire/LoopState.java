@@ -1,4 +1,6 @@
 package io.tidemark.gateway.wire;
+import java.util.WeakHashMap;
+import java.lang.ref.WeakReference;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
@@ -9,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the connections of one event loop share. It belongs to that loop. */
 public final class LoopState {
-  private static final int MAX_SHARED = 1024;
-
   final Services services;
   final EventLoop loop;
   final ShortReplies replies;
@@ -19,7 +19,8 @@ public final class LoopState {
   /** Is null without epoll, and Netty then reads every socket. */
   final @Nullable Poller poller;
 
-  private final Map<Object, Object> shared = new HashMap<>();
+  /** Weak, since a statement that its sessions have closed is no longer charged to anyone. */
+  private final Map<Object, WeakReference<Object>> shared = new WeakHashMap<>();
 
   public LoopState(Services services, EventLoop loop, boolean epoll) {
     this.services = services;
@@ -35,9 +36,11 @@ public final class LoopState {
    */
   @SuppressWarnings("unchecked") // Only a record of the same class is equal.
   <T extends Record> T share(T value) {
-    if (shared.size() == MAX_SHARED) {
-      shared.clear();
+    WeakReference<Object> known = shared.get(value);
+    Object equal = known == null ? null : known.get();
+    if (equal == null) {
+      shared.put(value, new WeakReference<>(value));
     }
-    return (T) shared.computeIfAbsent(value, _ -> value);
+    return equal == null ? value : (T) equal;
   }
 }

@@ -1,4 +1,6 @@
 package io.tidemark.gateway.wire;
+import io.tidemark.types.Column;
+import java.util.List;
 
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SqlText;
@@ -16,28 +18,27 @@ import org.jspecify.annotations.Nullable;
 /** A prepared statement with its parameters. It gets its epoch and plan when first executed. */
 final class Portal implements Task {
   private final Client client;
-  private final Prepared statement;
+  private final @Nullable List<Column> columns;
   private final Vector[] parameters;
   private final FormatCodes formats;
   private final long chargedBytes;
-  private Planning planning;
-  private @Nullable ResultSender running;
-  private long limit;
-  private boolean finished;
-  private boolean replanned;
+
+  /** Is null once the portal has finished, so that it keeps no text or plan. */
+  private @Nullable Run run;
 
   Portal(
       Client client,
       Prepared statement,
+      Runnable releaseStatement,
       Vector[] parameters,
       FormatCodes formats,
       long chargedBytes) {
     this.chargedBytes = chargedBytes;
     this.client = client;
-    this.statement = statement;
+    this.columns = statement.columns();
     this.parameters = parameters;
     this.formats = formats;
-    planning = new Planning(client.session(), statement.text(), 0);
+    run = new Run(statement, releaseStatement);
   }
 
   long chargedBytes() {
@@ -45,25 +46,54 @@ final class Portal implements Task {
   }
 
   void describe() {
-    client.out().rowDescription(statement.columns(), formats);
+    client.out().rowDescription(columns, formats);
   }
 
   /** Returns the task that sends at most this many more rows, or with zero all. */
   Task execute(int maxRows) {
-    if (finished && statement.columns() == null) {
+    if (run == null && columns == null) {
       throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run");
     }
     client.session().activity().enter(Activity.State.ACTIVE);
-    limit = maxRows > 0 ? maxRows : Long.MAX_VALUE;
+    if (run != null) {
+      run.limit = maxRows > 0 ? maxRows : Long.MAX_VALUE;
+    }
     return this;
   }
 
   @Override
   public boolean advance() {
-    if (finished) {
+    if (run == null) {
       client.out().commandComplete("SELECT 0");
       return true;
     }
+    return run.advance();
+  }
+
+  @Override
+  public void close() {
+    Run ended = run;
+    run = null;
+    if (ended != null) {
+      ended.end();
+    }
+  }
+
+  private final class Run {
+    private final Prepared statement;
+    private final Runnable releaseStatement;
+    private Planning planning;
+    private @Nullable ResultSender running;
+    private long limit;
+    private boolean replanned;
+
+    Run(Prepared statement, Runnable releaseStatement) {
+      this.statement = statement;
+      this.releaseStatement = releaseStatement;
+      planning = new Planning(client.session(), statement.text(), 0);
+    }
+
+    boolean advance() {
     if (running == null) {
       if (!planning.advanceToRun()) {
         return false;
@@ -101,14 +131,12 @@ final class Portal implements Task {
     return true;
   }
 
-  @Override
-  public void close() {
-    finished = true;
+  void end() {
     if (running != null) {
       running.close();
-      running = null;
     }
     planning.close();
+    releaseStatement.run();
   }
 
   /** A new catalog may suggest other types for the parameters than the client has been told. */
@@ -127,4 +155,5 @@ final class Portal implements Task {
     planning = new Planning(session, text, 0);
     return advance();
   }
+}
 }

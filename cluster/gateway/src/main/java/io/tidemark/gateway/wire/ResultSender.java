@@ -1,4 +1,6 @@
 package io.tidemark.gateway.wire;
+import io.tidemark.plan.Statement;
+import io.tidemark.gateway.admission.Capacity;
 
 import static java.util.Objects.requireNonNull;
 
@@ -45,6 +47,8 @@ final class ResultSender implements AutoCloseable {
   private final FormatCodes formats;
   private final List<Column> columns;
   private @Nullable Streaming streaming;
+  private Runnable refund = () -> {};
+  private boolean charged;
   private boolean receiving;
   private @Nullable Batch batch;
   private int row;
@@ -58,12 +62,34 @@ final class ResultSender implements AutoCloseable {
     this.formats = formats;
     columns = Objects.requireNonNullElse(planning.plan().columns(), List.of());
     Vector[] values = Objects.requireNonNullElse(planning.constants(), parameters);
-    execution = Executions.start(client.session(), planning, values, last);
+    if (planning.plan().statement() instanceof Statement.Subscribe) {
+      // Subscribers to one text share what is made of it.
+      refund = planning.keepPlan();
+      charged = true;
+    } else if (planning.plan().isLarge()) {
+      chargeRun();
+    }
+    try {
+      execution = Executions.start(client.session(), planning, values, last);
+    } catch (RuntimeException | Error e) {
+      refund.run();
+      throw e;
+    }
     if (execution instanceof CopyingIn copy) {
       client.out().startCopyIn(copy.reader().columnCount());
       receiving = true;
     } else if (execution instanceof CopyingOut copy) {
       client.out().startCopyOut(copy.writer());
+    }
+  }
+
+  /** Pays for the plan and its operators, unless they are small and soon done with. */
+  private void chargeRun() {
+    if (!charged) {
+      Capacity.Account memory = client.session().services().capacity().newAccount();
+      memory.set(planning.runBytes());
+      refund = memory::clear;
+      charged = true;
     }
   }
 
@@ -97,6 +123,7 @@ final class ResultSender implements AutoCloseable {
     for (int sentThisTurn = 0; ; sentThisTurn++) {
       if (rowsSent == limit && !(execution instanceof CopyingOut)) {
         planning.holdEpoch();
+        chargeRun();
         rowsSent = 0;
         return Progress.SUSPENDED;
       }
@@ -142,6 +169,8 @@ final class ResultSender implements AutoCloseable {
 
   @Override
   public void close() {
+    refund.run();
+    refund = () -> {};
     execution.close();
   }
 

@@ -90,7 +90,8 @@ record ShortRequest(
     }
     SqlText text = context.plans().parse(sql, ExtendedQuery.readDeclaredTypes(parse));
     Plan plan = planOf(text, context.catalog(), context.zone());
-    return plan == null ? null : readBound(in, Prepared.of(text, plan), context);
+    // Only the session charges for the statement that stays prepared.
+    return plan == null || plan.isLarge() ? null : readBound(in, Prepared.of(text, plan), context);
   }
 
   private static @Nullable ShortRequest readBound(

@@ -1,4 +1,7 @@
 package io.tidemark.gateway.planning;
+import io.tidemark.types.text.Zone;
+import io.tidemark.plan.Catalog;
+import io.tidemark.gateway.admission.Capacity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PlanCacheTest {
-  private final PlanCache cache = new PlanCache(Runnable::run);
+  private final PlanCache cache = new PlanCache(Runnable::run, 1 << 20);
 
   @Test
   void theLimitOfARankingStaysWhileItsKeyVaries() {
@@ -17,6 +20,43 @@ class PlanCacheTest {
 
     assertThat(cache.parse(ranked.formatted(1800, 5), List.of()).constants())
         .containsExactly("1800");
+  }
+
+  @Test
+  void longTextsTakeThePlaceOfMany() {
+    Template first = template("SELECT 'first'");
+    assertThat(template("SELECT 'first'")).isSameAs(first);
+    for (int i = 0; i < 10; i++) {
+      template("SELECT " + "a, ".repeat(200) + "a" + i);
+    }
+
+    assertThat(template("SELECT 'first'")).isNotSameAs(first);
+  }
+
+  @Test
+  void plansThatNobodyPaysForAreBoundedInBytes() {
+    Template unpaid = template("SELECT 1 AS unpaid");
+    Template kept = template("SELECT 1 AS kept");
+    Plan unpaidPlan = planOf(unpaid);
+    Plan keptPlan = planOf(kept);
+    Runnable release = kept.keep(keptPlan, new Capacity(1 << 20, 1));
+    String wide = "SELECT " + "*, ".repeat(20) + "* FROM (SELECT " + "1, ".repeat(10) + "1) t";
+    for (int i = 0; i < 10; i++) {
+      planOf(template(wide + i));
+    }
+
+    assertThat(planOf(unpaid)).isNotSameAs(unpaidPlan);
+    assertThat(planOf(kept)).isSameAs(keptPlan);
+    release.run();
+    assertThat(planOf(kept)).isNotSameAs(keptPlan);
+  }
+
+  private Template template(String sql) {
+    return cache.parseAsWritten(sql, List.of()).statements().resultNow().getFirst();
+  }
+
+  private static Plan planOf(Template template) {
+    return template.planFor(Catalog.EMPTY, Zone.UTC).resultNow();
   }
 
   @Test

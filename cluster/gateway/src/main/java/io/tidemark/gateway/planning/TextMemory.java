@@ -1,16 +1,16 @@
-package io.tidemark.gateway.session;
+package io.tidemark.gateway.planning;
 
 import io.tidemark.sql.syntax.Lexer;
 import io.tidemark.types.SqlException;
 
 /** Estimates the heap that a text takes once it is parsed and bound. */
-final class TextMemory {
+public final class TextMemory {
   private static final int BYTES_PER_CHARACTER = 4;
   private static final int BYTES_PER_TOKEN = 250;
 
   private TextMemory() {}
 
-  static long of(String sql) {
+  public static long of(String sql) {
     long bytes = (long) BYTES_PER_CHARACTER * sql.length();
     Lexer lexer = new Lexer(sql);
     try {
