@@ -1,6 +1,6 @@
 package io.tidemark.query;
 
-import io.tidemark.types.QueryStrings;
+import io.tidemark.types.QueryVectors;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,7 +13,7 @@ public final class QueryMemory {
   /** A third of the heap in all, and at most 256 MB for one query. */
   public static final QueryMemory OF_PROCESS =
       new QueryMemory(
-          Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 6), QueryStrings.SHARE_BYTES);
+          Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 6), QueryVectors.SHARE_BYTES);
 
   private final long queryLimitBytes;
   private final long totalLimitBytes;
@@ -61,7 +61,7 @@ public final class QueryMemory {
     long growth = toBytes - fromBytes;
     if (usedBytes.addAndGet(growth) > totalLimitBytes && growth > 0) {
       usedBytes.addAndGet(-growth);
-      throw QueryStrings.othersHoldTheMemory();
+      throw QueryVectors.othersHoldTheMemory();
     }
   }
 

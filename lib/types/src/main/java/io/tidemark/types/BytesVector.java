@@ -48,7 +48,7 @@ public final class BytesVector extends Vector {
             "the strings of one batch of rows take more than %d MB".formatted(maxBytes >> 20));
       }
       int length = HeapGuard.grownLength(data.length, Math.addExact(used, count));
-      QueryStrings.admit(this, length);
+      QueryVectors.admit(this, data.length, length);
       data = HeapGuard.allocate(length, () -> Arrays.copyOf(data, length));
     }
   }

@@ -12,6 +12,9 @@ public abstract sealed class Vector
     permits LongVector, DoubleVector, DecimalVector, BytesVector, ObjectVector {
   static final int INITIAL_CAPACITY = 8;
 
+  /** About what a row takes in the arrays of any vector. */
+  public static final long ROW_BYTES = 9;
+
   /**
    * Which rows are NULL. All false while {@link #hasNulls} is false. A NULL's value is arbitrary.
    */
@@ -47,6 +50,19 @@ public abstract sealed class Vector
         : 0;
   }
 
+  /** Returns the same, and counts long numerics too. */
+  public final long memoryBytes(int row) {
+    if (nulls[row]) {
+      return 0;
+    }
+    return switch (this) {
+      case DecimalVector numbers when numbers.scales[row] == DecimalVector.WIDE ->
+          DecimalVector.bytesOf(numbers.getOrStandIn(row));
+      case ObjectVector objects -> ObjectVector.memoryOf(objects.values[row]);
+      default -> variableBytes(row);
+    };
+  }
+
   public final void setNull(int row) {
     nulls[row] = true;
     hasNulls = true;
@@ -76,6 +92,7 @@ public abstract sealed class Vector
   public final void reserve(int rows) {
     if (rows > nulls.length) {
       int capacity = Math.max(rows, nulls.length * 2);
+      QueryVectors.admit(this, ROW_BYTES * nulls.length, ROW_BYTES * capacity);
       nulls = Arrays.copyOf(nulls, capacity);
       grow(capacity);
     }

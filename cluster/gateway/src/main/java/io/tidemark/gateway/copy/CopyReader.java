@@ -1,4 +1,5 @@
 package io.tidemark.gateway.copy;
+import io.tidemark.query.QueryMemory;
 
 import io.tidemark.plan.Relation;
 import io.tidemark.types.Batch;
@@ -34,7 +35,7 @@ public final class CopyReader {
   private final Vector[] vectors;
   private List<Vector> defaults = List.of();
   private int batchRows;
-  private int batchBytes;
+  private long batchBytes;
   private long rowCount;
 
   private byte[] line = new byte[256];
@@ -170,7 +171,6 @@ public final class CopyReader {
     }
     linesRead += breaksInQuotes;
     breaksInQuotes = 0;
-    batchBytes += length;
     length = 0;
     if (batchRows == BATCH_ROWS || batchBytes >= BATCH_BYTES) {
       flush();
@@ -214,6 +214,7 @@ public final class CopyReader {
           TextFormat.parse(
               column(i).type(), fields.data, fields.starts[i], fields.lengths[i], zone, into);
         }
+        countLast(into);
       }
     } catch (SqlException e) {
       throw new SqlException(
@@ -222,12 +223,22 @@ public final class CopyReader {
     batchRows++;
     rowCount++;
     for (int column = 0; column < vectors.length; column++) {
-      if (vectors[column].size < batchRows && defaults.isEmpty()) {
+      if (vectors[column].size == batchRows) {
+        continue;
+      }
+      if (defaults.isEmpty()) {
         vectors[column].addNull();
-      } else if (vectors[column].size < batchRows) {
+      } else {
         vectors[column].addFrom(defaults.get(column), 0);
       }
+      countLast(vectors[column]);
     }
+  }
+
+  /** A row may take far more than its line, by its defaults or by numbers with exponents. */
+  private void countLast(Vector values) {
+    batchBytes += Vector.ROW_BYTES + values.memoryBytes(values.size - 1);
+    QueryMemory.OF_PROCESS.checkFits(batchBytes);
   }
 
   private Column column(int field) {

@@ -51,9 +51,12 @@ public final class CopyWriter {
 
   public void writeRow(Batch batch, int row, ByteBuf out) {
     fields.clear();
+    long nullBytes = 0;
     for (int i = 0; i < columns.size(); i++) {
       TextFormat.format(columns.get(i).type(), batch.column(i), row, zone, fields);
+      nullBytes += fields.isNull(i) ? options.nullText().length : 0;
     }
+    QueryMemory.OF_PROCESS.checkFits(nullBytes);
     writeLine(out);
   }
 

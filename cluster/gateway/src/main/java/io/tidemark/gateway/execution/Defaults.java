@@ -1,4 +1,7 @@
 package io.tidemark.gateway.execution;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+import io.tidemark.query.QueryMemory;
 
 import static java.util.Objects.requireNonNull;
 
@@ -23,9 +26,19 @@ final class Defaults {
 
   /** Returns a vector for each column, with the default's value at an epoch's time. */
   static List<Vector> of(Relation table, long timeMicros, Zone zone) {
+    UnaryOperator<Vector> row = rowLimit();
     return IntStream.range(0, table.columns().size())
-        .mapToObj(column -> valueOf(ColumnDefault.of(table, column, zone), timeMicros))
+        .mapToObj(column -> row.apply(valueOf(ColumnDefault.of(table, column, zone), timeMicros)))
         .toList();
+  }
+
+  /** Returns what passes on the values of one row, until they take more than one query may. */
+  private static UnaryOperator<Vector> rowLimit() {
+    AtomicLong bytes = new AtomicLong();
+    return value -> {
+      QueryMemory.OF_PROCESS.checkFits(bytes.addAndGet(value.memoryBytes(0)));
+      return value;
+    };
   }
 
   /** Returns the statement with what a table's existing rows get in its new columns. */
@@ -34,6 +47,7 @@ final class Defaults {
       return ddl;
     }
     List<ColumnDefault> defaults = new ArrayList<>(table.defaults());
+    UnaryOperator<Vector> row = rowLimit();
     defaults.replaceAll(each ->
         each.column() < earlierWidth
             ? each
@@ -41,7 +55,7 @@ final class Defaults {
                 each.column(),
                 each.value(),
                 literal(
-                    table.types().get(each.column()), valueOf(each.valueIn(zone), timeMicros))));
+                    table.types().get(each.column()), row.apply(valueOf(each.valueIn(zone), timeMicros)))));
     for (ColumnDefault each : defaults) {
       if (each.column() >= earlierWidth
           && table.notNull().contains(each.column())

@@ -55,6 +55,16 @@ class CopyFormatTest {
   }
 
   @Test
+  void rowsWithALongDefaultComeInSmallBatches() {
+    Vector fallback = TextFormat.parse(SqlType.TEXT, "x".repeat(100_000));
+    List<Integer> sizes = new ArrayList<>();
+    new CopyReader(CopyOptions.of(TEXT), TABLE, List.of(1), Zone.UTC, b -> sizes.add(b.size()))
+        .withDefaults(List.of(fallback, fallback))
+        .read("x\n".repeat(9).getBytes(StandardCharsets.UTF_8));
+    assertThat(sizes).containsExactly(3, 3, 3);
+  }
+
+  @Test
   void namesTheLineThatIsWrong() {
     assertThatThrownBy(() -> read(CSV, "x,y\nc\n"))
         .hasMessage("missing data for column \"b\": the line has 1 of 2 fields (COPY t, line 2)");

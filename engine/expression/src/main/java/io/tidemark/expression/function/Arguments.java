@@ -44,8 +44,8 @@ final class Arguments {
       for (int i = 0; i < count; i++) {
         arguments.moveTo(rows[i]);
         arguments.store(formula.apply(arguments), result);
-        if (result instanceof ObjectVector objects && !objects.isNull(rows[i])) {
-          objectBytes += ObjectVector.memoryOf(objects.values[rows[i]]);
+        if (result instanceof ObjectVector) {
+          objectBytes += result.memoryBytes(rows[i]);
           limits.checkBatch(objectBytes);
         }
       }

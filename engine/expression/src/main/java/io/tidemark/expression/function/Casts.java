@@ -1,4 +1,5 @@
 package io.tidemark.expression.function;
+import java.util.Arrays;
 
 import static java.util.Objects.requireNonNull;
 
@@ -25,6 +26,8 @@ import java.util.stream.IntStream;
 public final class Casts {
   private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
   private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+
+  private static final int ELEMENTS_AT_ONCE = 256;
 
   private Casts() {}
 
@@ -171,15 +174,23 @@ public final class Casts {
     };
   }
 
-  private static Kernel elementwise(SqlType from, SqlType to, Zone zone) {
-    Kernel element = kernel(from, to, zone);
+  private static Kernel elementwise(SqlType given, SqlType to, Zone zone) {
+    Kernel element = kernel(given, to, zone);
     return Arguments.kernel(a -> {
       Vector source = a.array(0);
       Vector target = Vector.of(to);
       target.reset(source.size);
       IntStream.range(0, source.size).filter(source::isNull).forEach(target::setNull);
       int[] present = IntStream.range(0, source.size).filter(i -> !source.isNull(i)).toArray();
-      element.apply(new Vector[] {source}, present, present.length, target, a.limits());
+      // A few bytes of text can become a number or a document of kilobytes.
+      long bytes = 0;
+      for (int from = 0; from < present.length; from += ELEMENTS_AT_ONCE) {
+        int[] some =
+            Arrays.copyOfRange(present, from, Math.min(present.length, from + ELEMENTS_AT_ONCE));
+        element.apply(new Vector[] {source}, some, some.length, target, a.limits());
+        bytes += Arrays.stream(some).mapToLong(target::memoryBytes).sum();
+        a.limits().checkArray(bytes);
+      }
       return target;
     });
   }

@@ -21,6 +21,8 @@ public enum RowLimits {
   private static final long MAX_BATCH_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 8, 24 << 20, 256 << 20);
 
+  private static final long MAX_VIEW_ARRAY_BYTES = 64 << 20;
+
   /** Each character of a format becomes an object. */
   private static final int MAX_FORMAT_LENGTH = 1 << 18;
 
@@ -81,7 +83,15 @@ public enum RowLimits {
     }
   }
 
-  /** Does the same for one array, which doubles as it grows. */
+  /** Fails if the elements that a cast has made of one array take too much. */
+  void checkArray(long bytes) {
+    checkBatch(bytes);
+    if (this == VIEW && bytes > MAX_VIEW_ARRAY_BYTES) {
+      throw exceeded("an array takes more than %d MB".formatted(MAX_VIEW_ARRAY_BYTES >> 20));
+    }
+  }
+
+  /** Works as {@link #checkBatch} does, for one array that doubles as it grows. */
   void checkGrowing(Vector array) {
     checkBatch(2 * ObjectVector.bytesOf(array));
   }

@@ -10,7 +10,7 @@ import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
-import io.tidemark.types.QueryStrings;
+import io.tidemark.types.QueryVectors;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
@@ -46,7 +46,7 @@ public final class OperatorContext {
   private final Reservation expressions = newReservation();
   private final List<Runnable> endings = new ArrayList<>();
   private final Map<RelationId, CompletableFuture<Batch>> systemRows = new HashMap<>();
-  private final QueryStrings strings = new QueryStrings();
+  private final QueryVectors vectors = new QueryVectors();
   private final LongVector time = new LongVector();
   private final LongVector epoch = new LongVector();
   private @Nullable QueryContext context;
@@ -111,11 +111,11 @@ public final class OperatorContext {
 
   /** Does some of the run's work, and counts the vectors that grow meanwhile as the run's. */
   public <T> T counting(Supplier<T> part) {
-    QueryStrings outer = QueryStrings.countFor(strings);
+    QueryVectors outer = QueryVectors.countFor(vectors);
     try {
       return part.get();
     } finally {
-      QueryStrings.countFor(outer);
+      QueryVectors.countFor(outer);
     }
   }
 
@@ -142,9 +142,9 @@ public final class OperatorContext {
     for (Reservation reservation : reservations) {
       reservation.bytes = 0;
     }
-    boolean grewStrings = strings.end();
+    boolean grewVectors = vectors.end();
     if (grantedBytes == 0) {
-      return work <= LIGHT_WORK && !grewStrings;
+      return work <= LIGHT_WORK && !grewVectors;
     }
     memory.resize(grantedBytes, 0);
     grantedBytes = 0;

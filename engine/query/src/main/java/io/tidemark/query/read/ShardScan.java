@@ -1,4 +1,5 @@
 package io.tidemark.query.read;
+import io.tidemark.types.BytesVector;
 
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.query.ShardAccess;
@@ -45,6 +46,10 @@ public final class ShardScan implements RowSource {
   private final Deque<int[]> unasked = new ArrayDeque<>();
   private final Deque<Page> inFlight = new ArrayDeque<>();
   private long heldBytes;
+
+  /** Asks for what follows a huge page, which must first make room for that. */
+  private @Nullable Runnable postponed;
+
   private byte[] bindings = new byte[0];
   private KeyRange range = KeyRange.ALL;
 
@@ -95,6 +100,11 @@ public final class ShardScan implements RowSource {
   @Override
   public Step next() {
     while (true) {
+      if (postponed != null) {
+        dropPage();
+        postponed.run();
+        postponed = null;
+      }
       while (inFlight.size() < window && !unasked.isEmpty()) {
         ask(unasked.removeFirst(), null);
       }
@@ -120,6 +130,16 @@ public final class ShardScan implements RowSource {
     inFlight.forEach(page -> page.answer().cancel());
     inFlight.clear();
     unasked.clear();
+    postponed = null;
+    hold(0);
+  }
+
+  private void dropPage() {
+    for (Vector column : sent) {
+      if (column instanceof BytesVector strings) {
+        strings.clearAndShrink();
+      }
+    }
     hold(0);
   }
 
@@ -145,11 +165,18 @@ public final class ShardScan implements RowSource {
     byte[] answer = page.answer().take();
     execution.spend(WORK_PER_PAGE + answer.length / BYTES_PER_WORK_UNIT);
     window = Math.min(window + 1, Math.clamp(BYTES_IN_FLIGHT / answer.length, 1, MAX_IN_FLIGHT));
-    // One page is being decoded and another is being used.
+    // The page is there twice until it has been decoded.
     hold(2L * answer.length);
     WireReader in = new WireReader(answer);
-    goOn(page.shards(), in.readInt(), in.readOptionalBytes());
+    int finished = in.readInt();
+    byte[] lastKey = in.readOptionalBytes();
+    if (answer.length > BATCH_BYTES) {
+      postponed = () -> goOn(page.shards(), finished, lastKey);
+    } else {
+      goOn(page.shards(), finished, lastKey);
+    }
     Batch rows = codec.decodeBatch(in.readBytes(), List.of(), sent);
+    hold(answer.length);
     return new Batch(columns, rows.size(), rows.weights());
   }
 

@@ -157,18 +157,24 @@ final class RowEdit {
 
   /** Takes some rows, and their new versions unless they are deleted. */
   private void gather(Batch old, @Nullable Batch updated, TableChange change) {
-    removed.addAll(old);
     long bytes = variableBytes(old);
     if (updated != null) {
       Constraints.checkNotNull(table, updated);
-      added.addAll(updated);
       bytes += variableBytes(updated);
+    }
+    removed.addAll(old);
+    if (bytes > Upload.PIECE_BYTES) {
+      pace.slowDown();
+      handOver(change);
+    }
+    if (updated != null && bytes > Upload.PIECE_BYTES) {
+      // The rows may share one long value, so they are not copied all at once.
+      change.added().add(updated);
+    } else if (updated != null) {
+      added.addAll(updated);
     }
     if (!table.primaryKey().isEmpty() && (updated == null || setsKey)) {
       noteVacatedKeys(old, updated);
-    }
-    if (bytes > Upload.PIECE_BYTES) {
-      pace.slowDown();
     }
     gatheredBytes += bytes;
     if (gatheredBytes > Upload.PIECE_BYTES || removed.size() >= RowSource.BATCH_ROWS) {

@@ -1,4 +1,5 @@
 package io.tidemark.query.write;
+import io.tidemark.query.QueryMemory;
 
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Relation;
@@ -73,16 +74,19 @@ final class RowLog {
   static int endOfPart(Batch rows, int from) {
     int to = from;
     for (long bytes = 0; to < rows.size() && bytes <= Upload.PIECE_BYTES; to++) {
-      bytes += variableBytes(rows, to);
+      long rowBytes = variableBytes(rows, to);
+      // Its columns may share one value, of which the encoded row has a copy for each.
+      QueryMemory.OF_PROCESS.checkFits(rowBytes);
+      bytes += rowBytes;
     }
     return to;
   }
 
-  /** Returns about how much a row's strings, arrays and documents take. */
+  /** Returns about how much a row's strings, arrays, documents and long numerics take. */
   static long variableBytes(Batch rows, int row) {
     long bytes = 0;
     for (Vector column : rows.columns()) {
-      bytes += column.variableBytes(row);
+      bytes += column.memoryBytes(row);
     }
     return bytes;
   }

@@ -125,7 +125,7 @@ public final class RowCodec extends TupleCodec {
     }
     if (column instanceof DecimalVector decimals) {
       return decimals.scales[row] == DecimalVector.WIDE
-          ? 2 * Varints.MAX_BYTES + decimals.getOrStandIn(row).precision()
+          ? 2 * Varints.MAX_BYTES + decimals.getOrStandIn(row).unscaledValue().bitLength() / Byte.SIZE + 1
           : 1 + Varints.MAX_BYTES;
     }
     if (column instanceof ObjectVector objects && objects.values[row] instanceof Vector array) {

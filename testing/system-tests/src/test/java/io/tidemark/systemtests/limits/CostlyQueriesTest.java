@@ -1,4 +1,9 @@
 package io.tidemark.systemtests.limits;
+import org.postgresql.copy.CopyManager;
+import org.postgresql.PGConnection;
+import java.sql.Connection;
+import java.io.StringReader;
+import java.io.IOException;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -67,6 +72,33 @@ class CostlyQueriesTest extends SmallClusterTest {
     assertAnsweredOrTooLarge(
         "SELECT cardinality(parse_ident(repeat('a.', 8000000) || 'a'))", "8000001");
     assertAnsweredOrTooLarge("SELECT ('{' || repeat('1e-16000,', 50000) || '1}')::numeric[]", "");
+  }
+
+  @Test
+  void aCastOfAnArrayIsCountedAsItGoes() {
+    assertAnsweredOrTooLarge(
+        "SELECT cardinality(string_to_array(repeat('1e1999,', 500000) || '1', ',')::numeric[])",
+        "500001");
+  }
+
+  @Test
+  void aRowThatAnUpdateFillsWithOneLongValueIsCountedFirst() throws SQLException {
+    small.run("CREATE TABLE wide (id int, %s)".formatted(terms(100, ", ", i -> "c" + i + " text")));
+    small.run("INSERT INTO wide (id) VALUES (1)");
+
+    assertAnsweredOrTooLarge(
+        "UPDATE wide SET " + terms(100, ", ", i -> "c" + i + " = repeat(id::text, 4000000)"), "1");
+  }
+
+  @Test
+  void theBatchesOfWideRowsInManyOperatorsAreAddedUp() throws SQLException {
+    String columns = terms(1000, ", ", i -> "id AS c" + i);
+    String nested =
+        "(SELECT * FROM ".repeat(30)
+            + "(SELECT %s FROM short OFFSET 1) x".formatted(columns)
+            + " OFFSET 1) x".repeat(30);
+
+    assertAnsweredOrTooLarge("SELECT * FROM " + nested + " OFFSET 5000", "");
   }
 
   @Test

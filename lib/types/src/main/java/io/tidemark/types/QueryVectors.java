@@ -8,47 +8,55 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The large string vectors that one run of a query has grown. Operators are charged for the rows
+ * The vectors that one run of a query has grown. Operators are charged for the rows
  * that they collect, but each also keeps a copy of the batch that passes through it, and a
  * statement can have thousands of operators. So before a vector grows, this makes sure that the
  * vectors of all queries stay within their share of the heap, or else that the heap has room.
  *
  * <p>Nothing tells when a vector is let go, so they are held weakly.
  */
-public final class QueryStrings {
+public final class QueryVectors {
   /** The part of the heap that all queries may take. */
   public static final long SHARE_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
-  /** Nearly all queries stay below this, and so never take the lock. */
-  private static final int COUNTED_BYTES = 64 << 10;
+  /** The array of a single value is smaller, and is soon garbage. */
+  private static final int IGNORED_BYTES = 1 << 10;
+
+  /**
+   * Smaller growths are added up, and the vector that completes so many bytes stands for them all.
+   * Nearly all queries stay below this, and so never take the lock.
+   */
+  private static final int NOTED_BYTES = 256 << 10;
 
   /** A query that holds less is not refused for what others hold. */
   private static final long BLAMELESS_BYTES = 1 << 20;
 
-  private static final ThreadLocal<@Nullable QueryStrings> CURRENT = new ThreadLocal<>();
+  private static final ThreadLocal<@Nullable QueryVectors> CURRENT = new ThreadLocal<>();
 
   /** Those with any vectors. This is also the lock for their vectors and sizes. */
-  private static final Set<QueryStrings> HOLDERS = new HashSet<>();
+  private static final Set<QueryVectors> HOLDERS = new HashSet<>();
 
   private static long totalBytes;
 
   private final List<Growth> growths = new ArrayList<>();
   private long heldBytes;
 
-  /** Whether the run has grown any vector. Only its own thread uses this. */
+  // Only the run's own thread uses these.
   private boolean holds;
+  private long unnotedBytes;
 
-  private record Growth(WeakReference<BytesVector> vector, int bytes) {}
+  private record Growth(WeakReference<Vector> vector, long bytes) {}
 
   /** Counts what this thread grows from now on for a run, and returns the run that it was for. */
-  public static @Nullable QueryStrings countFor(@Nullable QueryStrings run) {
-    QueryStrings before = CURRENT.get();
+  public static @Nullable QueryVectors countFor(@Nullable QueryVectors run) {
+    QueryVectors before = CURRENT.get();
     CURRENT.set(run);
     return before;
   }
 
-  /** Ends the run, and returns whether it had any large vectors. */
+  /** Ends the run, and returns whether its vectors have grown much. */
   public boolean end() {
+    unnotedBytes = 0;
     if (!holds) {
       return false;
     }
@@ -62,36 +70,42 @@ public final class QueryStrings {
     return true;
   }
 
-  /**
-   * Throws {@link SqlException} if a query has no room to give a vector an array of this length.
-   */
-  static void admit(BytesVector vector, int length) {
-    QueryStrings run = length < COUNTED_BYTES ? null : CURRENT.get();
-    if (run != null) {
+  /** Throws {@link SqlException} if a query has no room to give a vector larger arrays. */
+  static void admit(Vector vector, long oldBytes, long newBytes) {
+    QueryVectors run = newBytes <= IGNORED_BYTES ? null : CURRENT.get();
+    if (run == null) {
+      return;
+    }
+    long bytes = run.unnotedBytes + newBytes - oldBytes;
+    run.unnotedBytes = bytes < NOTED_BYTES ? bytes : 0;
+    if (bytes >= NOTED_BYTES) {
       synchronized (HOLDERS) {
-        run.grow(vector, length);
+        run.requireRoom(newBytes);
+        run.note(vector, bytes);
       }
     }
   }
 
-  private void grow(BytesVector vector, int length) {
+  private void requireRoom(long length) {
     if (totalBytes + length > SHARE_BYTES) {
-      HOLDERS.forEach(QueryStrings::forgetCollected);
+      HOLDERS.forEach(QueryVectors::forgetCollected);
     }
     if (lacksRoom(length)) {
       // Only a collection tells which vectors are garbage.
       System.gc();
-      HOLDERS.forEach(QueryStrings::forgetCollected);
+      HOLDERS.forEach(QueryVectors::forgetCollected);
     }
     if (lacksRoom(length)) {
       throw heldBytes + length > SHARE_BYTES
           ? new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "the statement's copies of long values take more than %d MB"
+              "the statement's copies of the rows that pass through it take more than %d MB"
                   .formatted(SHARE_BYTES >> 20))
           : othersHoldTheMemory();
     }
-    int bytes = length - vector.data.length;
+  }
+
+  private void note(Vector vector, long bytes) {
     growths.add(new Growth(new WeakReference<>(vector), bytes));
     heldBytes += bytes;
     totalBytes += bytes;
@@ -105,7 +119,7 @@ public final class QueryStrings {
         SqlState.INSUFFICIENT_RESOURCES, "other statements are using this node's query memory");
   }
 
-  private boolean lacksRoom(int length) {
+  private boolean lacksRoom(long length) {
     return totalBytes + length > SHARE_BYTES
         && heldBytes + length > BLAMELESS_BYTES
         && !HeapGuard.fits(length);
