@@ -8,10 +8,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The vectors that one run of a query has grown. Operators are charged for the rows
- * that they collect, but each also keeps a copy of the batch that passes through it, and a
- * statement can have thousands of operators. So before a vector grows, this makes sure that the
- * vectors of all queries stay within their share of the heap, or else that the heap has room.
+ * The vectors that one run of a query has grown. Operators are charged for the rows that they
+ * collect, but each also keeps a copy of the batch that passes through it, and a statement can have
+ * thousands of operators. So before a vector grows, this makes sure that the vectors of all queries
+ * stay within their share of the heap, or else that the heap has room.
  *
  * <p>Nothing tells when a vector is let go, so they are held weakly.
  */

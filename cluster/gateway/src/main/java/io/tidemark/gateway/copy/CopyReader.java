@@ -1,7 +1,7 @@
 package io.tidemark.gateway.copy;
-import io.tidemark.query.QueryMemory;
 
 import io.tidemark.plan.Relation;
+import io.tidemark.query.QueryMemory;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;

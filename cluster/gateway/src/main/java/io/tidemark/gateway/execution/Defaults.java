@@ -1,7 +1,4 @@
 package io.tidemark.gateway.execution;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.UnaryOperator;
-import io.tidemark.query.QueryMemory;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +7,7 @@ import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.query.QueryMemory;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
@@ -18,6 +16,8 @@ import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.text.Zone;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Computes columns' defaults where no query does. */
@@ -55,7 +55,8 @@ final class Defaults {
                 each.column(),
                 each.value(),
                 literal(
-                    table.types().get(each.column()), row.apply(valueOf(each.valueIn(zone), timeMicros)))));
+                    table.types().get(each.column()),
+                    row.apply(valueOf(each.valueIn(zone), timeMicros)))));
     for (ColumnDefault each : defaults) {
       if (each.column() >= earlierWidth
           && table.notNull().contains(each.column())

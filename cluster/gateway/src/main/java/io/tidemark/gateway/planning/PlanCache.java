@@ -5,7 +5,6 @@ import io.tidemark.sql.Fingerprint;
 import io.tidemark.sql.Literals;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.SqlType;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,6 @@
 package io.tidemark.gateway.planning;
-import io.tidemark.gateway.admission.Capacity;
-import java.util.stream.Stream;
-import java.util.Objects;
 
+import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.admission.SharedWork;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
@@ -14,12 +12,13 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.text.Zone;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One parsed statement and its latest plans. Sessions of one event loop share it. */
@@ -46,7 +45,8 @@ public final class Template {
 
   private Runnable refund = () -> {};
 
-  Template(ParsedStatement parsed, List<SqlType> declaredTypes, Executor planners, UnpaidPlans unpaid) {
+  Template(
+      ParsedStatement parsed, List<SqlType> declaredTypes, Executor planners, UnpaidPlans unpaid) {
     this.parsed = parsed;
     this.declaredTypes = declaredTypes;
     this.planners = planners;

@@ -46,7 +46,8 @@ final class UnpaidPlans {
 
   /** An error may quote a long value. */
   private static long bytesOf(Throwable failure) {
-    return Plan.LEAST_BYTES + (long) Character.BYTES * String.valueOf(failure.getMessage()).length();
+    return Plan.LEAST_BYTES
+        + (long) Character.BYTES * String.valueOf(failure.getMessage()).length();
   }
 
   private void dropOldest() {

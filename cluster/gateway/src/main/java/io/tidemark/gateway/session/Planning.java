@@ -1,13 +1,13 @@
 package io.tidemark.gateway.session;
-import io.tidemark.gateway.planning.PlanCache;
-import io.tidemark.gateway.planning.TextMemory;
 
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.planning.Plan;
+import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.planning.Template;
+import io.tidemark.gateway.planning.TextMemory;
 import io.tidemark.plan.Catalog;
 import io.tidemark.query.write.WaitingPins;
 import io.tidemark.router.LockTimeouts;

@@ -1,9 +1,9 @@
 package io.tidemark.gateway.session;
-import io.tidemark.gateway.planning.TextMemory;
 
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.PlanCache;
+import io.tidemark.gateway.planning.TextMemory;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.HashMap;
@@ -86,13 +86,7 @@ public final class PreparedStatements implements AutoCloseable {
 
   /** Adds a statement as the other form does, and counts the plan that it keeps too. */
   public void put(String name, Prepared statement, Plan plan) {
-    Runnable release =
-        statement
-            .text()
-            .statements()
-            .resultNow()
-            .getFirst()
-            .keep(plan, capacity);
+    Runnable release = statement.text().statements().resultNow().getFirst().keep(plan, capacity);
     try {
       put(name, statement, release);
     } catch (SqlException e) {

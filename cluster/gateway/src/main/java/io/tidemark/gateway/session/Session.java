@@ -1,11 +1,11 @@
 package io.tidemark.gateway.session;
-import io.tidemark.gateway.planning.TextMemory;
 
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.planning.SqlText;
+import io.tidemark.gateway.planning.TextMemory;
 import io.tidemark.plan.Principal;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.router.Snapshot;

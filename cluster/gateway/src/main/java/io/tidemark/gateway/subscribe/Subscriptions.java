@@ -1,11 +1,11 @@
 package io.tidemark.gateway.subscribe;
-import io.tidemark.gateway.planning.RecentValues;
-import io.tidemark.gateway.planning.Plan;
 
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.PlanCache;
+import io.tidemark.gateway.planning.RecentValues;
 import io.tidemark.plan.Catalog;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;

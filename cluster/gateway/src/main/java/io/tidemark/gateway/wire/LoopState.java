@@ -1,12 +1,11 @@
 package io.tidemark.gateway.wire;
-import java.util.WeakHashMap;
-import java.lang.ref.WeakReference;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.tidemark.gateway.session.Services;
-import java.util.HashMap;
+import java.lang.ref.WeakReference;
 import java.util.Map;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the connections of one event loop share. It belongs to that loop. */

@@ -1,6 +1,4 @@
 package io.tidemark.gateway.wire;
-import io.tidemark.types.Column;
-import java.util.List;
 
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SqlText;
@@ -9,10 +7,12 @@ import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Prepared;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.plan.Statement;
+import io.tidemark.types.Column;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A prepared statement with its parameters. It gets its epoch and plan when first executed. */
@@ -94,66 +94,67 @@ final class Portal implements Task {
     }
 
     boolean advance() {
-    if (running == null) {
-      if (!planning.advanceToRun()) {
-        return false;
+      if (running == null) {
+        if (!planning.advanceToRun()) {
+          return false;
+        }
+        if (planning.statementCount() == 0) {
+          client.out().signal(MessageWriter.Signal.EMPTY_QUERY);
+          return true;
+        }
+        Plan plan = planning.plan();
+        if (planning.constants() == null
+            && !plan.parameterTypes().equals(statement.parameterTypes())) {
+          return advanceWithPromisedTypes(plan);
+        }
+        statement.checkResultOf(plan);
+        // Whether a change is a transaction of its own depends on what the client sends next.
+        boolean changes =
+            plan.statement() instanceof Statement.Write
+                || plan.statement() instanceof Statement.Ddl;
+        int next = changes ? client.in().nextCommandType() : 0;
+        if (next == ClientInput.NONE) {
+          planning.holdEpoch();
+          return false;
+        }
+        running = new ResultSender(client, planning, parameters, formats, next == Message.SYNC);
       }
-      if (planning.statementCount() == 0) {
-        client.out().signal(MessageWriter.Signal.EMPTY_QUERY);
-        return true;
+      switch (running.advance(limit)) {
+        case BLOCKED -> {
+          return false;
+        }
+        case SUSPENDED -> client.out().signal(MessageWriter.Signal.PORTAL_SUSPENDED);
+        case DONE -> {
+          client.out().commandComplete(running.tag());
+          close();
+        }
       }
-      Plan plan = planning.plan();
-      if (planning.constants() == null
-          && !plan.parameterTypes().equals(statement.parameterTypes())) {
-        return advanceWithPromisedTypes(plan);
-      }
-      statement.checkResultOf(plan);
-      // Whether a change is a transaction of its own depends on what the client sends next.
-      boolean changes =
-          plan.statement() instanceof Statement.Write || plan.statement() instanceof Statement.Ddl;
-      int next = changes ? client.in().nextCommandType() : 0;
-      if (next == ClientInput.NONE) {
-        planning.holdEpoch();
-        return false;
-      }
-      running = new ResultSender(client, planning, parameters, formats, next == Message.SYNC);
+      return true;
     }
-    switch (running.advance(limit)) {
-      case BLOCKED -> {
-        return false;
-      }
-      case SUSPENDED -> client.out().signal(MessageWriter.Signal.PORTAL_SUSPENDED);
-      case DONE -> {
-        client.out().commandComplete(running.tag());
-        close();
-      }
-    }
-    return true;
-  }
 
-  void end() {
-    if (running != null) {
-      running.close();
+    void end() {
+      if (running != null) {
+        running.close();
+      }
+      planning.close();
+      releaseStatement.run();
     }
-    planning.close();
-    releaseStatement.run();
-  }
 
-  /** A new catalog may suggest other types for the parameters than the client has been told. */
-  private boolean advanceWithPromisedTypes(Plan plan) {
-    Session session = client.session();
-    SqlText text =
-        session
-            .services()
-            .plans()
-            .parseAsWritten(statement.text().sql(), statement.parameterTypes());
-    if (replanned) {
-      throw new InvariantViolation("declared parameter types became " + plan.parameterTypes());
+    /** A new catalog may suggest other types for the parameters than the client has been told. */
+    private boolean advanceWithPromisedTypes(Plan plan) {
+      Session session = client.session();
+      SqlText text =
+          session
+              .services()
+              .plans()
+              .parseAsWritten(statement.text().sql(), statement.parameterTypes());
+      if (replanned) {
+        throw new InvariantViolation("declared parameter types became " + plan.parameterTypes());
+      }
+      replanned = true;
+      planning.close();
+      planning = new Planning(session, text, 0);
+      return advance();
     }
-    replanned = true;
-    planning.close();
-    planning = new Planning(session, text, 0);
-    return advance();
   }
-}
 }

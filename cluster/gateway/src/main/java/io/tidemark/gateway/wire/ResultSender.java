@@ -1,9 +1,8 @@
 package io.tidemark.gateway.wire;
-import io.tidemark.plan.Statement;
-import io.tidemark.gateway.admission.Capacity;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.execution.CopyingIn;
 import io.tidemark.gateway.execution.CopyingOut;
 import io.tidemark.gateway.execution.Execution;
@@ -13,6 +12,7 @@ import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
+import io.tidemark.plan.Statement;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;

@@ -1,10 +1,10 @@
 package io.tidemark.gateway.planning;
-import io.tidemark.types.text.Zone;
-import io.tidemark.plan.Catalog;
-import io.tidemark.gateway.admission.Capacity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.plan.Catalog;
+import io.tidemark.types.text.Zone;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

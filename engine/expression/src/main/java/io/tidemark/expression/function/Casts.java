@@ -1,5 +1,4 @@
 package io.tidemark.expression.function;
-import java.util.Arrays;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +18,7 @@ import io.tidemark.types.text.Zone;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -121,7 +121,7 @@ final class Planner {
     }
     ScanChain chain = lookUp.chain();
     ScanAccess access = new ScanAccess(chain, KeySpans.of(chain, 0, null));
-    RowSource.Factory forMany = execution -> atShards(access, rel, needed).create(execution);
+    RowSource.Factory forMany = atShards(access, rel, needed);
     return execution -> new Escalation(execution, here.create(execution), forMany);
   }
 

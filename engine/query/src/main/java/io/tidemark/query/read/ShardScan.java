@@ -1,5 +1,4 @@
 package io.tidemark.query.read;
-import io.tidemark.types.BytesVector;
 
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.query.ShardAccess;
@@ -12,6 +11,7 @@ import io.tidemark.query.wire.WireReader;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowCodec;
 import java.util.ArrayDeque;

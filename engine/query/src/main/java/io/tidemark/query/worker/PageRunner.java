@@ -74,7 +74,9 @@ final class PageRunner {
       }
     }
     // The rows are copied twice more on their way into the answer.
-    execution.buffers().resize(0, output.sizeBytes() > MAX_OUTPUT_BYTES ? 2 * output.sizeBytes() : 0);
+    execution
+        .buffers()
+        .resize(0, output.sizeBytes() > MAX_OUTPUT_BYTES ? 2 * output.sizeBytes() : 0);
     return PageRequest.answer(
         reader.finished(), reader.lastKey(), codec.encodeBatch(output.batch()));
   }

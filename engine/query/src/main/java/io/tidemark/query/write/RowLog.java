@@ -1,8 +1,8 @@
 package io.tidemark.query.write;
-import io.tidemark.query.QueryMemory;
 
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Relation;
+import io.tidemark.query.QueryMemory;
 import io.tidemark.query.operator.RowBuffer;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.query.wire.WireReader;

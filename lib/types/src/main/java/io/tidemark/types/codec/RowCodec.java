@@ -125,7 +125,9 @@ public final class RowCodec extends TupleCodec {
     }
     if (column instanceof DecimalVector decimals) {
       return decimals.scales[row] == DecimalVector.WIDE
-          ? 2 * Varints.MAX_BYTES + decimals.getOrStandIn(row).unscaledValue().bitLength() / Byte.SIZE + 1
+          ? 2 * Varints.MAX_BYTES
+              + decimals.getOrStandIn(row).unscaledValue().bitLength() / Byte.SIZE
+              + 1
           : 1 + Varints.MAX_BYTES;
     }
     if (column instanceof ObjectVector objects && objects.values[row] instanceof Vector array) {

@@ -1,9 +1,4 @@
 package io.tidemark.systemtests.limits;
-import org.postgresql.copy.CopyManager;
-import org.postgresql.PGConnection;
-import java.sql.Connection;
-import java.io.StringReader;
-import java.io.IOException;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
