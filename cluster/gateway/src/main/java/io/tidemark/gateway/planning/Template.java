@@ -100,7 +100,7 @@ public final class Template {
   private void forget(CompletableFuture<Plan> plan) {
     Stream.of(latest, previous)
         .filter(Objects::nonNull)
-        .forEach(version -> version.plans.values().remove(plan));
+        .forEach(version -> version.plans.values().removeIf(each -> each == plan));
     lastPlan = lastPlan == plan ? null : lastPlan;
   }
 

@@ -92,7 +92,9 @@ public final class PlannedQuery implements PreparedQuery {
             ? ColumnUses.of(plan, catalog)
             : Set.of();
     indexes = trace.indexes();
-    replanner = () -> new PlannedQuery(plan, RelationsRead.catalogFor(plan, catalog), memory);
+    // A cached plan must not keep the whole catalog of its time.
+    Catalog least = indexes.isEmpty() ? Catalog.EMPTY : RelationsRead.catalogFor(plan, catalog);
+    replanner = () -> new PlannedQuery(plan, least, memory);
     trees =
         new Spares<>(() -> {
           OperatorContext execution = new OperatorContext(memory);
