@@ -79,7 +79,9 @@ public final class WorkerHeartbeats {
   public void accept(NodeId node, WorkerStatus status, boolean direct) {
     Heard last = heard.get(node);
     long now = clock.nanos();
-    if (last != null && isInService(last.status) && !isInService(status)) {
+    if (isInService(status)) {
+      lastInService.remove(node);
+    } else if (last != null && isInService(last.status)) {
       lastInService.put(node, last);
     }
     sequencer = status.work().writesWaiting() ? node : sequencer;
@@ -236,7 +238,7 @@ public final class WorkerHeartbeats {
     double least = worstStrain().freeDiskShare();
     for (Map.Entry<NodeId, Heard> entry : lastInService.entrySet()) {
       Heard last = entry.getValue();
-      if (!isUp(entry.getKey())
+      if (isHeard(entry.getKey())
           && clock.nanos() - last.atNanos < PlacementLimits.REBUILD_AFTER.toNanos()) {
         least = Math.min(least, last.status.strain().freeDiskShare());
       }

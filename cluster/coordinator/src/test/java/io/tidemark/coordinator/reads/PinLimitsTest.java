@@ -38,6 +38,12 @@ class PinLimitsTest {
     simulation.runFor(Duration.ofMinutes(1));
     report("no space left", 1);
     assertThat(PinLimits.refusal(workers)).isNull();
+
+    report(null, 0.01);
+    report("no space left", 1);
+    report(null, 0.9);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(PinLimits.refusal(workers)).as("once it has had room again").isNull();
   }
 
   private void report(String fault, double freeShare) {
