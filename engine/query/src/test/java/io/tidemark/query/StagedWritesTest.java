@@ -289,6 +289,22 @@ class StagedWritesTest {
   }
 
   @Test
+  void aTruncateThatCannotBeTakenBackWaitsRatherThanFillTheDisk() {
+    commit(client.request(upload(), LOAD.formatted("bag", 1, 20_000)));
+    WriteResult begun = send(client.request("TRUNCATE bag"));
+    freeDiskShare = 0.05;
+    int rows = storedRows();
+
+    idle();
+    idle();
+    assertThat(storedRows()).isEqualTo(rows);
+
+    freeDiskShare = 0.2;
+    finish(begun);
+    assertHolds("bag", "0|null");
+  }
+
+  @Test
   void aTruncateThatMayHaveToBeTakenBackLeavesMoreRoomThanItHasUsed() {
     commit(client.request(upload(), LOAD.formatted("keyed", 1, 60_000)));
     freeDiskShare = 0.4;

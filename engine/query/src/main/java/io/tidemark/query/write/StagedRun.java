@@ -40,6 +40,9 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
   /** With this much free, the disk can take a deletion for every row that it holds. */
   private static final double ROOMY_DISK_SHARE = 0.5;
 
+  /** With less, such a truncation waits. Its deletions take space until no pin sees their rows. */
+  private static final double SHORT_DISK_SHARE = 0.1;
+
   private static final int MOST_FINAL_TRUNCATIONS = 64;
 
   /** Makes steps that remove a piece's worth of rows. Returns the last key, or null at the end. */
@@ -75,7 +78,7 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
         room =
             removeForGood((table, steps) -> removeNextOf(deleted.keys(), table, steps), admission);
       } else if (onlyTruncates()) {
-        room = removeForGood(this::removeNextRows, admission);
+        room = admission.freeDiskShare() >= SHORT_DISK_SHARE && removeForGood(this::removeNextRows, admission);
       } else {
         checkNextPiece(admission);
         room = admission.spend(0, 0);
