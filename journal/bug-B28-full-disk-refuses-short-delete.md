@@ -8,6 +8,12 @@ did.
 **Cause.** Over 4 MiB of rows make it a large write. That stores each row twice before it frees any: in a piece, and in a step for
 the undo.
 
-**Fix.** None yet. The message and the manual now speak of short rows. Admitting the pieces would not help, since they alone
-exceed half of the free space. They would have to carry keys only, and all be checked before the first row goes, which changes
-what a large write stores.
+**Fix.** A `DELETE` on its own that gets `53000` runs once more, and sends only its rows' keys. The shard checks that none has been
+written since, and nothing can fail after that. So it removes the rows for good, a part in each epoch, as a `TRUNCATE` does. The
+usual way stays first, since it has no limit on the number of rows.
+
+**Test.** `FullDiskWritesTest`, and `StagedWritesTest.aFullDiskTakesTheKeysOfADeletionThatIsTooLargeForAnEpoch`.
+
+**Left.** A transaction's `DELETE` may have to be taken back, and a row without a primary key is its own key. Both still need room.
+
+**Cost.** A new kind of piece in the staging area. The statement finds its rows twice.

@@ -28,16 +28,21 @@ its replicas.
 - Where the empty epochs would cost more than the replica, the sender writes a checkpoint and sends that.
 - A worker that takes in no newer placement for 5 s counts as down for `Reassignment`.
 - An import that runs out of room gives up the outdated replica.
+- A worker reports the senders that leave it unanswered, and keeps asking them. With two of those that have replicas in sync, it
+  counts as down for `Reassignment`.
+- `FarWorkers` measures when each worker reports a commit. One that is always half a second later than the median leads nothing,
+  and keeps only the replicas that no other can take.
+- A probation lasts 5 minutes at most. Nothing shows that a slow disk has been repaired, so it can outlast the repair by that much.
 
-**Test.** `CatchingUpTest` and `TransferTest`. On real processes the replica of the slow disk was in sync after 21 s, the far node
+**Test.** `CatchingUpTest`, `ProbationTest` and `TransferTest`. On real processes the replica of the slow disk was in sync after 21 s, the far node
 after 7 s, and the 2,048 quiet replicas after 13 s.
 
 **Tried in vain.** Forgetting a deaf worker's state whenever it seemed down passed the simulation. A real one refuses connections,
 so it seems down between any two resting heartbeats, and its clock never ran out.
 
-**Left.** A worker that hears the coordinators but no other worker is not replaced. A replica that changes faster than its link
-can carry never catches up.
+**Left.** A replica that changes faster than its link can carry never catches up.
 
 **Cost.** Admitting a far replica delays commits once by its distance. From then on every commit waits for it, as for any replica in
-sync. A tester measured a median lag of 1.2 s and at most 2.3 s with one worker 350 ms away, where 0.2.0 left that worker out and
-had 0.06 s. The messages between nodes have changed.
+sync. A tester measured a median lag of 1.2 s with one worker 350 ms away, while that still led shards. In a cluster of three
+workers its replicas have nowhere to go, so each commit still waits for one round trip. A worker that stays sick now holds commits
+back every 5 minutes. The messages between nodes have changed.

@@ -5,25 +5,24 @@
 **How it showed.** Short UPDATEs of a table on 40% of the disk filled it to the last byte, and the store failed. After pins had
 filled the disk, releasing them freed nothing.
 
-**Cause.** Old versions go only when a replica is merged whole, which needs room for its live rows, and nothing kept that room.
-The estimate was a quarter too high for long rows. An UPDATE was never refused, since it did not count as growth.
+**Cause.** Old versions went only when a replica was merged whole, which needs room for its live rows, and nothing kept that room.
+Beyond about 47% of the disk there is none, so a dropped table's rows stayed too. An UPDATE was never refused, since it did not
+count as growth.
 
-**Fix.** `MergeRoom` keeps that room from the log, merges early when it gets short, and takes it off the free space that the
-cluster goes by once there are many old versions. The estimate follows the replica's own segments. A full disk refuses an UPDATE
-that stores over 16 KiB.
+**Fix.** A segment now lies in files of a 64th of the disk. When a whole merge does not fit, `Sifter` takes them through a `Sieve`
+one by one. That leaves out dropped tables, versions that newer segments hide from every kept epoch, and deletions that hide
+nothing. Each step is a change of the manifest, and the stack reads the same before and after it. `MergeRoom` keeps the room for one
+file and for a checkpoint of the log. A full disk refuses an UPDATE that stores over 16 KiB.
 
-**Test.** `LargeReplicaTest`: `aReplicaOnTwoFifthsOfTheDiskCanBeRewrittenAgainAndAgain` and
-`pinsCannotTakeTheRoomThatItTakesToFreeThem`. `StagedWritesTest.aFullDiskTakesDeletionsButOnlySmallUpdates`.
+**Test.** `LargeReplicaTest`, with pins and power cuts. `RandomHistoryTest` also passed 50 seeds in a build that was patched to sift
+all the time, in files of 3 kB. That run found a round which never ended while checkpoints kept adding segments.
 
-**Tried in vain.** Refusing every UPDATE on a full disk failed the simulation, which expects small ones to go on. Counting only
-the old versions in segments missed those that gather in the log while the horizon waits at a pin.
+**Tried in vain.** Keeping the room for a whole merge helped only up to 47%, and a tester showed that one dip below it let refused
+writes fill the disk. Refusing every UPDATE on a full disk failed the simulation, which expects small ones to go on.
 
-**Left.** A replica on more than about 47% of the disk cannot be merged whole. Its updates end in `53000` until rows are deleted
-or the disk grows. Merging in parts needs another format. Very many small UPDATEs can still use up the reserve.
+**Left.** Sifting needs a spilled replica, and room for what stays of one file. A replica that was resident when another program
+filled the disk can get no checkpoint at all, since it has kept no tombstones. An earlier release's segment is one file until it is
+next merged or sifted. Punching holes would help with both, but restarts and transfers would have to skip them.
 
-A tester of the cluster's fixes showed that the same holds for a dropped table: its rows go only in that merge. Rewriting single
-segments would not help, since the oldest also has more live rows than the free space. Punching holes into it would, but restarts
-and transfers would then have to skip them. Neither was tried in code.
-
-**Cost.** Near that size a replica is rewritten after each eighth of it has changed. Under pins, writes and sources stop earlier,
-by the size of the largest replica. Larger UPDATEs on a full disk are refused.
+**Cost.** The later files of a segment have a new version of the directory. A round reads the whole replica twice, and is due once
+old versions take a quarter of the free space. Larger UPDATEs on a full disk are refused.

@@ -10,7 +10,10 @@ rows again.
 **Fix.** A write that has only truncations left, and has stored no step, cannot fail. If half of the disk was free at its start,
 it keeps no rows and is never taken back. Any other truncation gives up at a third of the free space.
 
-**Test.** `StagedWritesTest`: `aTruncateOnItsOwnKeepsNoRowsForTakingItBack` and
+Beside a pin even that filled the disk, as the same tester showed: a row without a key is stored again as its deletion. Such a
+truncation now waits while under a tenth of the disk is free, so the pin's release can commit.
+
+**Test.** `StagedWritesTest`: `aTruncateOnItsOwnKeepsNoRowsForTakingItBack`, `aTruncateThatCannotBeTakenBackWaitsRatherThanFillTheDisk` and
 `aTruncateThatMayHaveToBeTakenBackLeavesMoreRoomThanItHasUsed`.
 
-**Cost.** A truncation that may be taken back is refused sooner.
+**Cost.** A truncation that may be taken back is refused sooner. One that waits keeps its table locked.

@@ -17,8 +17,13 @@ clusters apart.
 **A sibling, tried in vain.** Another tester of the operator's tools showed that a stray which has already run under this release is taken
 for proof of an old log, and stops the healthy cluster. I had a worker with no place and another history count as a stranger there. A tester
 of that fix showed that this brought [L4](bug-L4-sole-coordinator-old-disk.md) back: the workers that joined after a coordinator's old copy was taken look just the same,
-so it served 1 of 21 rows. The fix is undone. If the copy predates the upgrade, nothing on any disk tells the two cases apart, and stopping is
-the lesser harm. A node with the stray's name on an empty folder ends the wait.
+so it served 1 of 21 rows. The fix is undone.
 
-**What is left.** A folder of 0.1.0 whose node has a namesake in the other cluster is noticed only if it knows of a commit that this one
-lacks. Nothing else in it differs.
+**The sibling's fix.** Something does tell them apart: the epoch from which the first generation went on. It is zero in a cluster that was
+created, and the backup's epoch in a restored one, and an old log has the same as its later self. The lineage has always had it. A worker now
+keeps it in its file `generation`, and one that has another is a stranger, whatever its name. `RestoreTest.aWorkerOfTheOriginalDoesNotStopTheRestoredCopy`
+shows it. That costs one more field in the file and in each report.
+
+**What is left.** A folder that has never run under this release has no such note. If its node has a namesake in the other cluster, it stops that
+cluster if it knows of a commit which that lacks, and otherwise passes. Two copies of one backup have the same first epoch, and a lineage forgets it
+after 256 recoveries.

@@ -15,6 +15,14 @@ trails as a matter of course, but its record never commits.
 **Test.** `OldDisksTest.aHistoryThatWentOnFromOldDisksStopsWhenAWorkerOfTheLostOneReturns`.
 
 **What is left.** If a majority of the coordinators and two replicas of every shard are all old, the cluster runs until a newer worker is
-heard. It cannot wait for every worker, since one may be dead. Ids are kept for 256 generations.
+heard. Those nodes have the very bytes of a cluster whose other workers have died, which must go on. Ids are kept for 256 generations.
+
+With several coordinators, a worker that has restarted knows only its head less three epochs. So disks that lack no more than that pass,
+if all workers have restarted too. The simulation shows it: 21 of 22 rows.
+
+**Tried in vain.** Until some worker writes something after a commit, its disk is the same as if that commit had never happened. So the only
+fix is the one for [a sole coordinator](bug-L4-sole-coordinator-old-disk.md). Switched on for all, it made that test pass, and the tests of old disks
+and interruptions too. I did not keep it. Every write would wait for a second round of fsyncs. By the code, a coordinator that restarts would also answer
+no gateway while one shard lacks its workers, although reads of the other shards are promised then.
 
 **Cost.** One new kind of record, and one field in the placement.

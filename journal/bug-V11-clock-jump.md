@@ -8,12 +8,14 @@ counted no new events.
 **Cause.** An epoch's time came from the leader's clock alone, and never falls.
 
 **Fix.** Coordinators' heartbeats carry their time of day, and an epoch's time is at most 1 s ahead of what a majority of them has
-reached. A cluster with one coordinator has no such guard, and nor has one whose majority jumps.
+reached. A sole coordinator goes by a majority of all nodes that call it, if there are three or more. A smaller cluster has no such
+guard, and nor has one whose majority jumps.
 
 **Test.** `ClockTest`.
 
-**Cost.** One more field in a heartbeat. `now()` follows the majority if that is behind.
+**Cost.** One more field in a heartbeat, and in each node's call. `now()` follows the majority if that is behind. Nodes call every 5 s, so a
+sole coordinator may take that long to follow a true correction.
 
-**What is left.** With one clock no fix is possible. A wrong jump looks just like a correction or the end of a suspension, and `now()` may
+**What is left.** With one clock, or two that differ, no fix is possible. A wrong jump looks just like a correction or the end of a suspension, and `now()` may
 not fall, since views have dropped rows by it. Following a jump only after a while would cover only jumps that are shorter than that, and
 would store wrong times after every true one.

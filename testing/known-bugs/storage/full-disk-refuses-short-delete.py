@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""On a nearly full disk, a DELETE of 60 rows must work, however wide they are.
+"""On a nearly full disk, a transaction's DELETE of 100 rows must work, however wide they are.
 
 Needs the right to mount a tmpfs.
-One node on 160 MiB gets rows of 96 kB until it refuses them with 53000. Then: DELETE 60 of them.
+One node on 160 MiB gets rows of 96 kB until it refuses them with 53000. Then: DELETE 100 of them, between BEGIN and COMMIT.
 Wrong: the DELETE gets 53000 too. CONTROL=1 deletes 2 rows.
 """
 import os, subprocess, time
@@ -27,11 +27,11 @@ def check(rig):
 
     sql = until(connect, 60)
     for first in range(0, 3000, 20):
-        if full := sql.refusal(f"INSERT INTO t SELECT i, repeat(md5(i::text), 3000) FROM generate_series({first}, {first + 19}) i"):
+        insert = f"INSERT INTO t SELECT i, repeat(md5(i::text), 3000) FROM generate_series({first}, {first + 19}) i"
+        if not until(lambda insert=insert: not sql.refusal(insert), 10, 1):
             break
-    print(f"after {first} rows: {full}")
-    rows = 2 if os.environ.get("CONTROL") else 60
-    if refusal := sql.refusal(f"DELETE FROM t WHERE id < {rows}"):
+    rows = 2 if os.environ.get("CONTROL") else 100
+    if refusal := sql.refusal(f"BEGIN; DELETE FROM t WHERE id < {rows}; COMMIT"):
         raise Short(f"a DELETE of {rows} rows gets: {refusal}")
     return f"{rows} rows are deleted"
 

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""One stray worker of another upgraded cluster stops a healthy cluster for good, also after the stray has gone and the cluster has restarted.
+"""A worker's folder that only 0.1.0 has used starts in its namesake's place in the restored copy of its cluster, and stops that or mixes with it.
 
-1. Release 0.1.0: a coordinator a and a worker w. A backup is taken. The cluster is upgraded, and runs under the new release.
-2. The backup is restored with 0.1.0 on a's machine, with the same id and address (the manual's "way back"), and is upgraded in its turn.
-3. w's machine comes back, on its old folder. It is stopped again after 10 s, and then a is restarted.
+1. Release 0.1.0: a coordinator a and a worker w. A backup is taken, and then the cluster gets one more row.
+2. The backup is restored with 0.1.0, with the same id, names and addresses. That copy runs past the original's last epoch.
+3. The copy is upgraded, and w starts on the original's folder.
 
-Right: w is refused, and the copy goes on serving. CONTROL=1 does it all with the new release. RELEASE is a built 0.1.0.
+Right: w is refused or rebuilt, and the copy goes on serving its own rows. CONTROL=1 does it all with the new release. RELEASE is a built 0.1.0.
 """
 import os
 import shutil
@@ -54,35 +54,28 @@ def check(rig):
     ask("CREATE TABLE t (s text)")
     subprocess.run([old[0], "backup", "--gateway", str(ports["a"]), "--dir", rig.folder / "backup"], env=old[1], check=True, capture_output=True)
     ask("INSERT INTO t VALUES ('after the backup')")
-    stop()
-    start(new, "a")
-    start(new, "w")
-    epoch()
-    Session(ports["a"]).read("INSERT INTO t VALUES ('after the upgrade')")
     time.sleep(3)
     last = epoch()
     stop()
 
     shutil.rmtree(rig.folder / "a")
-    start(old, "a", "--create-cluster", "--restore", rig.folder / "backup")
-    epoch()
+    (rig.folder / "w").rename(rig.folder / "original")
+    start(old, "a", "--create-cluster", "--workers", 2, "--restore", rig.folder / "backup")
+    start(old, "w")
+    until(lambda: ask("SELECT copies_in_sync FROM tidemark.nodes") == ["4", "4"], 60)
     Session(ports["a"]).read("INSERT INTO t VALUES ('in the copy')")
     until(lambda: epoch() > last + 10, 30)
     stop()
 
+    shutil.rmtree(rig.folder / "w")
+    (rig.folder / "original").rename(rig.folder / "w")
     start(new, "a")
-    epoch()
-    Session(ports["a"]).read("INSERT INTO t VALUES ('in the upgraded copy')")
     start(new, "w")
-    time.sleep(10)
-    beside = ask("TABLE t")
-    stop()
-    start(new, "a")
-    after = until(lambda: ask("TABLE t"), 30)
-    if not beside == after == ["in the copy", "in the upgraded copy"]:
-        said = [line for line in (rig.folder / "a.log").read_text().splitlines() if "waits for an operator" in line]
-        raise Short(f"the copy answers {beside} beside the stray worker, and {after} once that is gone and a has restarted; {said[-1:]}")
-    return f"w is refused, and the copy has {after}"
+    until(lambda: ask("SELECT copies_in_sync FROM tidemark.nodes") == ["4", "4"], 30)
+    answers = [ask("TABLE t", node) for node in nodes]
+    if answers not in ([["in the copy"], None], 2 * [["in the copy"]]):
+        raise Short(f"the gateways of a and w answer {answers}; {[line for line in (rig.folder / 'a.log').read_text().splitlines() if 'waits for' in line][-1:]}")
+    return f"the gateways of a and w answer {answers}"
 
 
 bar(check)
