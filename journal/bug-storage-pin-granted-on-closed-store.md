@@ -6,7 +6,7 @@
 
 **Cause.** Only workers that are up counted for the fullest disk, and a closed store cannot measure its disk.
 
-**Fix.** For 20 s, a worker whose store is closed counts with what it last reported. One that stays broken does not keep backups from
+**Fix.** For up to 20 s, a worker counts with what it reported before its present fault. One that stays broken does not keep backups from
 running.
 
 **Test.** `PinLimitsTest`.

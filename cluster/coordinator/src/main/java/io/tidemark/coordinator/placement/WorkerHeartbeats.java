@@ -20,6 +20,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -37,7 +38,10 @@ public final class WorkerHeartbeats {
   private final DiskHogs diskHogs;
   private final Map<NodeId, Heard> heard = new HashMap<>();
   private final SortedSet<NodeId> known = new TreeSet<>();
-  private final Map<NodeId, Heard> lastInService = new HashMap<>();
+
+  /** The last status of each faulty worker before its present fault. */
+  private final Map<NodeId, Heard> beforeFault = new HashMap<>();
+
   private @Nullable NodeId sequencer;
 
   /** The newest epoch in which some worker does not rest. */
@@ -79,10 +83,10 @@ public final class WorkerHeartbeats {
   public void accept(NodeId node, WorkerStatus status, boolean direct) {
     Heard last = heard.get(node);
     long now = clock.nanos();
-    if (isInService(status)) {
-      lastInService.remove(node);
-    } else if (last != null && isInService(last.status)) {
-      lastInService.put(node, last);
+    if (last != null && isInService(last.status) && status.fault() != null) {
+      beforeFault.put(node, last);
+    } else if (last != null && !Objects.equals(last.status.fault(), status.fault())) {
+      beforeFault.remove(node);
     }
     sequencer = status.work().writesWaiting() ? node : sequencer;
     Work work = status.work();
@@ -124,7 +128,7 @@ public final class WorkerHeartbeats {
   public void forget(Predicate<NodeId> gone) {
     known.removeIf(gone);
     heard.keySet().retainAll(known);
-    lastInService.keySet().retainAll(known);
+    beforeFault.keySet().retainAll(known);
   }
 
   public Set<NodeId> known() {
@@ -236,7 +240,7 @@ public final class WorkerHeartbeats {
    */
   public double leastFreeDiskShare() {
     double least = worstStrain().freeDiskShare();
-    for (Map.Entry<NodeId, Heard> entry : lastInService.entrySet()) {
+    for (Map.Entry<NodeId, Heard> entry : beforeFault.entrySet()) {
       Heard last = entry.getValue();
       if (isHeard(entry.getKey())
           && clock.nanos() - last.atNanos < PlacementLimits.REBUILD_AFTER.toNanos()) {

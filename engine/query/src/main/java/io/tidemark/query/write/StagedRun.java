@@ -78,7 +78,9 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
         room =
             removeForGood((table, steps) -> removeNextOf(deleted.keys(), table, steps), admission);
       } else if (onlyTruncates()) {
-        room = admission.freeDiskShare() >= SHORT_DISK_SHARE && removeForGood(this::removeNextRows, admission);
+        room =
+            admission.freeDiskShare() >= SHORT_DISK_SHARE
+                && removeForGood(this::removeNextRows, admission);
       } else {
         checkNextPiece(admission);
         room = admission.spend(0, 0);
