@@ -3,19 +3,20 @@
 **Found by** the review of release 0.2.0, once each: two nodes of 1.5 GiB died under 20 bursting views, queries and kills, and three after
 a series of heavy statements.
 
-**How it showed.** `faults/bursts-queries-and-kills-end-a-node.py` does both at once. With three nodes on three busy CPUs, a node died
-of `OutOfMemoryError` in two runs of three.
+**How it showed.** A script did both at once for 70 s. With three nodes on three busy CPUs, a node died of `OutOfMemoryError` in three runs
+of four.
 
-**Cause.** In the one heap dump, queries held most of the 339 MB. A `count(DISTINCT …)` had 139 MB, where its limit was 64 MB: a set was
-measured only when it might have doubled. A page of an `array_agg` had 60 MB on the worker, and was charged nothing.
+**Cause.** In the heap dumps, queries held most of the memory. One `count(DISTINCT …)` over short texts had 137 MB under a limit of 64 MB: a
+set was charged eight times its encoded size, but each entry took up to 140 bytes. The copies of one page of `array_agg` had 80 MB, since a
+page ended by its stored bytes and not by what was computed from them. Groups and sets of a page were charged nothing.
 
-**Fix, in part.** A set is also measured when it may have passed the limit. The collections of a page are charged.
+**Fix.** Each accumulator of a query tells a meter what it is about to allocate, on gateways and workers alike. `count(DISTINCT …)` has a
+packed set, of about 25 bytes for a short value. A page ends once its groups take 4 MB, and a scan takes fewer rows at a time if it makes long
+strings of them. A page is charged for the copies that it needs on its way out.
 
-**Test.** `LongStringsTest.aSetIsMeasuredBeforeItCanHaveOutgrownTheLimit`. The charge for pages has no test of its own.
+**Test.** `AggregateMemoryTest`. The script has held in every run since.
 
-**Cost.** A set or a collection that slipped through with up to twice the limit now gets `54000`. Near the limit it is measured more often.
+**Cost.** Groups that hold objects are charged for them, so about half as many fit with a sum of floats or an `array_agg`, and a third as
+many values in a `sum(DISTINCT …)`. More values fit in a `count(DISTINCT …)`.
 
-**Still open.** The script still kills a node, and two more dumps show the same: 137 MB in the `ValueCounts` of one `count(DISTINCT …)` over
-short texts, and 80 MB in the copies of one page of `array_agg`. A set is charged eight times its encoded size. By estimate, a million texts of seven
-bytes take twice that, since each entry costs about 50 bytes and the arrays double. Charging the arrays' real size, and ending a page by the bytes
-that it computes, are the next things to try.
+**Tried in vain.** Measuring a set whenever it might have passed the limit, and charging a page's collections, left the script failing.
