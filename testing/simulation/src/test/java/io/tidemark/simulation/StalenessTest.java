@@ -116,6 +116,22 @@ class StalenessTest {
     assertThat(leadersUnderLoad(session, wires, 100)).hasSize(2);
   }
 
+  @Test
+  void aLeaderThatReachesOnlyOneOfTwoSourcesHandsOn() {
+    SimulatedCluster cluster = new SimulatedCluster(simulation, 3, bank.logs);
+    simulation.runFor(Duration.ofSeconds(2));
+    Session session = cluster.sessionOn(simulation.nodes().getFirst());
+    Bank.SCHEMA.subList(0, 3).forEach(sql -> await(session.define(sql)));
+    EventLog wires = bank.logs.get("wires");
+
+    wires.cutOff(simulation.node(leader(session)).platform().clock());
+
+    assertThat(leadersUnderLoad(session, wires, 30)).hasSize(2);
+    Snapshot epoch = await(session.latest());
+    assertThat(epoch.staleness(epoch.catalog().find("balances").orElseThrow().id()))
+        .isLessThan(Duration.ofSeconds(2));
+  }
+
   /** Returns who led in the next seconds, in turn. */
   private List<NodeId> leadersUnderLoad(Session session, EventLog log, int seconds) {
     List<NodeId> leaders = new ArrayList<>();

@@ -17,9 +17,9 @@ import java.util.TreeMap;
  * the log itself is down, and moving its partitions would only leave them unevenly dealt.
  *
  * @param members by source
- * @param reaching the members that have read new events
+ * @param advancing by source, the members that have read new events
  */
-record CutOffWorkers(SortedMap<RelationId, List<NodeId>> members, List<NodeId> reaching) {
+record CutOffWorkers(SortedMap<RelationId, List<NodeId>> members, SortedMap<RelationId, List<NodeId>> advancing) {
   /** The results are in the order of the members. */
   static CutOffWorkers in(
       List<Member> members, List<EpochResult> results, CommittedEpoch before, SourceWatch watch) {
@@ -42,7 +42,7 @@ record CutOffWorkers(SortedMap<RelationId, List<NodeId>> members, List<NodeId> r
             !advancing.containsKey(source)
                 && trying.getOrDefault(source, 0) == members.size()
                 && watch.isSilent(source));
-    return new CutOffWorkers(cutOff, advancing.values().stream().flatMap(List::stream).toList());
+    return new CutOffWorkers(cutOff, advancing);
   }
 
   boolean include(NodeId node) {

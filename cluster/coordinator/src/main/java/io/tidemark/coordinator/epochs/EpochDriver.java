@@ -450,7 +450,7 @@ public final class EpochDriver {
     cutOffs
         .members()
         .forEach((source, nodes) -> nodes.forEach(node -> readers.avoid(source, node)));
-    watch.noteAccess(cutOffs.include(self), cutOffs.reaching());
+    watch.noteAccess(cutOffs.include(self), cutOffs.advancing());
   }
 
   private @Nullable EpochResult result(Placement.Member member, UncommittedEpoch epoch) {

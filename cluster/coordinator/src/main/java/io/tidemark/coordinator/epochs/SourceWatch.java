@@ -1,5 +1,9 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.TreeSet;
+import java.util.SortedSet;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -51,10 +55,11 @@ public final class SourceWatch implements AutoCloseable {
   /** Whether neither this node's worker nor any of its monitors reaches a source. */
   private boolean blind;
 
-  /** Whether any monitor has had an answer under this leader. */
-  private boolean hasSeen;
+  /** The sources whose monitors have had an answer under this leader. */
+  private final Set<RelationId> seen = new HashSet<>();
 
-  private boolean othersRead;
+  /** Those of which workers have read events since their monitors had the last one. */
+  private final SortedSet<RelationId> readByOthers = new TreeSet<>();
 
   private record Watched(
       Map<String, String> options, SourceMonitor monitor, long sinceNanos, LogEnds ends) {}
@@ -76,6 +81,8 @@ public final class SourceWatch implements AutoCloseable {
           && current.options().equals(requireNonNull(watched.get(source)).options))) {
         requireNonNull(watched.remove(source)).monitor.close();
         unreachableNanos.remove(source);
+        seen.remove(source);
+        readByOthers.remove(source);
         endTrial(source);
       }
     }
@@ -87,7 +94,7 @@ public final class SourceWatch implements AutoCloseable {
                   source.options(), connectors.monitor(source), clock.nanos(), new LogEnds()));
       if (finding(source.id()) instanceof SourceMonitor.Found found) {
         requireNonNull(watched.get(source.id())).ends.add(found);
-        hasSeen = true;
+        seen.add(source.id());
       }
       if (isUnreachable(source.id())) {
         unreachableNanos.putIfAbsent(source.id(), clock.nanos());
@@ -111,9 +118,9 @@ public final class SourceWatch implements AutoCloseable {
   /** Returns a source's {@link SourceProgress#sightedMillis}. */
   long sightedMillis(RelationId source, String identity, long nowMillis) {
     Watched entry = watched.get(source);
-    SourceMonitor.Sighting seen = entry == null ? null : entry.monitor.sighting();
-    return seen != null && seen.identity().equals(identity) && seen.askedMillis() <= nowMillis
-        ? seen.askedMillis()
+    SourceMonitor.Sighting last = entry == null ? null : entry.monitor.sighting();
+    return last != null && last.identity().equals(identity) && last.askedMillis() <= nowMillis
+        ? last.askedMillis()
         : 0;
   }
 
@@ -153,11 +160,11 @@ public final class SourceWatch implements AutoCloseable {
   }
 
   /** Notes whether this node's own worker was cut off in an epoch, and which workers read. */
-  void noteAccess(boolean ownCutOff, List<NodeId> reaching) {
+  void noteAccess(boolean ownCutOff, Map<RelationId, List<NodeId>> advancing) {
+    List<NodeId> reaching = advancing.values().stream().flatMap(List::stream).toList();
     blind = (blind || ownCutOff) && watched.keySet().stream().allMatch(this::isSilent);
-    othersRead =
-        (othersRead || !reaching.isEmpty())
-            && watched.keySet().stream().allMatch(this::isUnreachable);
+    readByOthers.addAll(advancing.keySet());
+    readByOthers.removeIf(source -> found(source) != null || !isUnreachable(source));
     if (!blind || !reaching.isEmpty()) {
       betterPlaced = blind ? reaching : List.of();
     }
@@ -171,10 +178,10 @@ public final class SourceWatch implements AutoCloseable {
     return betterPlaced;
   }
 
-  /** Returns whether this node has long reached no source, although workers read events. */
+  /** Returns whether this node has long failed to reach a source of which workers read events. */
   public boolean seemsCutOff() {
-    Duration patience = hasSeen ? OUTAGE : OUTAGE_FROM_THE_START;
-    return othersRead && watched.keySet().stream().allMatch(source -> isDownFor(source, patience));
+    return readByOthers.stream()
+        .anyMatch(source -> isDownFor(source, seen.contains(source) ? OUTAGE : OUTAGE_FROM_THE_START));
   }
 
   /** Returns why one of the source's readers waits, if one does. */
