@@ -20,3 +20,9 @@ a column that is not named like `Europe/Berlin`, a format from a column with an 
 **Test.** `ChangedMeaningTest`.
 
 **Cost.** Those views compute a batch with retractions twice. They also fail for such a row that came after the upgrade.
+
+**What is left.** A tester of the upgrade showed that this can cost a right view its totals: if the row's table is joined with events,
+the replacement needs their history. The check stays, since without it other views give wrong totals in silence. To tell the rows apart,
+a view would have to remember each doubtful row that it got, and 0.2.0 did not. A mere count of them can be cancelled out by an older row.
+A view that 0.2.0 replaced no longer says that its rows are from 0.1.0. It is suspended if it loses such a row, and only
+`history = 'discard'` builds it again. `doubtful-row-ends-an-old-join.py` shows both.

@@ -7,6 +7,7 @@ import base64, contextlib, gzip, http.server, json, os, random, re, shutil, sign
 from pathlib import Path
 
 HOST = "127.0.0.1"
+WITHOUT_BUILD = {name: value for name, value in os.environ.items() if name != "TIDEMARK_BUILD"}
 BLOCK = 40
 PORTS = range(*map(int, os.environ.get("RIG_PORTS", "21000-21680").split("-")), BLOCK)
 
@@ -279,6 +280,12 @@ class Cluster:
     def tidemark(self, *words):
         return subprocess.run([self.launcher, *map(str, words)], capture_output=True, text=True, env=self.environment, stdin=subprocess.DEVNULL)
 
+    def switch_to(self, launcher=None):
+        """Stops the cluster, and has a release run it from now on, or else this tree."""
+        self.down()
+        self.launcher, self.environment = (launcher, WITHOUT_BUILD) if launcher else ("bin/tidemark", None)
+        return self
+
     def up(self, *options, memory="1g"):
         started = self.tidemark("cluster", "up", "--dir", self.folder, "--base-port", self.port, "--memory", memory, *options)
         if started.returncode:
@@ -370,6 +377,17 @@ class Rig:
         cluster = Cluster(self.folder / f"cluster{self.clusters}", self.base if self.clusters == 1 else self.free_block())
         self.cleanups.append(cluster.down)
         return cluster
+
+    def release(self, version):
+        """Returns the launcher of a release. It is built first, unless RELEASES names a folder that has it under its version."""
+        if "RELEASES" in os.environ:
+            return Path(os.environ["RELEASES"]) / version / "bin/tidemark"
+        clone = self.folder / version
+        commit = {"0.1.0": "d2c1bdf", "0.2.0": "14958fd2"}[version]
+        for command in (["git", "clone", "-q", "--no-checkout", ".", clone], ["git", "-C", clone, "checkout", "-q", commit], [clone / "bin/tidemark", "build"]):
+            if self.spawn("build", command, env=WITHOUT_BUILD).wait():
+                raise OSError("cannot build the release: " + (self.folder / "build.log").read_text()[-300:])
+        return clone / "bin/tidemark"
 
     def spawn(self, name, command, stop=signal.SIGKILL, **options):
         """Starts a process that writes to NAME.log."""

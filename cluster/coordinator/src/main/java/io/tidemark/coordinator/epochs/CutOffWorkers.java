@@ -19,7 +19,8 @@ import java.util.TreeMap;
  * @param members by source
  * @param advancing by source, the members that have read new events
  */
-record CutOffWorkers(SortedMap<RelationId, List<NodeId>> members, SortedMap<RelationId, List<NodeId>> advancing) {
+record CutOffWorkers(
+    SortedMap<RelationId, List<NodeId>> members, SortedMap<RelationId, List<NodeId>> advancing) {
   /** The results are in the order of the members. */
   static CutOffWorkers in(
       List<Member> members, List<EpochResult> results, CommittedEpoch before, SourceWatch watch) {

@@ -1,9 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.TreeSet;
-import java.util.SortedSet;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -16,10 +12,14 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -181,7 +181,8 @@ public final class SourceWatch implements AutoCloseable {
   /** Returns whether this node has long failed to reach a source of which workers read events. */
   public boolean seemsCutOff() {
     return readByOthers.stream()
-        .anyMatch(source -> isDownFor(source, seen.contains(source) ? OUTAGE : OUTAGE_FROM_THE_START));
+        .anyMatch(
+            source -> isDownFor(source, seen.contains(source) ? OUTAGE : OUTAGE_FROM_THE_START));
   }
 
   /** Returns why one of the source's readers waits, if one does. */
