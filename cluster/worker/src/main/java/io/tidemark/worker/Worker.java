@@ -32,6 +32,7 @@ import io.tidemark.types.Stamp;
 import io.tidemark.worker.context.GenerationScope;
 import io.tidemark.worker.context.Lane;
 import io.tidemark.worker.context.Overruns;
+import io.tidemark.worker.context.Pace;
 import io.tidemark.worker.context.WorkerContext;
 import io.tidemark.worker.epochs.PipelineWarmUp;
 import io.tidemark.worker.exchange.DataMessage;
@@ -115,13 +116,15 @@ public final class Worker {
     history = new HistoryKeeper(platform, control, settings.roster(), reports::changed);
     SharedSources workerSources = new SharedSources(connectors, platform.clock(), settings.lanes());
     Overruns overruns = new Overruns(platform.clock());
+    Pace pace = new Pace();
     lanes =
         IntStream.range(0, settings.lanes())
             .mapToObj(i ->
                 new Lane(
                     utilisation.measure(platform.newLaneLoop("lane-" + i)),
                     workerSources,
-                    overruns))
+                    overruns,
+                    pace))
             .toList();
     random = platform.newRandom();
     copyRandom = platform.newRandom();

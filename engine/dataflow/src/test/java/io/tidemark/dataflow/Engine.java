@@ -111,6 +111,12 @@ final class Engine {
     return this;
   }
 
+  /** Gives bursts a share of their budgets, until the next definition. */
+  Engine pace(double share) {
+    plan.paceBursts(share);
+    return this;
+  }
+
   Catalog catalog() {
     return catalog;
   }

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.Relation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,5 +66,21 @@ class ExtremesTest {
       assertThat(engine.read("v")).isEqualTo(Rows.print(new NaiveRel(engine).rows(made.plan())));
     }
     assertThat(engine.storedRows()).isZero();
+  }
+
+  @Test
+  void manyWideValuesOfOneGroupAreStoredAFewAtATime() {
+    Engine engine =
+        new Engine(1, 1)
+            .create("CREATE TABLE t (note text)")
+            .create("CREATE MATERIALIZED VIEW v AS SELECT max(note) FROM t")
+            .commit();
+    String[] notes =
+        IntStream.range(100, 200).mapToObj(n -> n + "x".repeat(300_000)).toArray(String[]::new);
+    engine.insert("t", notes).commit();
+    assertThat(engine.read("v")).containsExactly(notes[99]);
+    engine.delete("t", Arrays.copyOfRange(notes, 50, 100));
+    assertThat(engine.commit().read("v")).containsExactly(notes[49]);
+    assertThat(engine.shard(0).largestGetBytes()).isLessThan(9 * 300_000);
   }
 }

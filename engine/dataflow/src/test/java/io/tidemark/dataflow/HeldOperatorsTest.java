@@ -134,6 +134,32 @@ class HeldOperatorsTest {
   }
 
   @Test
+  void soAreThoseThatWaitForTheListsOfATopN() {
+    String[] wide = rows(40, i -> 10 + i + ",1," + "z".repeat(20_000));
+    Engine engine =
+        new Engine(SHARDS, 1)
+            .create(Sql.source("e", "id int, n int"))
+            .create("CREATE TABLE t (id int PRIMARY KEY, k int, note text)")
+            .create(
+                """
+                CREATE MATERIALIZED VIEW v AS SELECT n, note FROM e JOIN
+                  (SELECT *, row_number() OVER (PARTITION BY k ORDER BY id) r FROM t) top USING (id) WHERE r <= 50
+                """)
+            .insert("e", "1,7", "2,8")
+            .insert("t", "1,1,a")
+            .commit();
+    engine.slow("v").insert("t", wide).step();
+    blame(engine.slow(), tasksOf(engine).getFirst());
+    engine.insert("t", "2,1,b").step();
+    engine.delete("t", wide).step();
+    long before = engine.parcelBytes();
+    resumeWithoutHistory(engine);
+    // Only the rows of the slowed step have to be taken back.
+    assertThat(engine.parcelBytes() - before).isLessThan(20 * 20_000);
+    assertThat(engine.read("v")).containsExactly("7,a", "8,b");
+  }
+
+  @Test
   void soAreThoseOfASideThatAJoinSharesWithAnAggregate() {
     String wide = "1," + "z".repeat(2000);
     Engine engine =

@@ -45,6 +45,29 @@ class SlowedViewsTest {
   }
 
   @Test
+  void laterEpochsMakeUpForARowThatIsWiderThanTheShare() {
+    engine.create("CREATE MATERIALIZED VIEW v AS SELECT * FROM u ORDER BY id DESC LIMIT 2000");
+    engine.commit().insert("u", rows("x".repeat(100_000))).catchUp();
+    engine.slow("v").delete("u", rows("a")).step();
+    long before = engine.parcelBytes();
+    IntStream.range(0, 20).forEach(_ -> engine.step());
+    assertThat(engine.parcelBytes() - before).isLessThan(15 * 100_000);
+    assertThat(engine.catchUp().read("v")).isEmpty();
+  }
+
+  @Test
+  void aBurstKeepsToThePaceOfItsWorker() {
+    engine
+        .create("CREATE TABLE t (k int, n int)")
+        .create("CREATE MATERIALIZED VIEW v AS SELECT n, note FROM u JOIN t ON k = id")
+        .insert("t", IntStream.range(0, 200).mapToObj(n -> "1," + n).toArray(String[]::new))
+        .commit();
+    engine.pace(1.0 / 16).insert("u", "1," + NOTE);
+    assertThat(largestEpochBytes()).isLessThan(2 << 20);
+    assertThat(engine.read("v")).hasSize(200);
+  }
+
+  @Test
   void aLongListOfWideRowsHasShortSummaries() {
     engine.create("CREATE MATERIALIZED VIEW v AS SELECT * FROM u ORDER BY id DESC LIMIT 2000");
     engine.commit().insert("u", rows("x".repeat(200_000))).catchUp();

@@ -23,6 +23,9 @@ public final class HeapGuard {
   /** All workers may send their rows to the same one, whatever room their own heaps have. */
   private static final long MAX_SENT_BYTES = HEAP_BYTES / 5;
 
+  /** A checkpoint copies a stored value several times, on every replica and without a guard. */
+  private static final long MAX_STORED_BYTES = HEAP_BYTES / 12;
+
   /** What is left for other threads, and for the copies that the store makes of the rows. */
   private static final long RESERVE_BYTES = HEAP_BYTES * 2 / 5;
 
@@ -133,6 +136,13 @@ public final class HeapGuard {
     long total = tally.account.allocatedBytes.addAndGet(bytes);
     if (total > SUSPECT_BYTES) {
       var _ = ifThereIsRoom(bytes, total, () -> true);
+    }
+  }
+
+  /** Fails if a value that holds many rows is to grow beyond what the store can copy. */
+  public static void admitStored(long oldBytes, long newBytes) {
+    if (newBytes > Math.max(oldBytes, MAX_STORED_BYTES)) {
+      throw new Exhausted(MAX_STORED_BYTES);
     }
   }
 

@@ -64,7 +64,8 @@ public final class ViewFailures {
     }
     // An operator that fails although it is held, and is not being resumed, has to go without rows.
     boolean heldInVain = catalog.holds(id, report.operator()) && !isResuming(id, catalog);
-    if (HeapGuard.Exhausted.caused(report.reason())
+    boolean isShortage = HeapGuard.Exhausted.caused(report.reason());
+    if (isShortage
         && countShortage(id, nowNanos)
             <= (heldInVain ? TOLERATED_SHORTAGES_WHILE_HELD : TOLERATED_SHORTAGES)) {
       return Optional.empty();
@@ -74,7 +75,10 @@ public final class ViewFailures {
       stoppedSources.add(id);
       return Optional.of(new CommitLogRecord.StopSource(id, report.reason()));
     }
-    slowed.remove(id);
+    // What the rest of a burst sends to a held operator in one epoch, that one must take at once.
+    if (!isShortage) {
+      slowed.remove(id);
+    }
     shortages.remove(id);
     return Optional.of(
         new CommitLogRecord.SuspendView(
@@ -106,15 +110,20 @@ public final class ViewFailures {
         List.copyOf(slowed.keySet()), stoppedSources.stream().filter(isStopped).sorted().toList());
   }
 
-  /** The backlog of a held operator lasts for as long as its view is suspended. */
   private static boolean isBehind(Relation relation, List<ViewError> errors, Catalog catalog) {
     return errors.stream()
         .filter(error -> error.passes() && !error.isLargeWrite())
+        .filter(error -> isWorkedOff(error, catalog))
         .map(ViewError::view)
-        .filter(
-            behind -> !catalog.heldOperators().containsKey(behind) || isResuming(behind, catalog))
         .anyMatch(
             behind -> behind.equals(relation.id()) || relation.dependencies().contains(behind));
+  }
+
+  /** The backlog of a held or stopped operator lasts for as long as its view is suspended. */
+  private static boolean isWorkedOff(ViewError backlog, Catalog catalog) {
+    RelationId view = backlog.view();
+    return isResuming(view, catalog)
+        || !(catalog.holds(view, backlog.operator()) || catalog.hasMissedRows(view));
   }
 
   private static boolean isResuming(RelationId id, Catalog catalog) {

@@ -76,10 +76,19 @@ class ViewFailuresTest {
   }
 
   @Test
+  void aViewThatIsSuspendedForMemoryStaysSlowedUntilItsOtherOperatorsHaveCaughtUp() {
+    assertThat(List.of(fail(FULL), fail(FULL), fail(FULL), fail(FULL)).getLast()).isPresent();
+    catalog = catalog.suspending(VIEW, FULL, 1, true);
+    ViewError backlog = ViewError.bursts(VIEW, 1);
+    assertThat(slowedAfter(100, backlog.at(VIEW, 2, false))).containsExactly(VIEW);
+    assertThat(slowedAfter(100, backlog.at(VIEW, 1, false))).isEmpty();
+  }
+
+  @Test
   void aHeldOperatorOutlastsAHeapThatStaysFullForAWhile() {
     assertThat(List.of(fail(FULL), fail(FULL), fail(FULL), fail(FULL)).getLast()).isPresent();
     catalog = catalog.suspending(VIEW, FULL, 1, true);
-    for (int shortage = 0; shortage <= 20; shortage++) {
+    for (int shortage = 0; shortage < 20; shortage++) {
       assertThat(fail(FULL)).isEmpty();
     }
     assertThat(fail(FULL)).contains(new CommitLogRecord.SuspendView(VIEW, FULL, 1, false));

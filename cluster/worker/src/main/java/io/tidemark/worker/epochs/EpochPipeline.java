@@ -16,6 +16,7 @@ import io.tidemark.storage.Delta;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.worker.context.GenerationScope;
+import io.tidemark.worker.context.Pace;
 import io.tidemark.worker.context.WorkerContext;
 import io.tidemark.worker.exchange.DataMessage;
 import io.tidemark.worker.exchange.Exchange;
@@ -231,6 +232,8 @@ public final class EpochPipeline {
     WorkerEpoch closing = open;
     if (closing != null) {
       closing.timeMicros = barrier.timeMicros();
+    } else if (!plan.caution().slowed().isEmpty()) {
+      pace().startSlowly();
     }
     opened = plan.stamp().epoch();
     earlyBarriers.keySet().removeIf(number -> number <= opened);
@@ -290,7 +293,10 @@ public final class EpochPipeline {
         || (epoch.stage == 0 && !hasInherited(epoch))) {
       return;
     }
-    epoch.stage++;
+    if (++epoch.stage == 1) {
+      epoch.stagesStartNanos = context.clock().nanos();
+      epoch.program.plan().paceBursts(pace().share());
+    }
 
     Map<Integer, List<byte[]>> parcels = epoch.exchange.take(epoch.stage);
     epoch.duties.heat().observe(parcels);
@@ -325,6 +331,10 @@ public final class EpochPipeline {
     }
   }
 
+  private Pace pace() {
+    return context.lanes().getFirst().pace();
+  }
+
   private WriteSequencer.@Nullable Turn writesFor(WorkerEpoch epoch) {
     epoch.writes =
         epoch.duties.leads(Dataflow.SINGLETON_SHARD) ? writes.take(epoch.stamp().epoch()) : null;
@@ -349,6 +359,7 @@ public final class EpochPipeline {
       epoch.exchange.finish(epoch.stage);
       return;
     }
+    pace().observe(context.clock().nanos() - epoch.stagesStartNanos, epoch.changedBytes);
     epochs.removeFirst();
     uncommitted.add(epoch.result());
     context.statusChanged().run();

@@ -148,7 +148,7 @@ final class SourcePump {
   private long roomInMemory() {
     Store store = context.store();
     long whole = store.memoryBudgetBytes() / STORE_BYTES_PER_EPOCH_BYTE / context.lanes().size();
-    return (long) (whole * Math.max(0, 1 - store.pressure()));
+    return (long) (whole * lane.pace().share() * Math.max(0, 1 - store.pressure()));
   }
 
   /** Where members outnumber partitions, a reader also fills the room of those that read none. */

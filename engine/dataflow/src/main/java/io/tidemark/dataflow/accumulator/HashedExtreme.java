@@ -21,20 +21,19 @@ final class HashedExtreme extends RetractableExtreme implements ValueTries.Outco
 
   @Override
   public void spill(BytesVector groupKeys, ShardWriter state, TableId table) {
-    boolean any = false;
     for (int group = 0; group < groupKeys.size; group++) {
       if (values.size(group) > 0 && mustSpill(group)) {
-        tries.begin(groupKeys, group);
         for (int e = values.first(group); e != ValueCounts.NO_ENTRY; e = values.next(e)) {
-          tries.add(values.data(), values.start(e), values.length(e), values.count(e));
+          if (tries.isFull()) {
+            tries.apply(state, table, this);
+          }
+          tries.add(
+              groupKeys, group, values.data(), values.start(e), values.length(e), values.count(e));
         }
         values.drop(group);
-        any = true;
       }
     }
-    if (any) {
-      tries.apply(state, table, this);
-    }
+    tries.apply(state, table, this);
   }
 
   @Override

@@ -33,6 +33,9 @@ final class ValueTries {
   /** Each change searches its leaf, so more than this go further down. */
   private static final int MAX_CHANGES_PER_LEAF = 48;
 
+  /** Each change reads several branches, and each of those has a string for every child. */
+  private static final int MAX_CHANGED_BYTES = 256 << 10;
+
   private static final int NONE = -1;
 
   /** Hears what has become of a group's set. */
@@ -85,15 +88,18 @@ final class ValueTries {
   private long[] counts = {};
   private int size;
 
-  /** Starts on the changes of another group. */
-  void begin(BytesVector groupKeys, int group) {
-    visits.add(new Visit(visits.size(), group, null, 0));
-    nodes.keys.addFrom(groupKeys, group);
+  /** Adds a change. Those of one group come together, and no string is empty. */
+  void add(BytesVector groupKeys, int group, byte[] data, int start, int length, long weight) {
+    if (visits.isEmpty() || visits.getLast().group != group) {
+      visits.add(new Visit(visits.size(), group, null, 0));
+      nodes.keys.addFrom(groupKeys, group);
+    }
+    add(visits.getLast(), data, start, length, weight);
   }
 
-  /** Adds a change of the last group. No string is empty. */
-  void add(byte[] data, int start, int length, long weight) {
-    add(visits.getLast(), data, start, length, weight);
+  /** Returns whether the changes had better be applied before more are added. */
+  boolean isFull() {
+    return changes.used >= MAX_CHANGED_BYTES;
   }
 
   private void add(Visit to, byte[] data, int start, int length, long weight) {
@@ -112,7 +118,9 @@ final class ValueTries {
 
   /** Stores all changes, a level of all tries at a time, so that their look-ups overlap. */
   void apply(ShardWriter state, TableId table, Outcome outcome) {
-
+    if (visits.isEmpty()) {
+      return;
+    }
     for (int from = 0, to; from < visits.size(); from = to) {
       to = visits.size();
       level.clear();

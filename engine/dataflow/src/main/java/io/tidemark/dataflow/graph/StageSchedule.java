@@ -82,6 +82,14 @@ public final class StageSchedule {
       };
     }
 
+    /**
+     * Returns whether the node takes its queue even while it is held, to add the changes up. Lists
+     * may have failed on the size of all their rows, which a later deletion can mend.
+     */
+    public boolean addsUpWhileHeld() {
+      return node() instanceof OperatorNode.Listing lists && !lists.forgetsLosers() && canQueue();
+    }
+
     /** Returns whether an aggregate of the view keeps a ranking's input in order for it. */
     public boolean findsItsRowsInGroups() {
       return node().inputs().getFirst().edges().getFirst().origin()

@@ -60,6 +60,11 @@ public record ViewGraph(
     return new TableId(own.relation(), own.part() + 7 * PARTS, true);
   }
 
+  /** Returns the table in which a held node with this table adds up what leaves its queue. */
+  public static TableId heldTable(TableId own) {
+    return new TableId(own.relation(), own.part() + 8 * PARTS, true);
+  }
+
   /** Returns the table that sums up the long lists of a top-N with this table. */
   public static TableId segmentTable(TableId own) {
     return new TableId(own.relation(), own.part() + 2 * PARTS, true);

@@ -17,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 public final class HeapShard implements ShardWriter {
   private final Map<TableId, NavigableMap<byte[], byte[]>> tables = new HashMap<>();
   private long scannedRows;
+  private int largestGetBytes;
 
   @Override
   public void get(TableId table, BytesVector keys, BytesVector values) {
     NavigableMap<byte[], byte[]> rows = rowsOf(table);
+    int before = values.used;
     for (int i = 0; i < keys.size; i++) {
       byte[] value = rows.get(keys.bytes(i));
       if (value == null) {
@@ -29,6 +31,7 @@ public final class HeapShard implements ShardWriter {
         values.add(value);
       }
     }
+    largestGetBytes = Math.max(largestGetBytes, values.used - before);
   }
 
   @Override
@@ -76,6 +79,11 @@ public final class HeapShard implements ShardWriter {
   /** Returns how many rows all scans have read. */
   public long scannedRows() {
     return scannedRows;
+  }
+
+  /** Returns the most that one call of {@link #get} has read. */
+  public int largestGetBytes() {
+    return largestGetBytes;
   }
 
   /** Returns how many rows all tables hold together. */

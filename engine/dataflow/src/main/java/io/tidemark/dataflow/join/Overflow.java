@@ -23,7 +23,7 @@ final class Overflow {
   private static final int PAGE_ROWS = 256;
 
   /** A page ends early once its pairs take this much. */
-  private static final long PAGE_PAIR_BYTES = 1 << 20;
+  private static final long PAGE_PAIR_BYTES = 256 << 10;
 
   /** Counting on costs little beside storing the changes, and shows a join that is hopeless. */
   private static final int SURVEYED_ROWS_PER_CHANGE = 16;

@@ -60,6 +60,11 @@ public final class DataflowPlan {
     return schedule.lastStage();
   }
 
+  /** Gives bursts and slowed views only a share of their budgets, from the next stage on. */
+  public void paceBursts(double share) {
+    limits.fanOut().pace(share);
+  }
+
   /** Returns what views read of a source's events. */
   public WantedColumns wanted(RelationId source) {
     return schedule.wanted(source);

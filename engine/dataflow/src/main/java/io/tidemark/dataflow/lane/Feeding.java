@@ -6,7 +6,6 @@ import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.dataflow.pipeline.RowCost;
-import io.tidemark.plan.Caution;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.RelationId;
@@ -35,12 +34,14 @@ final class Feeding {
 
   /**
    * By task: how far one wide row has taken it beyond its share, which the next shards make up for.
+   * Half of it is forgiven with each epoch, so a task with few busy shards does not wait for long.
    */
   private final long[] overdrawnBytes;
 
   /** By task: how much its routes can make of a row, if that is kilobytes. */
   private final long[] inflatedBytes;
 
+  private long lastEpoch;
   private boolean inStage;
   private long stageStartNanos;
 
@@ -55,13 +56,16 @@ final class Feeding {
     Arrays.fill(inflatedBytes, -1);
   }
 
-  void enterStage(Caution caution) {
+  void enterStage(Dataflow.EpochContext epoch) {
+    if (epoch.number() != lastEpoch) {
+      lastEpoch = epoch.number();
+      Arrays.setAll(overdrawnBytes, task -> overdrawnBytes[task] / 2);
+    }
     if (!inStage) {
       inStage = true;
       Arrays.fill(excessBytes, 0);
-      Arrays.fill(overdrawnBytes, 0);
       stageStartNanos = wiring.limits.fanOut().nanos();
-      wiring.limits.fanOut().slow(caution.slowed(), wiring.limits.slowedBytes(shardCount));
+      wiring.limits.fanOut().slow(epoch.caution().slowed(), wiring.limits.slowedBytes(shardCount));
     }
   }
 
@@ -83,8 +87,11 @@ final class Feeding {
 
   private boolean mayBurst(StageSchedule.Task task) {
     int records = wiring.inbox.size(task.firstChannel());
-    return records > 0
-        && excessBytes[task.number()] + records * inflatedBytesOf(task) > MAX_EXCESS_BYTES;
+    return records > 0 && records * inflatedBytesOf(task) > excessLeft(task);
+  }
+
+  private long excessLeft(StageSchedule.Task task) {
+    return wiring.limits.fanOut().paced(MAX_EXCESS_BYTES) - excessBytes[task.number()];
   }
 
   private long inflatedBytesOf(StageSchedule.Task task) {
@@ -120,7 +127,7 @@ final class Feeding {
     boolean isDue =
         queue.isEmpty() ? hasBacklog || task.node().runsWithoutInput(turn.shard()) : bytes > 0;
     long used = 0;
-    if (isDue && !turn.isHeld()) {
+    if (isDue && (!turn.isHeld() || task.addsUpWhileHeld())) {
       used =
           new SmallSteps(
                   wiring, () -> wiring.limits.fanOut().nanos() - stageStartNanos, turn.state())
@@ -128,7 +135,7 @@ final class Feeding {
                   queue,
                   Math.max(1, bytes),
                   isSlowed(task, turn) ? 0 : 2L * Passes.recordCount(inputs),
-                  (step, state) -> run(task, step, turn.with(state, true)));
+                  (step, state) -> run(task, step, turn.with(state, queue.isEmpty())));
     }
     overdrawnBytes[task.number()] = Math.max(0, used - bytes);
     queue.save(turn.timeMicros(), errors);
@@ -137,10 +144,12 @@ final class Feeding {
   /** A task may take more than comes, so that its queue ends. */
   private long allowedBytes(StageSchedule.Task task, long inputBytes, NodeRunner.Turn turn) {
     boolean alone = task.node().inputs().getFirst().placement().equals(Distribution.singleton());
-    long share = wiring.limits.slowedBytes(alone ? 1 : shardCount);
+    long share =
+        wiring.limits.slowedBytes(alone ? 1 : shardCount)
+            + Math.min(2 * inputBytes, MAX_SLOWED_FREE_BYTES);
     return isSlowed(task, turn)
-        ? share + Math.min(2 * inputBytes, MAX_SLOWED_FREE_BYTES) - overdrawnBytes[task.number()]
-        : Math.max(0, MAX_EXCESS_BYTES - excessBytes[task.number()]) + FREE_GROWTH * inputBytes;
+        ? wiring.limits.fanOut().paced(share) - overdrawnBytes[task.number()]
+        : Math.max(0, excessLeft(task)) + FREE_GROWTH * inputBytes;
   }
 
   private void run(StageSchedule.Task task, List<Records> records, NodeRunner.Turn turn) {

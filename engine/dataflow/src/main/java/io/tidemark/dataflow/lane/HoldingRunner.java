@@ -20,7 +20,10 @@ record HoldingRunner(NodeRunner node, HeldChanges held, Allowance allowance) imp
     allowance.beginTurn();
     allowance.countInput(Allowance.bytesOf(inputs.getFirst().keys));
     HeldChanges.Page page;
-    while (!turn.isHeld() && allowance.isLeft() && (page = held.take(state)) != null) {
+    while (!turn.isHeld()
+        && turn.isLast()
+        && allowance.isLeft()
+        && (page = held.take(state)) != null) {
       node.run(turn, List.of(page.changes()), activeRoutes);
       allowance.pay(Allowance.bytesOf(page.changes().keys));
     }

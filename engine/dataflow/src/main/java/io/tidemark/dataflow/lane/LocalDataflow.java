@@ -133,7 +133,7 @@ public final class LocalDataflow implements Dataflow {
   @Override
   public void runStage(
       int stage, int shard, List<byte[]> parcels, ShardWriter state, EpochContext epoch) {
-    feeding.enterStage(epoch.caution());
+    feeding.enterStage(epoch);
     wiring.enterStage(state);
     wiring.limits.accounts().enter(epoch.number(), stage);
 

@@ -139,6 +139,8 @@ record NodeRunners(
       case OperatorNode.Joining join -> Backlog.exists(join.backlog(), state);
       case OperatorNode.Bounding bounding ->
           Lag.exists(ViewGraph.lagTable(bounding.tables().rows()), state);
+      case OperatorNode.Listing lists ->
+          task.addsUpWhileHeld() && Lag.exists(ViewGraph.lagTable(lists.table()), state);
       case OperatorNode.Ranking _, OperatorNode.Expanding _, OperatorNode.Unnesting _ ->
           Lag.exists(ViewGraph.lagTable(((OperatorNode.Unary) node).table()), state);
       default -> false;
@@ -185,6 +187,12 @@ record NodeRunners(
   private NodeRunner listing(
       StageSchedule.Task task, OperatorNode.Listing node, @Nullable PartitionRows kept) {
     ListingRunner lists = new ListingRunner(task, node, kept);
+    if (task.addsUpWhileHeld()) {
+      return new HoldingRunner(
+          lists,
+          new HeldChanges(ViewGraph.heldTable(node.table()), lagOf(node.table())),
+          new Allowance(fanOut, task.view()));
+    }
     return kept == null ? lists : refreshing(task.view(), node, lists, lists::refresh);
   }
 

@@ -22,6 +22,12 @@ public final class FanOutBudget {
   /** However slow a machine is, it does not make reads wait for less than this. */
   private static final long UNTIMED_BYTES = 1 << 20;
 
+  /**
+   * What a slowed view may emit in all. A join makes a whole page in each shard however small its
+   * turn is, and all workers may send theirs to one group.
+   */
+  private static final long MAX_SLOWED_BYTES = Runtime.getRuntime().maxMemory() / 128;
+
   private final long totalBytes;
   private final LongSupplier clockNanos;
   private final Map<RelationId, Long> nanosByView = new HashMap<>();
@@ -30,6 +36,7 @@ public final class FanOutBudget {
   private int lanesAtWork;
   private volatile Predicate<RelationId> inflating = _ -> false;
 
+  private volatile double share = 1;
   private volatile Slowed slowed = new Slowed(List.of(), 0);
 
   private record Slowed(List<RelationId> views, long turnBytes) {}
@@ -56,13 +63,23 @@ public final class FanOutBudget {
     }
   }
 
+  /** Shrinks all budgets to a share, for as long as epochs take too long. */
+  public void pace(double newShare) {
+    share = newShare;
+  }
+
+  /** Returns what the pace leaves of a budget. */
+  public long paced(long bytes) {
+    return (long) Math.ceil(share * bytes);
+  }
+
   boolean isSlowed(RelationId view) {
     return slowed.views.contains(view);
   }
 
   /** Returns how much a view may do in one turn, given how much others may. */
   public long turnBytes(RelationId view, long usualBytes) {
-    return isSlowed(view) ? Math.min(usualBytes, slowed.turnBytes) : usualBytes;
+    return paced(isSlowed(view) ? Math.min(usualBytes, slowed.turnBytes) : usualBytes);
   }
 
   boolean inflates(RelationId view) {
@@ -98,7 +115,9 @@ public final class FanOutBudget {
   }
 
   public synchronized long available(RelationId view) {
-    return Math.max(0, totalBytes - spentBytes - spentByView.getOrDefault(view, 0L)) / 2;
+    long own = spentByView.getOrDefault(view, 0L);
+    long left = (paced(totalBytes) - spentBytes - own) / 2;
+    return Math.max(0, isSlowed(view) ? Math.min(left, paced(MAX_SLOWED_BYTES) - own) : left);
   }
 
   public synchronized boolean trySpend(RelationId view, long bytes) {

@@ -8,6 +8,7 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.HeapGuard;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowCodec;
@@ -186,6 +187,7 @@ final class Candidates {
         }
       }
       encoded.addWritten(at);
+      HeapGuard.admitStored(stored.used, at);
     }
     state.put(table, key, encoded);
   }

@@ -9,6 +9,7 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.HeapGuard;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -108,7 +109,7 @@ public final class ListedTopN {
     refill(partition, requireNonNull(reserve), state);
     leadingRows.tally(changedKeys, 0, LeaderList.read(lists, 0), -1);
     leadingRows.tally(changedKeys, 0, list.entries, 1);
-    list.appendTo(changedLists);
+    store(0);
     state.put(table, changedKeys, changedLists);
     leadingRows.emit(output);
   }
@@ -139,7 +140,14 @@ public final class ListedTopN {
       leadingRows.tally(changes.partitions(), partition, list.entries, 1);
     }
     changedKeys.addFrom(changes.partitions(), partition);
+    store(partition);
+  }
+
+  private void store(int partition) {
+    int before = changedLists.used;
     list.appendTo(changedLists);
+    HeapGuard.admitStored(
+        lists.isNull(partition) ? 0 : lists.lengths[partition], changedLists.used - before);
   }
 
   private int maxSpareOf(int rowBytes) {
