@@ -15,9 +15,15 @@ before which compaction was ever free to remove deletes. A resume accepts only a
 `KafkaRulesTest.aGapStopsTheReaderIfDeletesWereEverKeptForTooShortATime`. The hidden setting and the resume were checked with their
 reproductions only.
 
+**Tried in vain.** The time in which no leader watched the setting was taken to have had a retention of 0. That stops the source in the
+case below. It also stopped it after a plain restart, with a retention of a day, where compaction had removed one unread update.
+Every outage of a busy topic would then need `history = 'available'`, so the change was not kept.
+
 **What is left.** Kafka keeps no trace of a removed delete or of earlier settings. So a retention that is lowered and raised again while the
-whole cluster is down cannot be noticed, short of stopping at every gap. The guard also still compares wall clocks.
+whole cluster is down cannot be told from the unread records. It would take reading the whole topic again after each such outage, and comparing
+its keys with the stored ones, which was not built. The guard also still compares wall clocks.
 `testing/known-bugs/sources/retention-changed-during-outage-hides-delete.py` shows it: the log and the settings that the source finds
 are the same as if only updates had been compacted.
 
-**Cost.** Without `DESCRIBE_CONFIGS`, an upsert source cannot read a compacted topic past its first fetch.
+**Cost.** Without `DESCRIBE_CONFIGS`, an upsert source stops at each gap that is newer than its first read.
+[Older ones](bug-K13-outdated-large-value.md) hide no delete, and no longer stop it.

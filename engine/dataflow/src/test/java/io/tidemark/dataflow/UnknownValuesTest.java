@@ -178,6 +178,14 @@ class UnknownValuesTest {
   }
 
   @Test
+  void itAlsoHidesThemIfItsRecordIsReadAfterTheKeysLast() {
+    send("1,5,old,0,10,0,f");
+    send("1,3,NULL,2,30,0,f,\\x04,f," + Long.MIN_VALUE);
+    send("1,4,NULL,1,20,5,f,\\x04,f," + LogHoles.Hole.BEFORE_READING);
+    assertThatThrownBy(() -> engine.lookUp("items", "1")).hasMessageContaining("\"body\"");
+  }
+
+  @Test
   void aFailedRowIsTakenBackAfterAColumnWasAddedAndLoadedByALaterView() {
     send("1,5,old,0,10,0,f", "2,3,other,0,10,1,f");
     send("1,4,NULL,0,30,7,f,\\x04,f,20");

@@ -164,9 +164,7 @@ final class PartialUpdates {
         return;
       }
       leftOut.stream().filter(column -> !isKnown(column, step.row)).forEach(doubts.outdated::set);
-      if (step.partition == owner
-          ? mayPrecedeHole(millis, step.row)
-          : field(columns, Upserts.WHOLE_SINCE_MILLIS, step.row) != Long.MIN_VALUE) {
+      if (mayHaveMissed(owner, millis, step)) {
         // The key's last record may have been in the hole, so no other partition can stand in.
         doubts.outdated.or(leftOut);
         doubts.borrowed.clear();
@@ -205,7 +203,8 @@ final class PartialUpdates {
       BitSet given = new BitSet();
       BitSet lost = new BitSet();
       doubts.borrowed.replaceAll((column, lender) -> {
-        boolean keeps = leftOut.get(column) && !mayPrecedeHole(lender.millis(), step.row);
+        boolean keeps =
+            leftOut.get(column) && !mayHaveMissed(lender.partition(), lender.millis(), step);
         if (keeps || !step.supersedes(lender.partition(), lender.millis())) {
           return lender;
         }
@@ -237,6 +236,13 @@ final class PartialUpdates {
     /** Returns whether the row has the value that a record leaves out. */
     private boolean isKnown(int column, int row) {
       return hasRow && !mayPrecedeHole(millis, row) && !mayBeFilledIn(column);
+    }
+
+    /** Returns whether a record of the key may be gone between an earlier one and a step. */
+    private boolean mayHaveMissed(long earlierPartition, long earlierMillis, Step step) {
+      return step.partition == earlierPartition
+          ? mayPrecedeHole(earlierMillis, step.row)
+          : field(columns, Upserts.WHOLE_SINCE_MILLIS, step.row) != Long.MIN_VALUE;
     }
 
     /** A time that lies after the record's own says nothing about which side of a hole it is on. */
