@@ -1,6 +1,6 @@
 # A record that was read late let a value be taken across a gap
 
-**Found by** the fixer of the sources, by reading.
+**Found by** a tester of the fixes to the sources.
 
 **How it showed.** A key had been in three partitions. Compaction had removed a change of its large value from the second, before the
 first read. If that partition was read last, the row kept the value from the first.

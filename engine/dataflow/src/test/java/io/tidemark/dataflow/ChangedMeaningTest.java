@@ -94,7 +94,7 @@ class ChangedMeaningTest {
     assertThat(engine.commit().read("v")).containsExactly("1", value);
   }
 
-  /** That release gave a source no {@code key_version}. */
+  /** Earlier releases gave such a source no {@code key_version}. */
   private void adoptFirstReleasesSource(String create) {
     Relation.Source calls = (Relation.Source) engine.create(create).relation("calls");
     engine.adopt(engine.catalog().updating(calls.with(Map.of("format", "avro"), false)));
@@ -120,8 +120,12 @@ class ChangedMeaningTest {
   }
 
   @Test
-  void soDidAnUpsertSourceOfThatRelease() {
+  void anUpsertSourceDidSoOnlyIfAViewOfThatReleaseReadsIt() {
     adoptFirstReleasesSource(Sql.upsertSource("calls", "id int PRIMARY KEY, took interval"));
+    engine.create("CREATE MATERIALIZED VIEW newer AS SELECT count(*) FROM calls");
+    assertThat(engine.readDuration("calls", "took").commit().read("calls")).isEmpty();
+
+    createInFirstLayout("SELECT max(id) FROM calls");
     engine.readDuration("calls", "took").commit();
     assertThatThrownBy(() -> engine.read("calls")).hasMessageContaining("durations in column");
   }

@@ -158,7 +158,7 @@ public sealed interface Relation {
           formerNames);
     }
 
-    /** Returns whether release 0.1.0 may have read durations of Debezium's for it, as seconds. */
+    /** Returns false if release 0.1.0 cannot have read Debezium's durations for it, as seconds. */
     public boolean mayHaveMisreadDurations() {
       return "avro".equalsIgnoreCase(options.get("format"))
           && !options.containsKey("key_version")

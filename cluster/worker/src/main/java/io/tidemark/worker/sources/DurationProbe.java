@@ -13,9 +13,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Reads the last events of a source of release 0.1.0 again, only to hear which of their fields are
- * durations. Otherwise what that release made of them would be served until the next event. Safe
- * from any thread.
+ * Reads the last events of a source that may be from 0.1.0 again, only to hear which of their
+ * fields are durations. Otherwise what that release made of them would be served until the next
+ * event. Safe from any thread.
  */
 final class DurationProbe implements AutoCloseable {
   /** The very last may be markers and tombstones. */

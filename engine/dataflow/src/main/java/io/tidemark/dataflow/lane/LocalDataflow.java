@@ -103,7 +103,7 @@ public final class LocalDataflow implements Dataflow {
   @Override
   public void readDuration(RelationId source, String field) {
     if (durationsChecked.add(List.of(source, field))) {
-      OldDefects.checkDuration(catalog.get(source), field, schedule, wiring.errors);
+      OldDefects.checkDuration(catalog, source, field, schedule, wiring.errors);
     }
   }
 
