@@ -93,7 +93,7 @@ public final class EpochPipeline {
         IntStream.range(0, lanes)
             .mapToObj(lane -> new SourcePump(context, lane, listener))
             .toList();
-    writes = new WriteSequencer(context.network(), requests);
+    writes = new WriteSequencer(context.network(), context.clock(), requests);
     opened = placement.base().epoch();
   }
 

@@ -28,11 +28,14 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.nio.ByteBuffer;
+import io.tidemark.runtime.Clock;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -51,10 +54,22 @@ final class WriteSequencer {
   /** Writes up to this size may queue further, so that a large one does not shut them out. */
   private static final int SMALL_WRITE_BYTES = 64 << 10;
 
+  /**
+   * A turn is sized by what it takes here, but views and replicas may take several times that. So
+   * large writes pause while a turn has waited this long for its commit, or events would queue
+   * behind several such epochs.
+   */
+  private static final long SLOW_COMMIT_NANOS = Duration.ofMillis(250).toNanos();
+
   private final Network network;
+  private final Clock clock;
   private final ShardRequests requests;
   private final Set<List<Long>> unanswered = new HashSet<>();
   private final Deque<Turn> uncommitted = new ArrayDeque<>();
+
+  /** When large writes had their turn, in each epoch that has not committed. */
+  private final NavigableMap<Long, Long> resumedNanos = new TreeMap<>();
+
   private List<Queued> queue = new ArrayList<>();
   private long queuedBytes;
 
@@ -64,7 +79,8 @@ final class WriteSequencer {
     }
   }
 
-  WriteSequencer(Network network, ShardRequests requests) {
+  WriteSequencer(Network network, Clock clock, ShardRequests requests) {
+    this.clock = clock;
     this.network = network;
     this.requests = requests;
   }
@@ -107,7 +123,13 @@ final class WriteSequencer {
 
   /** Gives the waiting writes to an epoch. */
   Turn take(long epoch) {
-    Turn turn = new Turn(epoch, queue);
+    boolean resumes =
+        resumedNanos.isEmpty()
+            || clock.nanos() - resumedNanos.firstEntry().getValue() < SLOW_COMMIT_NANOS;
+    if (resumes) {
+      resumedNanos.put(epoch, clock.nanos());
+    }
+    Turn turn = new Turn(epoch, queue, resumes);
     if (!queue.isEmpty()) {
       uncommitted.add(turn);
     }
@@ -118,6 +140,7 @@ final class WriteSequencer {
 
   /** Answers writes up to a committed epoch. Failures wait too: their cause may be rolled back. */
   void committed(long epoch) {
+    resumedNanos.headMap(epoch, true).clear();
     while (!uncommitted.isEmpty() && uncommitted.getFirst().epoch <= epoch) {
       uncommitted.removeFirst().answer();
     }
@@ -127,12 +150,14 @@ final class WriteSequencer {
   final class Turn {
     private final long epoch;
     private final List<Queued> writes;
+    private final boolean resumes;
     private final SortedMap<Long, Receipts> receipts = new TreeMap<>();
     private final List<RelationId> written = new ArrayList<>();
 
     private final List<ViewError> locks = new ArrayList<>();
 
-    private Turn(long epoch, List<Queued> writes) {
+    private Turn(long epoch, List<Queued> writes, boolean resumes) {
+      this.resumes = resumes;
       this.epoch = epoch;
       this.writes = writes;
     }
@@ -164,7 +189,9 @@ final class WriteSequencer {
           receipts.put(id.client(), known.with(id, execute(queued.write, target, room)));
         }
       }
-      requests.resumeWrites(target, room.forTheRest());
+      if (resumes) {
+        requests.resumeWrites(target, room.forTheRest());
+      }
       receipts.forEach(
           (client, updated) -> shard.put(RECEIPTS, key(client), single(Codec.encode(updated))));
     }

@@ -42,6 +42,7 @@ class WriteSequencerTest implements ShardRequests {
   private HeapShard shard = new HeapShard();
   private WriteSequencer leader;
   private int runs;
+  private int turnsOfLargeWrites;
 
   @BeforeEach
   void start() {
@@ -123,8 +124,21 @@ class WriteSequencerTest implements ShardRequests {
             failed -> assertThat(failed.state()).isEqualTo(SqlState.CANNOT_CONNECT_NOW));
   }
 
+  @Test
+  void largeWritesPauseWhileAnEarlierTurnIsSlowToCommit() {
+    run(1, SALE);
+    run(2, SALE);
+    simulation.runFor(Duration.ofMillis(300));
+    run(3, SALE);
+    assertThat(turnsOfLargeWrites).isEqualTo(2);
+
+    commit(2);
+    run(4, SALE);
+    assertThat(turnsOfLargeWrites).isEqualTo(3);
+  }
+
   private void anotherLeaderTakesOver() {
-    leader = new WriteSequencer(worker.platform().network(), this);
+    leader = new WriteSequencer(worker.platform().network(), worker.platform().clock(), this);
   }
 
   private void run(long epoch, Write write) {
@@ -157,7 +171,9 @@ class WriteSequencerTest implements ShardRequests {
   }
 
   @Override
-  public void resumeWrites(WriteTarget target, WriteAdmission room) {}
+  public void resumeWrites(WriteTarget target, WriteAdmission room) {
+    turnsOfLargeWrites++;
+  }
 
   @Override
   public byte[] read(
