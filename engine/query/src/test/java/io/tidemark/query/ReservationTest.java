@@ -1,5 +1,8 @@
 package io.tidemark.query;
 
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.Relation;
@@ -33,6 +36,17 @@ class ReservationTest {
     assertThat(send(update)).isEqualTo(WriteResult.done(1));
     send(holder.renewal());
     assertThat(insert()).isEqualTo(WriteResult.done(1));
+  }
+
+  @Test
+  void aTransactionWithDdlWaitsToo() {
+    byte[] insert = client.request("INSERT INTO t VALUES (1)");
+    List<WriteResult> results = new ArrayList<>();
+    database.runEpoch(
+        new ArrayList<>(),
+        timeMicros,
+        target -> results.add(WriteResult.of(database.requests.write(insert, new RelationId(2000), target, WriteAdmission.UNLIMITED))));
+    assertThat(results).containsExactly(WriteResult.LOCKED);
   }
 
   @Test

@@ -98,9 +98,7 @@ public final class ShardWrites {
     RequestKind kind = RequestKind.read(in);
     List<Reservation> reservations =
         terms.all().stream().map(term -> new Reservation(target, term.table())).toList();
-    // A transaction with DDL goes ahead, since it is given up if its writes are late.
-    if (!terms.check(target, area)
-        || (build == null && reservations.stream().anyMatch(each -> each.keepsOut(holder)))) {
+    if (!terms.check(target, area) || reservations.stream().anyMatch(each -> each.keepsOut(holder))) {
       if (kind == RequestKind.COMMIT_STAGED) {
         staged.touch(in.readLong());
       }
