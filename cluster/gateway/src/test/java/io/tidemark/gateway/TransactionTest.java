@@ -143,7 +143,7 @@ class TransactionTest extends GatewayFixture {
 
   @Test
   void anErrorAfterDdlThatAQueryCommittedDoesNotClaimThatNothingChanged() throws IOException {
-    assertThat(client.query(CREATE + "; SELECT n FROM numbers; SELECT 1 / 0"))
+    assertThat(client.query(CREATE + "; SELECT relname FROM pg_class; SELECT 1 / 0"))
         .contains("ERROR 40003");
     assertThat(cluster.ddl).hasSize(1);
   }
@@ -156,7 +156,7 @@ class TransactionTest extends GatewayFixture {
 
   @Test
   void beginDoesNotHideThatPartOfItsStringHasCommitted() throws IOException {
-    String start = CREATE + "; SELECT n FROM numbers; BEGIN";
+    String start = CREATE + "; SELECT relname FROM pg_class; BEGIN";
     assertThat(client.query(start + "; SELECT 1 / 0")).endsWith("ERROR 40003", "ready E");
     client.query("ROLLBACK");
     client.query(start);
@@ -167,7 +167,7 @@ class TransactionTest extends GatewayFixture {
   @Test
   void setLocalOutlastsACommitInTheMiddleOfItsString() throws IOException {
     String start = "SET LOCAL application_name = 'local'; " + CREATE;
-    assertThat(client.query(start + "; SELECT n FROM numbers; SHOW application_name"))
+    assertThat(client.query(start + "; SELECT relname FROM pg_class; SHOW application_name"))
         .anyMatch(message -> message.contains("local"));
     assertThat(cluster.ddl).hasSize(1);
     assertThat(client.value("SHOW application_name")).isNotEqualTo("local");

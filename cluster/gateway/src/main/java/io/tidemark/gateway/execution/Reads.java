@@ -38,15 +38,6 @@ final class Reads {
   static Cursor open(Session session, Planning planning, Vector[] parameters) {
     PreparedQuery query = requireNonNull(planning.plan().query());
     Snapshot snapshot = planning.snapshot();
-    PendingDdl ddl = session.transaction().ddl();
-    Restriction restriction =
-        Restriction.of(session.services().cluster(), session.user(), planning.plan());
-    if (ddl != null
-        && restriction == null
-        && !query.reads().isEmpty()
-        && !planning.plan().readsOnlyDefinitions()) {
-      return openAfterDdl(session, planning, parameters);
-    }
     if (session.transaction().hasWritten()
         && !query.reads().stream().allMatch(id -> CatalogSchema.find(id).isPresent())) {
       throw SqlException.unsupported("a read after a write in the same transaction");
@@ -59,7 +50,10 @@ final class Reads {
       session.transaction().keep(snapshot);
     }
     session.transaction().reads().note(query.reads(), snapshot.catalog(), snapshot.epoch());
-    if (ddl != null && restriction == null && planning.plan().readsOnlyDefinitions()) {
+    Restriction restriction =
+        Restriction.of(session.services().cluster(), session.user(), planning.plan());
+    PendingDdl ddl = session.transaction().ddl();
+    if (ddl != null && restriction == null && planning.plan().onlyDescribes()) {
       Catalog own = ddl.catalog();
       return CostlyCursor.open(
           snapshot,
@@ -71,27 +65,6 @@ final class Reads {
                       table -> CompletableFuture.completedFuture(CatalogRows.of(table, own)))));
     }
     return open(query, snapshot, parameters, restriction);
-  }
-
-  /** Opens a query that sees the transaction's own tables and writes. */
-  private static Cursor openAfterDdl(Session session, Planning planning, Vector[] parameters) {
-    Snapshot snapshot = planning.snapshot();
-    OpenTransaction transaction = session.transaction();
-    Catalog catalog = transaction.catalogForWrites(snapshot);
-    Rel plan = planning.plan().rows(catalog);
-    checkStaleness(session, plan, snapshot);
-    if (requireNonNull(planning.plan().query()).scans()) {
-      planning.startScan();
-    }
-    transaction.reads().note(Rels.scanned(plan), catalog, snapshot.epoch());
-    requireNonNull(transaction.ddl()).noteQuery();
-    Transaction writes = transaction.writes();
-    Executor background = session.services().background();
-    return new LateCursor(
-        Writes.startOn(
-            background,
-            () -> writes.read(plan, catalog, context(snapshot, parameters), background)),
-        snapshot);
   }
 
   static Cursor open(
@@ -127,15 +100,13 @@ final class Reads {
   /** Only an INSERT can read anything but its own table, and a table is never stale. */
   static void checkStaleness(Session session, Statement.Write write, Snapshot snapshot) {
     if (write instanceof Statement.Insert insert) {
-      checkStaleness(session, insert.rows(), snapshot);
+      // The epoch does not have the tables that the transaction has made.
+      List<RelationId> reads =
+          Rels.scanned(insert.rows()).stream()
+              .filter(id -> snapshot.catalog().find(id).isPresent())
+              .toList();
+      checkStaleness(reads, snapshot, session.variables().current().maxStaleness());
     }
-  }
-
-  private static void checkStaleness(Session session, Rel plan, Snapshot snapshot) {
-    // The epoch does not have the tables that the transaction has made.
-    List<RelationId> reads =
-        Rels.scanned(plan).stream().filter(id -> snapshot.catalog().find(id).isPresent()).toList();
-    checkStaleness(reads, snapshot, session.variables().current().maxStaleness());
   }
 
   static void checkStaleness(List<RelationId> reads, Snapshot snapshot, Duration limit) {

@@ -165,12 +165,8 @@ public record Plan(
   /** Prepares a query that takes {@code current_user} as one more parameter. */
   public static PreparedQuery prepareForAnyUser(
       Statement.Query query, int parameterCount, Catalog catalog) {
-    Rel plan = forAnyUser(query, parameterCount);
+    Rel plan = Rels.forUser(query.plan(), new Expr.Parameter(parameterCount, SqlType.TEXT));
     return PreparedQuery.prepare(new Statement.Query(plan, query.columns()), catalog);
-  }
-
-  private static Rel forAnyUser(Statement.Query query, int parameterCount) {
-    return Rels.forUser(query.plan(), new Expr.Parameter(parameterCount, SqlType.TEXT));
   }
 
   /** Returns the parameters of such a query. */
@@ -242,30 +238,11 @@ public record Plan(
   }
 
   /** Returns whether it is a query of nothing but the definitions. */
-  public boolean readsOnlyDefinitions() {
+  public boolean onlyDescribes() {
     return statement instanceof Statement.Query
+        && calls.isEmpty()
         && query != null
         && query.reads().stream().allMatch(id -> CatalogSchema.find(id).isPresent());
-  }
-
-  /** Returns what {@link #query} was prepared from, if this is a SELECT or a COPY TO. */
-  public Rel rows(Catalog catalog) {
-    return statement instanceof Statement.CopyOut copy
-        ? forAnyUser(copy.query(), parameterTypes.size())
-        : new SessionCall.Extractor(catalog, parameterTypes.size())
-            .extractFrom((Statement.Query) statement)
-            .plan();
-  }
-
-  /** Returns whether it subscribes, or calls a function that concerns more than its session. */
-  public boolean actsOutsideSession() {
-    return statement instanceof Statement.Subscribe
-        || calls.stream()
-            .anyMatch(call ->
-                switch (call.kind()) {
-                  case CURRENT_SETTING, SET_CONFIG, CURRENT_USER, VERSION, PG_BACKEND_PID -> false;
-                  default -> true;
-                });
   }
 
   public boolean endsTransaction() {

@@ -138,11 +138,6 @@ public final class OpenTransaction implements AutoCloseable {
     ddl.add(statement);
   }
 
-  /** Returns whether a statement can run only once the DDL before it has taken effect. */
-  boolean mustPrecede(Plan plan, boolean inBlock) {
-    return requireNonNull(ddl).mustPrecede(plan, writes, inBlock);
-  }
-
   /** Returns the catalog that a write runs with, in which the transaction's own tables exist. */
   public Catalog catalogForWrites(Snapshot epoch) {
     return ddl == null ? epoch.catalog() : ddl.catalogForWrites();

@@ -38,7 +38,6 @@ public final class PendingDdl {
   private final List<Statement.Step> steps = new ArrayList<>();
   private Catalog catalog;
   private int changesOfRelations;
-  private boolean queried;
 
   PendingDdl(Catalog committed) {
     catalog = committed;
@@ -93,61 +92,18 @@ public final class PendingDdl {
         catalog.views().map(Relation.View::id).filter(this::isProvisional).toList());
   }
 
-  /** Notes that a query has seen these statements and the transaction's writes. */
-  public void noteQuery() {
-    queried = true;
-  }
-
-  /**
-   * Returns whether a statement can run only once these have taken effect.
-   *
-   * @param inBlock queries of rows are offered only where they save a query string's early commit
-   */
-  boolean mustPrecede(Plan plan, @Nullable Transaction writes, boolean inBlock) {
-    if (needsNewColumns(plan.statement())
-        || meetsAlteredSource(plan.statement())
-        || plan.actsOutsideSession()) {
+  /** Returns whether a statement's result would depend on these statements having taken effect. */
+  boolean mustPrecede(Plan plan) {
+    if (needsNewColumns(plan.statement()) || meetsAlteredSource(plan.statement())) {
       return true;
     }
     if (plan.statement() instanceof Statement.Insert insert) {
-      // A string may count on its query having committed what an INSERT then reads.
       return RelationsRead.all(insert.rows(), catalog).stream()
-          .anyMatch(id -> lacksRows(id) || (queried && writes != null && writes.hasWritten(id)));
+          .anyMatch(id ->
+              catalog.get(id) instanceof Relation.Virtual
+                  || (isProvisional(id) && !(catalog.get(id) instanceof Relation.Table)));
     }
-    PreparedQuery query = plan.query();
-    if (query == null || query.reads().isEmpty() || plan.readsOnlyDefinitions()) {
-      return false;
-    }
-    return (inBlock && !queried)
-        || !RelationsRead.all(plan.rows(catalog), catalog).stream()
-            .allMatch(id -> canShow(id, writes));
-  }
-
-  /**
-   * Returns whether a query can see a relation as the commit will leave it, if it can its inputs.
-   */
-  private boolean canShow(RelationId id, @Nullable Transaction writes) {
-    return !lacksRows(id)
-        && SkippedRows.viewOf(id).isEmpty()
-        && steps.stream().noneMatch(step -> alters(step, id))
-        && (writes == null
-            || (catalog.get(id) instanceof Relation.View view
-                ? view.reads().stream().noneMatch(writes::hasWritten)
-                : writes.canShow(id)));
-  }
-
-  private static boolean alters(Statement.Step step, RelationId id) {
-    return switch (step.ddl()) {
-      case Statement.AddColumns change -> change.widened().id().equals(id);
-      case Statement.PauseSource _, Statement.ReconnectSource _ -> step.targets().containsValue(id);
-      default -> false;
-    };
-  }
-
-  /** New views have no rows yet, and system tables show only what has committed. */
-  private boolean lacksRows(RelationId id) {
-    return catalog.get(id) instanceof Relation.Virtual
-        || (isProvisional(id) && !(catalog.get(id) instanceof Relation.Table));
+    return !plan.calls().isEmpty() || (plan.query() != null && !plan.query().reads().isEmpty());
   }
 
   /** Workers know a relation's new columns only once those are committed. */

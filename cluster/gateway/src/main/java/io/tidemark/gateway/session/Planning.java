@@ -140,13 +140,14 @@ public final class Planning implements AutoCloseable {
       if (!advance()) {
         return false;
       }
-      if (statementCount == 0
-          || session.transaction().ddl() == null
-          || !session.transaction().mustPrecede(plan(), session.inBlock())) {
+      PendingDdl ddl = session.transaction().ddl();
+      if (ddl == null || statementCount == 0 || !ddl.mustPrecede(plan())) {
         return true;
       }
       if (session.inBlock()) {
-
+        if (plan().onlyDescribes()) {
+          return true;
+        }
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "a query after CREATE, ALTER or DROP, the use of a relation after ADD COLUMN, or a view"

@@ -144,7 +144,7 @@ final class PendingTable {
   /** Moves all writes so far to the upload. */
   void sendAhead() {
     slot = slot.isPresent() ? slot : OptionalInt.of(upload.newSlot());
-    writes().pieces().forEach(piece -> upload.add(slot.getAsInt(), piece));
+    writes(table).pieces().forEach(piece -> upload.add(slot.getAsInt(), piece));
     removed.discard();
     unchecked.discard();
     removedRows.clear();
@@ -297,15 +297,6 @@ final class PendingTable {
         && !hasRows()
         && deferred.isEmpty()
         && mode != TableWrites.Mode.TRUNCATING;
-  }
-
-  /** Returns whether {@link OwnRows} can show its writes. */
-  boolean canShow() {
-    return slot.isEmpty() && budget.hasRoomToShow() && OwnRows.canHide(table, removed);
-  }
-
-  TableWrites writes() {
-    return writes(table);
   }
 
   private boolean hasRows() {

@@ -121,39 +121,6 @@ public final class PendingWrites implements Transaction {
   }
 
   @Override
-  public boolean hasWritten(RelationId id) {
-    PendingTable table = tables.get(id);
-    return table != null && !table.isEmpty();
-  }
-
-  @Override
-  public boolean canShow(RelationId id) {
-    PendingTable table = tables.get(id);
-    return table == null || table.canShow();
-  }
-
-  @Override
-  public CompletableFuture<Supplier<Cursor>> read(
-      Rel plan, Catalog catalog, QueryContext context, Executor executor) {
-    return StatementRun.start(
-        executor,
-        run -> {
-          OwnRows own = new OwnRows(catalog);
-          CompletableFuture<?> shown = CompletableFuture.completedFuture(own);
-          for (RelationId id : Rels.scanned(plan)) {
-            PendingTable table = tables.get(id);
-            if (table != null && !table.isEmpty()) {
-              shown =
-                  shown
-                      .thenCompose(_ -> table.catchUp(context, run))
-                      .thenRun(() -> own.add(table.writes()));
-            }
-          }
-          return shown.thenApply(_ -> own.prepare(plan, context));
-        });
-  }
-
-  @Override
   public void insert(Relation.Table table, Batch rows) {
     pending(table).insert(rows);
   }
@@ -223,7 +190,8 @@ public final class PendingWrites implements Transaction {
   private CompletableFuture<Long> insertQuery(
       Statement.Insert insert, Catalog catalog, QueryContext context, StatementRun run) {
     for (RelationId read : RelationsRead.all(insert.rows(), catalog)) {
-      if (hasWritten(read)) {
+      PendingTable written = tables.get(read);
+      if (written != null && !written.isEmpty()) {
         throw SqlException.unsupported(
             "reading \"%s\" after writing it in the same transaction"
                 .formatted(catalog.get(read).name()));

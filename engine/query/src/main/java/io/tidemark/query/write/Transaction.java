@@ -100,19 +100,6 @@ public interface Transaction {
   CompletableFuture<Long> execute(
       Statement.Write write, Catalog catalog, QueryContext context, Executor executor);
 
-  /** Returns whether it has changed a table. */
-  boolean hasWritten(RelationId table);
-
-  /** Returns whether {@link #read} can show a table, which it cannot after a large write. */
-  boolean canShow(RelationId table);
-
-  /**
-   * Prepares a query that sees the transaction's writes in its tables, though not in their views.
-   * Completes with what opens it.
-   */
-  CompletableFuture<Supplier<Cursor>> read(
-      Rel plan, Catalog catalog, QueryContext context, Executor executor);
-
   /** Inserts rows that have all of the table's columns, as COPY does. */
   void insert(Relation.Table table, Batch rows);
 

@@ -23,9 +23,6 @@ final class WriteBudget {
   /** Rows that later statements can find get a fifth of the heap. */
   private static final long MAX_INDEXED_ROWS = HEAP_BYTES / 5 / BYTES_PER_INDEXED_ROW;
 
-  /** A query holds a decoded copy of the rows that it is shown. */
-  private static final int MAX_SHOWN_BYTES = 4 << 20;
-
   private final LongConsumer memory;
 
   /** The budget that this one is a part of, or else itself. */
@@ -96,11 +93,6 @@ final class WriteBudget {
   boolean isNearlyFull(long moreIndexedRows) {
     return whole.usedBytes > MAX_BYTES / 2
         || whole.indexedRows + moreIndexedRows > MAX_INDEXED_ROWS * 3 / 4;
-  }
-
-  /** Returns whether the transaction is small enough for its queries to see its rows. */
-  boolean hasRoomToShow() {
-    return whole.usedBytes <= MAX_SHOWN_BYTES && !isNearlyFull(usedBytes / EXTRA_BYTES_PER_ROW);
   }
 
   @SuppressWarnings("ReferenceEquality")

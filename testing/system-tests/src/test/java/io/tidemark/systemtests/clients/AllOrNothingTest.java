@@ -58,44 +58,11 @@ class AllOrNothingTest {
               insert + "DROP TABLE missing", "42P01",
               insert + create + "CREATE SOURCE s (n int) WITH (connector = 'pigeon')", "22023",
               create + insert + "SELECT 1 / 0", "22012",
-              create + insert + "SELECT * FROM fresh, kept; INSERT INTO kept VALUES (0)", "23505",
-              create + insert + "SELECT current_user, relname FROM pg_class; " + create, "42P07",
               create + "INSERT INTO kept VALUES (0)", "23505",
               "DROP TABLE kept; " + create + create, "42P07")
           .forEach((sql, state) -> assertThat(failure(client, sql).getSQLState()).isEqualTo(state));
       assertThat(column(client, "SELECT n FROM kept")).containsExactly("0");
       assertThat(failure(client, "SELECT * FROM fresh").getSQLState()).isEqualTo("42P01");
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"PRIMARY KEY", ""})
-  void queriesAfterDdlSeeTheWritesOfTheirStringAndCommitNothing(String key) throws SQLException {
-    try (Connection client = cluster.connect(0);
-        Statement statement = client.createStatement()) {
-      run(client, "DROP TABLE IF EXISTS seen; CREATE TABLE seen (id int " + key + ", n int)");
-      run(client, "INSERT INTO seen VALUES (1, NULL), (2, 20), (3, 30)");
-      String read = "SELECT string_agg(id || ':' || n, ' ' ORDER BY id), count(*) FROM ";
-      statement.execute(
-          """
-          CREATE INDEX ON seen (n); CREATE TABLE made (id int PRIMARY KEY, n int);
-          UPDATE seen SET n = 10 WHERE id = 1; DELETE FROM seen WHERE id = 2; %1$s seen;
-          %1$s seen WHERE n = 30;
-          INSERT INTO made VALUES (7, 1) ON CONFLICT (id) DO UPDATE SET n = 2; %1$s made;
-          TRUNCATE seen; INSERT INTO seen VALUES (7, 5); %1$s seen JOIN (SELECT id FROM made) m USING (id);
-          ROLLBACK\
-          """
-              .formatted(read));
-      List<String> results = new ArrayList<>();
-      while (statement.getMoreResults() || statement.getUpdateCount() >= 0) {
-        ResultSet rows = statement.getResultSet();
-        if (rows != null && rows.next()) {
-          results.add(rows.getString(1) + " of " + rows.getString(2));
-        }
-      }
-      assertThat(results).containsExactly("1:10 3:30 of 2", "3:30 of 1", "7:1 of 1", "7:5 of 1");
-      assertThat(column(client, read + "seen")).containsExactly("2:20 3:30");
-      assertThat(failure(client, "SELECT * FROM made").getSQLState()).isEqualTo("42P01");
     }
   }
 
