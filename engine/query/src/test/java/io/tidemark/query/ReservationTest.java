@@ -1,13 +1,13 @@
 package io.tidemark.query;
 
-import io.tidemark.types.RelationId;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.Relation;
 import io.tidemark.query.write.Reservation;
 import io.tidemark.query.write.Upload;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +45,11 @@ class ReservationTest {
     database.runEpoch(
         new ArrayList<>(),
         timeMicros,
-        target -> results.add(WriteResult.of(database.requests.write(insert, new RelationId(2000), target, WriteAdmission.UNLIMITED))));
+        target ->
+            results.add(
+                WriteResult.of(
+                    database.requests.write(
+                        insert, new RelationId(2000), target, WriteAdmission.UNLIMITED))));
     assertThat(results).containsExactly(WriteResult.LOCKED);
   }
 

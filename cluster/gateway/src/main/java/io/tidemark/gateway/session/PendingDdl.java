@@ -5,13 +5,10 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Principal;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
-import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
 import io.tidemark.plan.User;
-import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.query.planning.RelationsRead;
-import io.tidemark.query.write.Transaction;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -21,7 +18,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The CREATE, ALTER and DROP statements of a transaction, and the catalog as they would leave it.

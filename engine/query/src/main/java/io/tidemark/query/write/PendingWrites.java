@@ -1,11 +1,9 @@
 package io.tidemark.query.write;
 
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
-import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.planning.PlannedQuery;

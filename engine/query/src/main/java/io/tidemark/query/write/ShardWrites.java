@@ -98,7 +98,8 @@ public final class ShardWrites {
     RequestKind kind = RequestKind.read(in);
     List<Reservation> reservations =
         terms.all().stream().map(term -> new Reservation(target, term.table())).toList();
-    if (!terms.check(target, area) || reservations.stream().anyMatch(each -> each.keepsOut(holder))) {
+    if (!terms.check(target, area)
+        || reservations.stream().anyMatch(each -> each.keepsOut(holder))) {
       if (kind == RequestKind.COMMIT_STAGED) {
         staged.touch(in.readLong());
       }

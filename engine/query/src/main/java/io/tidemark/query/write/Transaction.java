@@ -1,10 +1,8 @@
 package io.tidemark.query.write;
 
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
-import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.WriteResult;
 import io.tidemark.types.Batch;
@@ -13,7 +11,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 
 /**
  * Gathers writes at a gateway into one request for {@link ShardRequests#write}, and an {@link
