@@ -9,7 +9,15 @@ only those of a full millisecond. Most of a short query's cost is in its sockets
 
 **Fix.** `Admission` counts all of the loop's CPU time, and starts nothing while that is over the budget.
 
-**Test.** `AdmissionTest.theBudgetAlsoCoversWhatTheLoopSpendsOnSockets`.
+A tester found that this let busy transactions, which do not queue, starve all other statements. So once the queue has rested for 100 ms without
+paying the debt, all that waits in it starts.
+
+**Test.** `AdmissionTest.theBudgetAlsoCoversWhatTheLoopSpendsOnSockets` and `workThatDoesNotQueueCannotStarveWhatDoes`. What is left has the script
+`queries/spike-of-queries-makes-tables-stale.py`, which wraps the benchmark below.
+
+**Tried in vain.** A gateway hears that ingest is behind only with a commit, and believes it for a second. Queries that starve the lanes hold that commit
+up too. A change that lets the lag count on while a commit is overdue was written, but its six runs were cut off after four minutes, before
+they gave a figure. It was left out, and is the next thing to measure.
 
 **What is left.** The lag no longer drifts, but still passes 2 s. Queries yield only once ingest is behind, and what then delays it was not
 profiled. The excess waits in the clients and is not refused, for the reasons in [admission.md](admission.md).

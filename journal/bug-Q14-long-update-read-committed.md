@@ -14,7 +14,8 @@ A reservation lapses 5 s after its gateway's last word. Nothing but progress res
 **Test.** `WritesTest.aLongUpdateSeesNoHalfOfAnotherTransaction`, `ReservationTest` and `LargeWritesTest.longUpdatesLoseNoConcurrentOne`.
 
 **Tried in vain.** On paper: to run the statement also on all rows that were written meanwhile. The history has only hashes of their keys, and any
-bounded log of the keys themselves would let a busy table starve a large statement.
+bounded log of the keys themselves would let a busy table starve a large statement. At first, transactions with DDL passed a reservation. A tester starved a
+statement with loaders that begin each string with `CREATE TABLE IF NOT EXISTS`.
 
 **Cost.** After a conflict, the statement scans twice and the table's other writes wait for the second scan. Long statements on the same rows run one
-after the other. There are three new kinds of request. A large `UPDATE` that an earlier release has begun is taken back if it meets a changed row.
+after the other. A transaction with DDL that waits for over 25 s gets `57P03`. There are three new kinds of request. A large `UPDATE` that an earlier release has begun is taken back if it meets a changed row.

@@ -1,4 +1,4 @@
-"""A statement that needs the workers to have run the DDL before it commits the first half of its query string.
+"""A query after DDL, or a write after ADD COLUMN, commits the first half of its query string.
 
 Right: the string is one transaction, so nothing of it stays when its last statement fails.
 """
@@ -16,7 +16,8 @@ def check(rig):
             raise Short(f"the string failed with {error.code}, but its UPDATE stays")
         return "nothing stays"
 
-    return parts({"a new view": lambda: fail_after("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM stock; SELECT * FROM total"),
+    return parts({"a new table": lambda: fail_after("CREATE TABLE notes (id int); SELECT count(*) FROM notes"),
+                  "a new view": lambda: fail_after("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM stock; SELECT * FROM total"),
                   "a new column": lambda: fail_after("ALTER TABLE stock ADD COLUMN note text; UPDATE stock SET note = 'x'")})
 
 
