@@ -11,7 +11,8 @@ order is the start of the one that it really has, including the remaining column
 used twice ranks by all columns again, as in 0.2.0.
 
 That left a ranking in such a `WITH` query to need history after `ADD COLUMN`, since its order had grown. A stored ranking is now also
-kept if the wanted order goes on after all the columns that it holds. Rows that tie in those look the same, whichever is picked.
+kept if the wanted order goes on after all the columns that it holds. Rows that tie in those look the same, whichever is picked. A tester of the fixes showed that this is false
+for values such as 1.0 and 1.00, so a ranking that holds such types is not kept in this way.
 
 A view of 0.2.0 still needs history if its ranking breaks ties by another column before those that the subquery reads. Q4 may have
 spoilt such a view, and the planner cannot know that it has no ties. So does a ranking of a join in a `WITH` query that is used

@@ -10,4 +10,4 @@ a gap, and the one at which a reader had last caught up.
 
 **Fix.** None of them counts while it lies in the future. What the source has proven to have read takes their place.
 
-**Test.** `EpochPlannerTest`.
+**Test.** `EpochPlannerTest`. The tester's script held in three runs. A fourth, on overloaded CPUs, ended with a timeout whose statement is not known.

@@ -13,7 +13,8 @@ sort that a view drops leaves a note for that. In a query, rows that arrive in o
 A tester of this fix found that rows did not always arrive in order. A left join, and so a correlated subquery, gave the rows without a match last.
 It now gives them in their place. An inner or semi join may swap its sides, so a sort below one becomes keys too. A constant key counts as none.
 A tester of the clients found three joins over which a view and its query still differed: a full join, a left join that `WHERE` makes inner, and one
-whose left side is a single row. They now have keys in both.
+whose left side is a single row. They now have keys in both. Sorting a full join's NULLs last also moved real ones, so a key of its own
+puts the rows without a left side last.
 
 **Test.** `sql-order-through-joins.case`, `sql-order-through-joins-in-views.case`, `sql-order-of-sorted-subqueries.case`, `limit-over-sorted-subquery.case`, `KeptRankingsTest`.
 

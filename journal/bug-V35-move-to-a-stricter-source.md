@@ -13,5 +13,8 @@ had left without the large values. A move now also fails if more rows have unkno
 
 **Test.** `FurtherRejectionsTest`, `replace-onto-stricter-source.case`, `replace-onto-upserts-that-know-less.case`.
 
-**What is left.** Among over 64 scattered rejections, only their numbers are compared. A source that rejects some events there and accepts
+**Tried in vain.** At first sources of different kinds were not compared, and a tester of the fixes lost totals that way.
+
+**What is left.** A move to an upsert source is also refused for a rejected record that a later one has overwritten. The coordinators
+know only offsets, not keys. The check stays, since the key would otherwise be missing in silence. Among over 64 scattered rejections, only their numbers are compared. A source that rejects some events there and accepts
 as many others passes. To ask for equal lists would refuse a sound move whenever the sources are not exactly level.

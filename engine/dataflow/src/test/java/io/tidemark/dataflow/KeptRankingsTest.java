@@ -52,6 +52,15 @@ class KeptRankingsTest {
   }
 
   @Test
+  void aFurtherKeyThatTellsEqualValuesApartNeedsHistory() {
+    String lowest =
+        "AS SELECT DISTINCT ON (k) k, p FROM (SELECT *, q::numeric AS p FROM e) s ORDER BY k, p";
+    create(lowest);
+
+    assertThat(replays(lowest + ", id DESC")).isTrue();
+  }
+
+  @Test
   void aShownKeyThatARankingLacksNeedsHistory() {
     create("AS " + LATEST);
 

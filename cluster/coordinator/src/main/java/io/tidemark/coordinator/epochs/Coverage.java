@@ -180,7 +180,7 @@ final class Coverage {
   private Optional<String> rejections(Count before, Count count) {
     SourceProgress old = requireNonNull(sources.get(before.source));
     RejectedOffsets rejected = requireNonNull(sources.get(count.source)).rejected();
-    if (before.upserts != count.upserts || rejected == null || old.rejected() == null) {
+    if (rejected == null || old.rejected() == null) {
       return Optional.empty();
     }
     return Optional.of(

@@ -273,9 +273,11 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
             .mapToObj(column -> new SortKey(column, false, false))
             .toList();
     List<List<Object>> known = deciding(have, joined(have.order(), remaining), rows.known);
-    // Rows that tie in all known columns look the same, whichever of them further keys would pick.
+    // Further keys do not matter if rows that tie in all known columns look the same.
     int common = Math.min(known.size(), wanted.size());
     return known.subList(0, common).equals(wanted.subList(0, common))
+        && (common == wanted.size()
+            || rows.known.stream().map(Expr::type).allMatch(KeyCodec::isLossless))
         && failsOnlyIn(have.order(), rows.known, rows.wanted)
         && failsOnlyIn(want.order(), rows.wanted, rows.known);
   }

@@ -259,14 +259,13 @@ public final class InputOrder {
           case POSITIONS -> lateral || !LogicalNodes.correlations(join.right()).isEmpty();
           case ALL -> true;
         };
-    if (join.kind() == Rel.JoinKind.FULL) {
+    if (join.kind() == Rel.JoinKind.FULL && ids != null && !left.order().isEmpty()) {
       // The rows that have no left side come last.
+      ColumnRef matched = ids.next(SqlType.BOOLEAN);
       left =
           new Rows(
-              left.node(),
-              left.order().stream()
-                  .map(key -> new Order(key.column(), key.descending(), false))
-                  .toList());
+              LogicalNodes.extend(left.node(), Map.of(matched, Exprs.TRUE)),
+              joined(Sorts.ascending(List.of(matched)), left.order()));
     }
     Rows right =
         (counts || LogicalNodes.isOneRow(join.left())) && LogicalNodes.keepsRight(join.kind())
