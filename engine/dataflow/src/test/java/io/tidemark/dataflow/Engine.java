@@ -347,7 +347,8 @@ final class Engine {
   }
 
   private Dataflow.EpochContext context() {
-    return new Dataflow.EpochContext(epoch, timeMicros, this::phase, caution);
+    return new Dataflow.EpochContext(
+        epoch, timeMicros, this::phase, caution.resumingInTurn(catalog, counted));
   }
 
   private Dataflow.Phase phase(RelationId view, int shard) {

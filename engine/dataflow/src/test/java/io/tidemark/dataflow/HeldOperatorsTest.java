@@ -160,6 +160,42 @@ class HeldOperatorsTest {
   }
 
   @Test
+  void aTopNWhosePartsAreAllHeldLosesItsDeletedRowsInStepsAndInTurn() {
+    String[] early = rows(80, i -> 10 + i + "," + "y".repeat(100_000));
+    String[] late = rows(80, i -> 100 + i + "," + "z".repeat(100_000));
+    Engine engine =
+        new Engine(SHARDS, 1)
+            .create(Sql.source("e", "id int") + "CREATE TABLE t (id int, note text)")
+            .create(
+                """
+                CREATE MATERIALIZED VIEW v AS SELECT count(*), max(m) FROM e JOIN
+                  (SELECT id, max(note) m FROM t GROUP BY id ORDER BY id DESC LIMIT 1000) top USING (id)
+                """)
+            .insert("e", "1")
+            .insert("t", "1,a")
+            .commit();
+    blame(engine, first(engine, OperatorNode.Ranking.class));
+    engine.insert("t", early).insert("t", late).step();
+    blame(engine, first(engine, OperatorNode.Sifting.class));
+    engine.delete("t", early).delete("t", late).step();
+    engine.replace("ALTER MATERIALIZED VIEW v RESUME");
+    long before = engine.parcelBytes();
+    engine.step();
+    assertThat(engine.parcelBytes() - before).isLessThan(6 << 20);
+    IntStream.range(0, 30).forEach(_ -> engine.step());
+    // Each row is taken back from the threshold and from the ranking, and none has gone further.
+    assertThat(engine.parcelBytes() - before).isLessThan(2 * 161 * 100_000);
+    assertThat(engine.switchToBuilds().catchUp().read("v")).containsExactly("1,a");
+  }
+
+  private static StageSchedule.Task first(Engine engine, Class<? extends OperatorNode> kind) {
+    return tasksOf(engine).stream()
+        .filter(task -> kind.isInstance(task.node()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
   void soAreThoseOfASideThatAJoinSharesWithAnAggregate() {
     String wide = "1," + "z".repeat(2000);
     Engine engine =

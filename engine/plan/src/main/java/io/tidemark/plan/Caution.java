@@ -2,7 +2,10 @@ package io.tidemark.plan;
 
 import io.tidemark.types.RelationId;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -10,12 +13,49 @@ import java.util.stream.Stream;
  *
  * @param slowed those that take their input in small steps, as do the operators that feed them
  * @param halted the upsert sources that have failed even so, and leave their input waiting
+ * @param waiting for views that are being resumed, the held operators whose turn has not come
  */
-public record Caution(List<RelationId> slowed, List<RelationId> halted) {
-  public static final Caution NONE = new Caution(List.of(), List.of());
+public record Caution(
+    List<RelationId> slowed,
+    List<RelationId> halted,
+    SortedMap<RelationId, List<Integer>> waiting) {
+  public static final Caution NONE =
+      new Caution(List.of(), List.of(), Collections.emptySortedMap());
+
+  /**
+   * Returns the same with the operators waiting that come after a held one which is still behind.
+   * That one may yet delete the rows on which they have failed.
+   */
+  public Caution resumingInTurn(Catalog catalog, List<ViewError> errors) {
+    SortedMap<RelationId, List<Integer>> later = new TreeMap<>();
+    catalog
+        .heldOperators()
+        .forEach((view, held) ->
+            errors.stream()
+                .filter(error -> error.view().equals(view) && held.contains(error.operator()))
+                .filter(error -> delaysABuild(error, catalog))
+                .mapToInt(ViewError::operator)
+                .min()
+                .ifPresent(first ->
+                    later.put(view, held.stream().filter(operator -> operator > first).toList())));
+    return new Caution(slowed, halted, later);
+  }
+
+  private static boolean delaysABuild(ViewError error, Catalog catalog) {
+    return catalog
+        .views()
+        .anyMatch(view ->
+            view.building() && view.inheritance() != null && view.inheritance().isDelayedBy(error));
+  }
+
+  /** Returns whether an operator, counted from 1, has to leave its input waiting. */
+  public boolean holds(RelationId view, int operator) {
+    return halted.contains(view) || waiting.getOrDefault(view, List.of()).contains(operator);
+  }
 
   /** Returns the same with some more views slowed. */
   public Caution slowing(Collection<RelationId> views) {
-    return new Caution(Stream.concat(slowed.stream(), views.stream()).distinct().toList(), halted);
+    return new Caution(
+        Stream.concat(slowed.stream(), views.stream()).distinct().toList(), halted, waiting);
   }
 }

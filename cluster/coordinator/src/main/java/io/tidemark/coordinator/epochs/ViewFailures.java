@@ -99,15 +99,18 @@ public final class ViewFailures {
   /** Returns the next epoch's caution, given the errors of the last that has committed. */
   Caution caution(
       Catalog catalog, List<ViewError> errors, Predicate<RelationId> isStopped, long nowNanos) {
+    Caution resuming = Caution.NONE.resumingInTurn(catalog, errors);
     if (slowed.isEmpty()) {
-      return Caution.NONE;
+      return resuming;
     }
     slowed.keySet().removeIf(id -> catalog.find(id).isEmpty());
     slowed.replaceAll((id, nanos) -> isBehind(catalog.get(id), errors, catalog) ? nowNanos : nanos);
     slowed.values().removeIf(nanos -> nowNanos - nanos > REMEMBERED_NANOS);
     stoppedSources.retainAll(slowed.keySet());
     return new Caution(
-        List.copyOf(slowed.keySet()), stoppedSources.stream().filter(isStopped).sorted().toList());
+        List.copyOf(slowed.keySet()),
+        stoppedSources.stream().filter(isStopped).sorted().toList(),
+        resuming.waiting());
   }
 
   private static boolean isBehind(Relation relation, List<ViewError> errors, Catalog catalog) {

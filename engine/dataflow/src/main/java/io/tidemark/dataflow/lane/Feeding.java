@@ -75,7 +75,7 @@ final class Feeding {
 
   NodeRunner.Turn turnOf(
       StageSchedule.Task task, int shard, ShardWriter state, Dataflow.EpochContext epoch) {
-    boolean held = schedule.isHeld(task) || epoch.caution().halted().contains(task.view());
+    boolean held = schedule.isHeld(task) || epoch.caution().holds(task.view(), task.index() + 1);
     return new NodeRunner.Turn(shard, state, epoch, true, held);
   }
 

@@ -75,8 +75,9 @@ final class ListingRunner implements NodeRunner {
     }
   }
 
-  void refresh(byte[] partition, ShardWriter state, ActiveRoutes activeRoutes) {
+  boolean refresh(byte[] partition, ShardWriter state, ActiveRoutes activeRoutes) {
     listed.refresh(partition, state, rows -> publish(rows, task, activeRoutes));
+    return true;
   }
 
   @Override

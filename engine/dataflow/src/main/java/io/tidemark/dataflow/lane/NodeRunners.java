@@ -252,7 +252,10 @@ record NodeRunners(
         view,
         node,
         new OperatorRunner(node, lists),
-        (partition, state, activeRoutes) -> lists.refresh(partition, state, activeRoutes::publish));
+        (partition, state, activeRoutes) -> {
+          lists.refresh(partition, state, activeRoutes::publish);
+          return true;
+        });
   }
 
   private NodeRunner bounding(RelationId view, OperatorNode.Bounding node) {
@@ -375,7 +378,9 @@ record NodeRunners(
                       view,
                       node,
                       new OperatorRunner(node, filter),
-                      (_, state, activeRoutes) -> filter.refresh(state, activeRoutes::publish)));
+                      (_, state, activeRoutes) ->
+                          filter.refresh(
+                              RefreshingRunner.STEP_BYTES, state, activeRoutes::publish)));
       default -> withFilter(task, node, filter -> holding(view, node, filter));
     };
   }

@@ -27,9 +27,13 @@ final class RefreshingRunner implements NodeRunner {
   /** What reading one partition again is taken to cost, besides its time. */
   private static final long PARTITION_BYTES = 16 << 10;
 
+  /** What a step costs that does not finish its partition. */
+  static final long STEP_BYTES = 1 << 20;
+
   /** Brings one partition up to date with the input's table, and publishes the changes. */
   interface Refresh {
-    void run(byte[] partition, ShardWriter state, ActiveRoutes activeRoutes);
+    /** Returns false if it has taken only a step towards that. */
+    boolean run(byte[] partition, ShardWriter state, ActiveRoutes activeRoutes);
   }
 
   private final NodeRunner ranking;
@@ -85,17 +89,19 @@ final class RefreshingRunner implements NodeRunner {
     Records page = new Records();
     Records done = new Records();
     byte[] after = null;
-    boolean goesOn = true;
+    boolean goesOn = allowance.isLeft();
     boolean more;
     do {
       more = state.scanPage(stale, KeyRange.ALL, after, PAGE_ROWS, page.keys, page.values);
       done.clear();
       while (goesOn && done.size() < page.size()) {
         after = page.keys.bytes(done.size());
-        refresh.run(after, state, activeRoutes);
-        done.keys.add(after);
-        done.values.addNull();
-        goesOn = allowance.pay(PARTITION_BYTES);
+        boolean isDone = refresh.run(after, state, activeRoutes);
+        if (isDone) {
+          done.keys.add(after);
+          done.values.addNull();
+        }
+        goesOn = allowance.pay(isDone ? PARTITION_BYTES : STEP_BYTES) && isDone;
       }
       state.put(stale, done.keys, done.values);
     } while (more && goesOn);

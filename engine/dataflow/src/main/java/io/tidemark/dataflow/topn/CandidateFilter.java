@@ -109,16 +109,23 @@ public final class CandidateFilter implements Operator {
       candidates.cutAt(threshold);
       replaceStored(-spare, state, output);
     } else if (threshold.weight(0) < 0 && stored < 0) {
-      refresh(state, output);
+      var _ = refresh(Long.MAX_VALUE, state, output);
     }
   }
 
-  /** Reads the input again, and passes on how the candidates change. */
-  public void refresh(ShardWriter state, Consumer<Batch> output) {
+  /**
+   * Reads the input again, and passes on how the candidates change. Returns false if it has stopped
+   * after about so many bytes. The filter must then get no changes until it has been refreshed.
+   */
+  public boolean refresh(long maxBytes, ShardWriter state, Consumer<Batch> output) {
     int spare = Math.max(minSpare, Math.abs(candidates.loadThreshold(state)));
     refill(wanted + spare, state);
     candidates.trim(wanted + spare);
-    replaceStored(spare, state, output);
+    candidates.differenceFromStored(difference);
+    boolean isWhole = candidates.undoBeyond(maxBytes, difference);
+    candidates.store(spare, state);
+    difference.emit(candidates.decoder(), output);
+    return isWhole;
   }
 
   private void replaceStored(int number, ShardWriter state, Consumer<Batch> output) {

@@ -169,6 +169,27 @@ final class Candidates {
     }
   }
 
+  /**
+   * Undoes the changes that follow the first so many bytes of the {@linkplain #differenceFromStored
+   * difference}, here and there. Returns whether there were none.
+   */
+  boolean undoBeyond(long maxBytes, WeightSums difference) {
+    long bytes = 0;
+    boolean isWhole = true;
+    for (int row = 0; row < difference.size(); row++) {
+      long weight = difference.weight(row);
+      if (weight != 0 && bytes < maxBytes) {
+        bytes += difference.strings().lengths[row];
+      } else if (weight != 0) {
+        rows.add(difference.strings(), row, -weight);
+        total -= weight;
+        difference.add(difference.strings(), row, -weight);
+        isWhole = false;
+      }
+    }
+    return isWhole;
+  }
+
   void store(int number, ShardWriter state) {
     encoded.clear();
     if (total == 0 && !hasThreshold()) {
