@@ -29,3 +29,7 @@ first view, as a tester of these fixes showed, so that was undone. A tester of t
 
 **Cost.** After a hole, values are also unknown whose key lost nothing, since Kafka does not say what it removed or when.
 A record whose key is nowhere readable cannot mark any row. A first read fetches a partition that has gaps twice.
+
+**What is left.** Compaction goes by a key's bytes, and a tester of these fixes showed that it keeps an old record whose key was written
+differently. No row lends a value to a record among the gaps, where a key has two records only for that reason. After the last gap, such a record
+looks like any other update. Telling them apart needs the bytes of each row's key, which are not stored.

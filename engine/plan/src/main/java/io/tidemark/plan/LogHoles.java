@@ -66,6 +66,9 @@ public record LogHoles(
      */
     public static final long BEFORE_READING = Long.MIN_VALUE + 1;
 
+    /** The time of a hole in which no row gives values. */
+    public static final long AFTER_ALL_ROWS = Long.MAX_VALUE - 1;
+
     private static final long UNDATED = Long.MAX_VALUE;
 
     /** Returns the hole before an offset, whose time the next fetch will tell. */

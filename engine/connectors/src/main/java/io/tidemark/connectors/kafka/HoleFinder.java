@@ -122,6 +122,10 @@ final class HoleFinder {
         if (from < firstReadEnd) {
           add(new LogHoles.Hole(partition, from, firstReadEnd, LogHoles.Hole.BEFORE_READING));
         }
+        if (from < cleanBefore) {
+          // A key with a row has had other bytes, whose records compaction has kept apart.
+          add(new LogHoles.Hole(partition, from, cleanBefore, LogHoles.Hole.AFTER_ALL_ROWS));
+        }
         if (fetched.hasGapFrom(Math.max(from, cleanBefore))) {
           add(partition, Math.max(from, cleanBefore), logEnd, millis);
         }

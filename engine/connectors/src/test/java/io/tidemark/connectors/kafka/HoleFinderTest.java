@@ -87,7 +87,7 @@ class HoleFinderTest {
   }
 
   @Test
-  void theGapsOfAFirstReadLieBeforeAllRowsOfTheirPartition() {
+  void theGapsOfAFirstReadHideNothingFromTheRecordsAfterTheLastOne() {
     beginFirstRead();
     assertThat(finder.all().wholeSinceMillis(0, 1)).isEqualTo(Long.MIN_VALUE);
     survey(0, 1, 4, 7, 8, 9);
@@ -96,7 +96,8 @@ class HoleFinderTest {
     fetch(2, 10, 4);
     finder.watch(LogHoles.NONE, new long[] {5});
     fetch(5, 20, 7);
-    assertThat(finder.all().wholeSinceMillis(0, 7)).isEqualTo(LogHoles.Hole.BEFORE_READING);
+    assertThat(finder.all().wholeSinceMillis(0, 7)).isEqualTo(LogHoles.Hole.AFTER_ALL_ROWS);
+    assertThat(finder.all().wholeSinceMillis(0, 8)).isEqualTo(LogHoles.Hole.BEFORE_READING);
     fetch(8, 20, 8, 9, 12);
     assertThat(finder.all().wholeSinceMillis(0, 12)).isEqualTo(121);
   }
@@ -114,10 +115,9 @@ class HoleFinderTest {
     beginFirstRead();
     survey(0, 1, 4, 8, 9);
     fetch(2, 10, 4);
+    assertThat(finder.hasOnlyOldGaps(0, 5, fetched(8))).isTrue();
     finish(finder, finder.surveyFor(BROKER + 1, 0, 5, fetched(5), 10, false), 5, 6, 7, 8, 9);
-    fetch(5, 10, 5);
-    fetch(6, 10, 8);
-    assertThat(finder.all().wholeSinceMillis(0, 8)).isEqualTo(81);
+    assertThat(finder.hasOnlyOldGaps(0, 5, fetched(8))).isFalse();
   }
 
   @Test
