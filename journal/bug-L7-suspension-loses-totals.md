@@ -15,28 +15,46 @@ filters could put work off, so an aggregate or an upsert source that made much o
 - A view that has failed or overrun once is slowed (`ViewFailures`, `Overruns`). It, and the operators that feed it, take their queue
   in steps that start with one key (`SmallSteps`). An operator that is seen to amplify its input does so without a failure (`Feeding`).
 - A long ranking reads its summaries page by page, and their keys are cut to what separates two segments. Each used to hold a whole row, which was also the unbounded memory of long lists in M9.
+- Every operator can be held. A short top N adds its changes up (`HoldingRunner`). One that reads its input's table again notes which
+  partitions are stale, and computes them from that table at `RESUME` (`RefreshingRunner`). A ranking over an aggregate's groups was also
+  not kept by a replacement if its rows had no unique key (`NodeLikeness`).
+- Before a held join goes on, its `Backlog` is recalled into the held changes, where deletions cancel it. The first entry may be partly
+  paired, so its pairs are taken back up to where it had paused. Retractions go first, which a side that is shared with an aggregate needs.
+- Held operators go on in turn (`Caution.resumingInTurn`), since an earlier one may yet delete the rows on which a later one has failed.
+- What fails on its way into a held operator is blamed on the operators of the view that feed it. A held operator outlasts 20 shortages.
+- `row_number()` owes the many copies of one row as runs of places, and emits them within its allowance (`NumberedCopies`).
+- `min` and `max` store wide values a few at a time. Each branch of their tries holds eight values, so taking many changes at once filled the heap.
+- Other views waited for 10 to 25 s, because each budget was in bytes and its own. A trace of seed 11 showed epochs of 25 to 54 MB, of 2 to 5 s
+  each, with no view over its limit. A worker now shrinks all budgets while its epochs are slow (`Pace`). One wide row in each shard
+  overdrew a slowed operator's share in every epoch, so half of that debt now carries over. A slowed view also has one budget for all its shards.
+- Lists of 50 rows of 500 kB killed a node, whose checkpoint copied that one value. A top N now fails before its value passes a twelfth of the heap.
 
-Not fixed: a top N of up to 1,000 rows keeps its candidates in one value and emits its output at once, so 100 MB of them still
-suspend it. It must keep step with the table that it reads again, and so cannot be held either. It is rebuilt from that table, but a
-join of its rows with events then needs their history. The same goes for an operator that fails while it is held, on the way into it.
-Seed 11 of `CostlyInputTest` still fails on four CPUs: its ranking now takes in all rows, but another view waited 16 s while they were
-deleted, where the test allows 10. The cause was not traced. Seed 1 failed in two of three runs on a busy machine: once `max` over
-events of 500 kB was suspended, and once another view waited 25 s. Both have 40,000 costly rows (`-Dcostly=40000`).
+Not fixed:
 
-Not fixed either, as a tester of the views' fixes found: a join may have put rows off into its `Backlog`, and committed that, before they
-overflow. Their deletion then waits in `HeldChanges`, behind the backlog, and never cancels them. So `RESUME` fails each time, and building the
-join again needs its history. This cause is from reading the code, and no fix was tried. It would have to cancel entries of the backlog, the
-first of which may be partly paired. The expected failure is `views/deleted-rows-in-a-backlog-fail-resume.py`.
+- A short top N of very wide rows is still suspended, though it now keeps its state (`views/wide-top-n-is-suspended.py`). It would need
+  another layout for wide rows, and to change to that while it runs. That was not tried.
+- If what a view makes of one event is too much for the heap, it fails on its way into the held operator for good, and that loses its state
+  (`views/one-event-that-fills-the-heap-drops-totals.py`). The events themselves would have to be queued. That was not tried either.
 
-**Test.** `SuspensionTest`, `SlowedViewsTest`, `ViewFailuresTest`, `RandomViewsTest.viewsThatAreSlowedAtAnyTimeCatchUp` and
-`FailingViewsTest`. `CostlyInputTest` keeps its default of 1,500 costly rows, since it does not pass reliably with 40,000. It accepts a suspension only for a count beyond 2⁶³, and then resumes the view.
+The operators of a suspended view cause no backpressure, on purpose: a held one stores its input anyway, and the sources have other readers.
+An aggregate's queue is not added up, so one epoch's changes to a group reach it whole even if they are deleted later. Its counts never fail,
+and since the other fixes no input was found that gets it suspended for their size: neither values of 500 kB from a table, nor 160 MB from a join.
+
+**Test.** `SuspensionTest`, `HeldOperatorsTest`, `SlowedViewsTest`, `WideRowsTest`, `ExtremesTest`, `ViewFailuresTest`, `PaceTest`, `FailingViewsTest`,
+`JoinOperatorTest.aJoinThatIsHeldInTheMiddleOfABurstGoesOn`, and the slowed and held views of `RandomViewsTest`. The bound on a stored value has no
+test in Java, since it follows from the heap. `CostlyInputTest` passes with `-Dcostly=40000` on four CPUs, where other views wait up to 4.3 s in seeds 1 to 3 and 11.
+Its default stays at 1,500 costly rows: beside a build on the same CPUs seed 1 waited 8 s, and the test allows 10.
 
 **Tried in vain.** Freezing the state with Kafka's offsets cannot work for an operator that reads a table, and loses the totals if the
 suspension outlasts retention. Stopping only the failed operator and those above it saved the others' totals, but not theirs. Sizing
 steps by their time alone shrank them to one record where each had a fixed cost, and the queue never ended. A share for each shard
-was overdrawn by one wide row in all 16 at once, so a lane now carries that debt to its next shard.
+was overdrawn by one wide row in all 16 at once, so a lane now carries that debt to its next shard. Storing an extreme's values a few at a time
+did not save a group that a join feeds with wide rows. That took smaller pages of pairs, and a slow start after each rollback. Refreshing a shard's
+candidates in one step failed `RESUME` on the size of what it took back.
 
 **Cost.** A suspended view stores its input without bound, until the disk's backpressure stops its sources. A slowed view can make
 the views and upsert sources that it reads answer `57P03`. A hopeless view costs four rollbacks for memory instead of two. Each
 visit of an operator has one more look-up. The catalog, `Replace`, `SuspendView` and the summaries of rankings have a new field
-whose absence means the old behaviour, and the queues are new tables. The protocol has changed.
+whose absence means the old behaviour, and the queues are new tables. The protocol has changed. Bursts and wide events take longer where
+epochs are slow. A view that keeps failing on the way into a held operator rolls back over 20 epochs before it is given up. A short top N whose value
+would grow beyond a twelfth of the heap is suspended, where it might have got by.
