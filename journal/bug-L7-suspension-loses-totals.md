@@ -27,12 +27,15 @@ filters could put work off, so an aggregate or an upsert source that made much o
 - Other views waited for 10 to 25 s, because each budget was in bytes and its own. A trace of seed 11 showed epochs of 25 to 54 MB, of 2 to 5 s
   each, with no view over its limit. A worker now shrinks all budgets while its epochs are slow (`Pace`). One wide row in each shard
   overdrew a slowed operator's share in every epoch, so half of that debt now carries over. A slowed view also has one budget for all its shards.
-- Lists of 50 rows of 500 kB killed a node, whose checkpoint copied that one value. A top N now fails before its value passes a twelfth of the heap.
+- Lists of 50 rows of 500 kB killed a node, whose checkpoint copied that one value. A top N now fails before its value passes a sixth of the heap.
 
 Not fixed:
 
 - A short top N of very wide rows is still suspended, though it now keeps its state (`views/wide-top-n-is-suspended.py`). It would need
   another layout for wide rows, and to change to that while it runs. That was not tried.
+- A tester of the views' fixes found that `RESUME` of a ranking of an aggregate's groups still fails after some 40 rows of 512 kB are deleted
+  (`views/resume-fails-after-wide-rows-are-deleted.py`). `Shortlists.refresh` takes them back one by one, each renumbers the others, and it
+  cannot pause within a partition. No fix was tried.
 - If what a view makes of one event is too much for the heap, it fails on its way into the held operator for good, and that loses its state
   (`views/one-event-that-fills-the-heap-drops-totals.py`). The events themselves would have to be queued. That was not tried either.
 
@@ -49,7 +52,8 @@ Its default stays at 1,500 costly rows: beside a build on the same CPUs seed 1 w
 suspension outlasts retention. Stopping only the failed operator and those above it saved the others' totals, but not theirs. Sizing
 steps by their time alone shrank them to one record where each had a fixed cost, and the queue never ended. A share for each shard
 was overdrawn by one wide row in all 16 at once, so a lane now carries that debt to its next shard. Storing an extreme's values a few at a time
-did not save a group that a join feeds with wide rows. That took smaller pages of pairs, and a slow start after each rollback. Refreshing a shard's
+did not save a group that a join feeds with wide rows. That took smaller pages of pairs, and a slow start after each rollback. A bound of a twelfth of the heap on a stored value
+suspended a list of 25 events of 900 kB that had worked. That a sixth still keeps nodes alive has not been shown. Refreshing a shard's
 candidates in one step failed `RESUME` on the size of what it took back.
 
 **Cost.** A suspended view stores its input without bound, until the disk's backpressure stops its sources. A slowed view can make
@@ -57,4 +61,4 @@ the views and upsert sources that it reads answer `57P03`. A hopeless view costs
 visit of an operator has one more look-up. The catalog, `Replace`, `SuspendView` and the summaries of rankings have a new field
 whose absence means the old behaviour, and the queues are new tables. The protocol has changed. Bursts and wide events take longer where
 epochs are slow. A view that keeps failing on the way into a held operator rolls back over 20 epochs before it is given up. A short top N whose value
-would grow beyond a twelfth of the heap is suspended, where it might have got by.
+would grow beyond a sixth of the heap is suspended, where it might have got by.
