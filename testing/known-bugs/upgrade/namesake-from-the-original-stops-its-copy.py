@@ -5,27 +5,19 @@
 2. The backup is restored with 0.1.0, with the same id, names and addresses. That copy runs past the original's last epoch.
 3. The copy is upgraded, and w starts on the original's folder.
 
-Right: w is refused or rebuilt, and the copy goes on serving its own rows. CONTROL=1 does it all with the new release. RELEASE is a built 0.1.0.
+Right: w is refused or rebuilt, and the copy goes on serving its own rows. CONTROL=1 does it all with the new release.
 """
 import os
 import shutil
 import subprocess
 import time
 
-from rig import HOST, Session, Short, SqlError, bar, until
+from rig import HOST, WITHOUT_BUILD, Session, Short, SqlError, bar, until
 
 
 def check(rig):
-    environment, clone = {name: value for name, value in os.environ.items() if name != "TIDEMARK_BUILD"}, rig.folder / "released"
-    old = new = "bin/tidemark", None
-    if not os.environ.get("CONTROL"):
-        if os.environ.get("RELEASE"):  # A tree of 0.1.0 that is built already.
-            clone = os.environ["RELEASE"]
-        else:
-            for command in (["git", "clone", "-q", "--no-checkout", ".", clone], ["git", "-C", clone, "checkout", "-q", "d2c1bdf"], [clone / "bin/tidemark", "build"]):
-                if rig.spawn("build", command, env=environment).wait():
-                    raise OSError("cannot build the release: " + (rig.folder / "build.log").read_text()[-300:])
-        old = f"{clone}/bin/tidemark", environment
+    new = "bin/tidemark", None
+    old = new if os.environ.get("CONTROL") else (rig.release("0.1.0"), WITHOUT_BUILD)
     ports, nodes = {"a": rig.base, "w": rig.base + 4}, {}
 
     def start(release, name, *options):

@@ -6,7 +6,6 @@ Steps: in release 0.1.0 (commit d2c1bdf), an upsert source and a view of events 
 over a tie. A further view reads a topic whose events retention then removes. Upgrade, and send one more event to the first topic.
 Right: each relation gives the right rows, or 55000.
 """
-import os
 from rig import Registry, Short, SqlError, bar, framed, parts
 
 SCHEMA = {"type": "record", "name": "call", "fields": [
@@ -15,20 +14,12 @@ TIES = "WITH best AS (SELECT * FROM t ORDER BY points LIMIT 1) SELECT (SELECT a 
 
 
 def check(rig):
-    environment, clone = {name: value for name, value in os.environ.items() if name != "TIDEMARK_BUILD"}, rig.folder / "released"
-    if os.environ.get("RELEASE"):  # A tree of 0.1.0 that is built already.
-        clone = os.environ["RELEASE"]
-    else:
-        for command in (["git", "clone", "-q", "--no-checkout", ".", clone], ["git", "-C", clone, "checkout", "-q", "d2c1bdf"], [clone / "bin/tidemark", "build"]):
-            if rig.spawn("build", command, env=environment).wait():
-                raise OSError("cannot build the release: " + (rig.folder / "build.log").read_text()[-300:])
     avro = {"format": "avro", "registry": rig.start_registry() + "/r", "topic": "calls"}
     Registry.schemas["r", 1] = SCHEMA
     rig.start_broker()
     cluster, kafka = rig.cluster(), rig.producer()
     kafka.create("calls")
-    cluster.launcher, cluster.environment = f"{clone}/bin/tidemark", environment
-    sql = cluster.up("--nodes", 1, "--shards", 4).session()
+    sql = cluster.switch_to(rig.release("0.1.0")).up("--nodes", 1, "--shards", 4).session()
 
     def send(key):
         offset = kafka.send("calls", b"%d" % key, framed(1, SCHEMA, {"id": key, "took": 5_000_000}))
@@ -49,9 +40,7 @@ def check(rig):
     sql.query(rig.source("quiet", "took interval", **{**avro, "topic": "quiet"}))
     sql.query("CREATE MATERIALIZED VIEW idle AS SELECT max(took) FROM quiet")
     kafka.delete_before("quiet", 1)
-    cluster.down()
-    cluster.launcher, cluster.environment = "bin/tidemark", None
-    sql = cluster.up().session()
+    sql = cluster.switch_to().up().session()
     send(2)
 
     def right(query, want, replacement=None):

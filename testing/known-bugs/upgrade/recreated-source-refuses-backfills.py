@@ -11,17 +11,9 @@ from rig import Short, bar
 
 
 def check(rig):
-    environment, clone = {name: value for name, value in os.environ.items() if name != "TIDEMARK_BUILD"}, rig.folder / "released"
-    if os.environ.get("RELEASE"):  # A tree of 0.1.0 that is built already.
-        clone = os.environ["RELEASE"]
-    else:
-        for command in (["git", "clone", "-q", "--no-checkout", ".", clone], ["git", "-C", clone, "checkout", "-q", "d2c1bdf"], [clone / "bin/tidemark", "build"]):
-            if rig.spawn("build", command, env=environment).wait():
-                raise OSError("cannot build the release: " + (rig.folder / "build.log").read_text()[-300:])
     rig.start_broker()
     cluster = rig.cluster()
-    cluster.launcher, cluster.environment = f"{clone}/bin/tidemark", environment
-    sql, kafka = cluster.up("--nodes", 1, "--shards", 8).session(), rig.producer()
+    sql, kafka = cluster.switch_to(rig.release("0.1.0")).up("--nodes", 1, "--shards", 8).session(), rig.producer()
     kafka.create("orders")
     for price in 1, 500, 1:
         kafka.send("orders", None, b'{"price": %d}' % price)
@@ -32,9 +24,7 @@ def check(rig):
         sql.read(f"SELECT wait_for_offset('{name}', 0, 2)")
         if upserts:
             sql.query(f"DROP SOURCE {name} CASCADE")
-    cluster.down()
-    cluster.launcher, cluster.environment = "bin/tidemark", None
-    sql = cluster.up().session()
+    sql = cluster.switch_to().up().session()
     counted = sql.read("TABLE sales")
     if refusal := sql.refusal("CREATE MATERIALIZED VIEW twin AS SELECT max(price) FROM orders"):
         raise Short(f"the source has accepted all events, {counted}, and yet: {refusal}")
