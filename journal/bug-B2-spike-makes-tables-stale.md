@@ -13,7 +13,7 @@ A tester found that this let busy transactions, which do not queue, starve all o
 paying the debt, all that waits in it starts.
 
 **Test.** `AdmissionTest.theBudgetAlsoCoversWhatTheLoopSpendsOnSockets` and `workThatDoesNotQueueCannotStarveWhatDoes`. What is left has the script
-`queries/spike-of-queries-makes-tables-stale.py`, which wraps the benchmark below.
+`queries/spike-of-queries-makes-tables-stale.py`, which wraps the benchmark below. That script has not yet been run to its end.
 
 **Tried in vain.** A gateway hears that ingest is behind only with a commit, and believes it for a second. Queries that starve the lanes hold that commit
 up too. A change that lets the lag count on while a commit is overdue was written, but its six runs were cut off after four minutes, before

@@ -11,8 +11,10 @@ did all keys of a large transaction.
 **Fix.** `RowEdit` notes the very keys that rows leave, and each request or piece carries its own. The same tester noticed that a
 statement that runs again skipped the check of `max_staleness`, which it now repeats.
 
-**Test.** `WritesTest.aLongUpdateFollowsARowThatATransactionHasUpdated`,
-`StagedWritesTest.aLongUpdateFollowsTheRowsThatALargeTransactionHasUpdated` and
+A long statement [now conflicts](bug-Q14-long-update-read-committed.md) whenever one of its own rows was written, and its next try
+reserves the table. Writes of other rows still do not disturb it.
+
+**Test.** `WritesTest.aLongUpdateDoesNotConflictWithWritesOfOtherRows`, `ReservationTest` and
 `ConflictTest.aStatementThatRunsAgainChecksTheStalenessAgain`.
 
 **Cost.** About nine more bytes for each row that a transaction deletes or moves.

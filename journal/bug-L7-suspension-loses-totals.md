@@ -45,7 +45,7 @@ and since the other fixes no input was found that gets it suspended for their si
 
 **Test.** `SuspensionTest`, `HeldOperatorsTest`, `SlowedViewsTest`, `WideRowsTest`, `ExtremesTest`, `ViewFailuresTest`, `PaceTest`, `FailingViewsTest`,
 `JoinOperatorTest.aJoinThatIsHeldInTheMiddleOfABurstGoesOn`, and the slowed and held views of `RandomViewsTest`. The bound on a stored value has no
-test in Java, since it follows from the heap. `CostlyInputTest` passes with `-Dcostly=40000` on four CPUs, where other views wait up to 4.3 s in seeds 1 to 3 and 11.
+test in Java, since it follows from the heap. `CostlyInputTest` passes with `-Dcostly=40000` on four CPUs, where other views wait up to 4.3 s in seeds 1 to 3, and up to 6.1 s in seed 11.
 Its default stays at 1,500 costly rows: beside a build on the same CPUs seed 1 waited 8 s, and the test allows 10.
 
 **Tried in vain.** Freezing the state with Kafka's offsets cannot work for an operator that reads a table, and loses the totals if the

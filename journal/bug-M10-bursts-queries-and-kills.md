@@ -14,7 +14,7 @@ page ended by its stored bytes and not by what was computed from them. Groups an
 packed set, of about 25 bytes for a short value. A page ends once its groups take 4 MB, and a scan takes fewer rows at a time if it makes long
 strings of them. A page is charged for the copies that it needs on its way out.
 
-**Test.** `AggregateMemoryTest`. The script has held in every run since.
+**Test.** `AggregateMemoryTest`. The script then held in three runs of three, and was deleted. No test repeats its whole load.
 
 **Cost.** Groups that hold objects are charged for them, so about half as many fit with a sum of floats or an `array_agg`, and a third as
 many values in a `sum(DISTINCT …)`. More values fit in a `count(DISTINCT …)`.
