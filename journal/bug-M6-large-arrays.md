@@ -22,6 +22,8 @@ that would not fit even alone gets `54000`, not `53000`, and a page that finds i
 Parts of a text are made one by one. The arrays and documents that a function of a query makes for one batch have a limit. The rows of a batch
 share one copy of a default, and `Rebatch` cuts the batches of such reads, and of select lists that repeat a value.
 
+A tester of these fixes killed a node with sums of numerics of 200 scales. A sum is now charged for each scale that it counts.
+
 **Test.** `AggregateMemoryTest`, `WaitingAnswersTest`, `LongStringsTest` and `CostlyQueriesTest.theElementsOfArraysAreCounted`. That a page
 runs again alone has no test of its own.
 

@@ -19,5 +19,5 @@ the sign by the gateway's clock failed under skew. A sign from the last second, 
 at first, and each can come from the old topic. So can an event that arrives during the call. Waiting without a limit closed the last gap,
 but then every such call hung through an outage of Kafka, where 0.2.0 answers and its tests demand that. It was undone.
 
-**Cost.** A wait takes about 0.3 s, and 3 s in an outage. A Kafka offset does not name its topic's id, so the old topic's event still
+**Cost.** A wait takes about 0.3 s, and 3 s in an outage. The waits of one statement share that time; at first each took its own. A Kafka offset does not name its topic's id, so the old topic's event still
 counts while the brokers are out of reach. Nothing can tell the two cases apart then.

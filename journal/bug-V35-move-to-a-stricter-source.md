@@ -13,7 +13,8 @@ had left without the large values. A move now also fails if more rows have unkno
 
 **Test.** `FurtherRejectionsTest`, `replace-onto-stricter-source.case`, `replace-onto-upserts-that-know-less.case`.
 
-**Tried in vain.** At first sources of different kinds were not compared, and a tester of the fixes lost totals that way.
+**Tried in vain.** At first sources of different kinds were not compared, and a tester of the fixes lost totals that way. Another hid
+the loss of values behind a view below that had more unknown rows. Now only the readers of the two sources count.
 
 **What is left.** A move to an upsert source is also refused for a rejected record that a later one has overwritten. The coordinators
 know only offsets, not keys. The check stays, since the key would otherwise be missing in silence. Among over 64 scattered rejections, only their numbers are compared. A source that rejects some events there and accepts

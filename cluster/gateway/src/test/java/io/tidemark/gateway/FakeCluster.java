@@ -190,7 +190,8 @@ final class FakeCluster implements Cluster {
   }
 
   @Override
-  public CompletableFuture<Void> waitForOffset(String source, int partition, long offset) {
+  public CompletableFuture<Void> waitForOffset(
+      String source, int partition, long offset, Duration age) {
     CompletableFuture<Void> wait = new CompletableFuture<>();
     offsetWaits.add(wait);
     return wait;

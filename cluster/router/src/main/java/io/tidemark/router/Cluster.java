@@ -136,8 +136,12 @@ public interface Cluster {
    */
   CompletableFuture<Boolean> administer(String verb, List<NodeId> nodes);
 
-  /** Completes once later queries see the event. Cancel the future to stop waiting. */
-  CompletableFuture<Void> waitForOffset(String source, int partition, long offset);
+  /**
+   * Completes once later queries see the event. Cancel the future to stop waiting.
+   *
+   * @param age how long ago the client named it, as when a statement waits for several in turn
+   */
+  CompletableFuture<Void> waitForOffset(String source, int partition, long offset, Duration age);
 
   /** Makes this gateway's sessions known to operators on all gateways. */
   default void serve(Sessions sessions) {}

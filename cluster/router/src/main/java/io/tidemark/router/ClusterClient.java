@@ -215,8 +215,10 @@ public final class ClusterClient implements Cluster {
   }
 
   @Override
-  public CompletableFuture<Void> waitForOffset(String source, int partition, long offset) {
-    return new OffsetWait(visibility, wakeUp, loop, clock(), source, partition, offset).start();
+  public CompletableFuture<Void> waitForOffset(
+      String source, int partition, long offset, Duration age) {
+    return new OffsetWait(visibility, wakeUp, loop, clock(), source, partition, offset, age)
+        .start();
   }
 
   @Override

@@ -44,12 +44,13 @@ final class OffsetWait {
       Clock clock,
       String source,
       int partition,
-      long offset) {
+      long offset,
+      Duration age) {
     this.visibility = visibility;
     this.wakeUp = wakeUp;
     this.loop = loop;
     this.clock = clock;
-    this.startedNanos = clock.nanos();
+    this.startedNanos = clock.nanos() - age.toNanos();
     this.source = source;
     this.partition = partition;
     this.offset = offset;

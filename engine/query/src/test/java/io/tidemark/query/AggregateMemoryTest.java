@@ -64,6 +64,16 @@ class AggregateMemoryTest {
   }
 
   @Test
+  void aSumIsChargedForEachScaleOfItsTerms() {
+    client.memory = new QueryMemory(8 * MEGABYTE, 16 * MEGABYTE);
+    String sums =
+        "SELECT count(s) FROM (SELECT sum(round(1.0, 20 + b %% %d)) s FROM generate_series(1, 1500) a, generate_series(1, 100) b GROUP BY a) x";
+
+    assertThat(client.query(sums.formatted(2))).containsExactly("1500");
+    assertRefused(sums.formatted(100));
+  }
+
+  @Test
   void aSetOfShortValuesTakesLittleForEach() {
     client.memory = new QueryMemory(8 * MEGABYTE, 16 * MEGABYTE);
     String count =

@@ -170,7 +170,8 @@ final class FixedCluster implements Cluster, Snapshot {
   }
 
   @Override
-  public CompletableFuture<Void> waitForOffset(String source, int partition, long offset) {
+  public CompletableFuture<Void> waitForOffset(
+      String source, int partition, long offset, Duration age) {
     return CompletableFuture.allOf();
   }
 

@@ -29,18 +29,18 @@ class OffsetWaitTest {
     while (log.ends()[0] == 0) {
       log.append(simulation.random(), 0);
     }
-    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompleted();
+    assertThat(settled(waitFor(0))).isCompleted();
 
     log.setReachable(false);
     simulation.runFor(Duration.ofSeconds(3));
-    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompleted();
+    assertThat(settled(waitFor(0))).isCompleted();
 
     log.setReachable(true);
 
     simulation.nodes().getFirst().jumpWallClock(Duration.ofHours(1));
     simulation.nodes().get(1).jumpWallClock(Duration.ofHours(-1));
     simulation.runFor(Duration.ofSeconds(30));
-    CompletableFuture<Void> wait = session.cluster().waitForOffset(source, 0, 0);
+    CompletableFuture<Void> wait = waitFor(0);
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(wait).isCompleted();
 
@@ -49,14 +49,14 @@ class OffsetWaitTest {
     log.setIdentity("another");
     log.setReachable(true);
     assertThat(settled(session.latest().thenAccept(_ -> {}))).isCompleted();
-    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompletedExceptionally();
+    assertThat(settled(waitFor(0))).isCompletedExceptionally();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aTopicThatWasCreatedAgainJustNowHasNoneOfTheOldOffsets(boolean paused) {
     log.append(0, 1, 2, 3);
-    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompleted();
+    assertThat(settled(waitFor(0))).isCompleted();
     if (paused) {
       assertThat(settled(session.define("ALTER SOURCE " + source + " PAUSE"))).isCompleted();
       log.append(0, 1, 2, 3);
@@ -64,7 +64,7 @@ class OffsetWaitTest {
     }
 
     log.setIdentity("another");
-    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompletedExceptionally();
+    assertThat(settled(waitFor(0))).isCompletedExceptionally();
   }
 
   @Test
@@ -75,18 +75,18 @@ class OffsetWaitTest {
     }
 
     log.setIdentity("another");
-    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompletedExceptionally();
+    assertThat(settled(waitFor(0))).isCompletedExceptionally();
   }
 
   @Test
   void norIsAnEventOfItThatArrivesDuringTheCall() {
     log.append(0, 1, 2, 3);
-    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompleted();
+    assertThat(settled(waitFor(0))).isCompleted();
     log.append(0, 1, 2, 3);
     simulation.runFor(Duration.ofMillis(20));
 
     log.setIdentity("another");
-    CompletableFuture<Void> wait = session.cluster().waitForOffset(source, 0, log.ends()[0] - 1);
+    CompletableFuture<Void> wait = waitFor(log.ends()[0] - 1);
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(wait).isCompletedExceptionally();
   }
@@ -94,14 +94,30 @@ class OffsetWaitTest {
   @Test
   void aWaitEndsThoughTheLeadersClockFallsMeanwhile() {
     log.append(0, 1, 2, 3);
-    assertThat(settled(session.cluster().waitForOffset(source, 0, 0))).isCompleted();
+    assertThat(settled(waitFor(0))).isCompleted();
     log.setReachable(false);
-    CompletableFuture<Void> wait = session.cluster().waitForOffset(source, 0, 0);
+    CompletableFuture<Void> wait = waitFor(0);
     simulation.runFor(Duration.ofSeconds(1));
 
     simulation.nodes().forEach(node -> node.jumpWallClock(Duration.ofHours(-1)));
     log.setReachable(true);
     assertThat(settled(wait)).isCompleted();
+  }
+
+  @Test
+  void theLaterWaitsOfAStatementTakeNoTimeOfTheirOwn() {
+    log.append(0, 1, 2, 3);
+    assertThat(settled(waitFor(0))).isCompleted();
+
+    var first = waitFor(0);
+    var later = session.cluster().waitForOffset(source, 0, 0, Duration.ofSeconds(1));
+
+    assertThat(settled(later)).isCompleted();
+    assertThat(first).isNotDone();
+  }
+
+  private CompletableFuture<Void> waitFor(long offset) {
+    return session.cluster().waitForOffset(source, 0, offset, Duration.ZERO);
   }
 
   private CompletableFuture<Void> settled(CompletableFuture<Void> future) {

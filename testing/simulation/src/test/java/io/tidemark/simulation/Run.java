@@ -119,7 +119,8 @@ final class Run {
                     session ->
                         session
                             .cluster()
-                            .waitForOffset(source, partition, log.ends()[partition] - 1))));
+                            .waitForOffset(
+                                source, partition, log.ends()[partition] - 1, Duration.ZERO))));
     assertThat(simulation.now())
         .as("when all nodes and events were in")
         .isLessThanOrEqualTo(deadline);

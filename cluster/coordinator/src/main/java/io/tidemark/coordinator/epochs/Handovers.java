@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 
 /** Checks at the end of each replacement that its new versions have the old ones' events. */
 final class Handovers {
@@ -74,7 +73,8 @@ final class Handovers {
         for (Move move : coverage.moves(old, view.id())) {
           moves.add(move);
           standstill(catalog, move, epoch).ifPresent(losses::add);
-          if (unknownRows(catalog, view.id(), epoch) > unknownRows(catalog, old, epoch)) {
+          if (unknownRows(catalog, view.id(), move.to(), epoch)
+              > unknownRows(catalog, old, move.from(), epoch)) {
             knowingLess.add(view.id());
           }
         }
@@ -102,20 +102,18 @@ final class Handovers {
     return isDue;
   }
 
-  /**
-   * Returns the most rows that fail in a view, or one below it, since an upsert source lacks
-   * values.
-   */
-  private static long unknownRows(Catalog catalog, RelationId view, CommittedEpoch epoch) {
-
+  /** Counts the rows that fail where a view gets them from an upsert source that lacks values. */
+  private static long unknownRows(
+      Catalog catalog, RelationId view, RelationId source, CommittedEpoch epoch) {
     return epoch.errors().stream()
         .filter(
             error -> error.isOfRows() && error.state() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)
+        .filter(error ->
+            catalog.find(error.view()).orElse(null) instanceof Relation.View reader
+                && reader.reads().contains(source))
         .filter(error -> catalog.withDependents(error.view()).contains(catalog.get(view)))
-        .collect(Collectors.groupingBy(ViewError::view, Collectors.summingLong(ViewError::rows)))
-        .values()
-        .stream()
-        .reduce(0L, Math::max);
+        .mapToLong(ViewError::rows)
+        .sum();
   }
 
   /** Returns why a source is not going to get as far as the one whose place it takes. */

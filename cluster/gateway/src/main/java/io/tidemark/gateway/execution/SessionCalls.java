@@ -49,6 +49,7 @@ final class SessionCalls {
   private final Planning planning;
   private final Cluster cluster;
   private final List<Vector> parameters;
+  private final long startNanos = System.nanoTime();
 
   private SessionCalls(Session session, Planning planning, Vector[] parameters) {
     this.session = session;
@@ -255,7 +256,8 @@ final class SessionCalls {
     long offset = number(arguments[2]);
     OptionalLong pin = session.variables().current().readEpoch();
     if (pin.isEmpty()) {
-      return cluster.waitForOffset(source, partition, offset);
+      return cluster.waitForOffset(
+          source, partition, offset, Duration.ofNanos(System.nanoTime() - startNanos));
     }
     return session
         .pins()

@@ -20,6 +20,9 @@ final class WideSum {
   /** The sum, its map, and its entry in the map of all sums. */
   private static final int OBJECT_BYTES = 160;
 
+  /** Each further entry of its map. */
+  private static final int SCALE_BYTES = 80;
+
   private long chargedBytes;
   private BigDecimal total = BigDecimal.ZERO;
   private final NavigableMap<Integer, Long> termsByScale = new TreeMap<>();
@@ -42,7 +45,10 @@ final class WideSum {
 
   /** Tells a meter how much more memory the sum takes than when it last did. */
   void charge(LongConsumer meter) {
-    long bytes = OBJECT_BYTES + DecimalVector.bytesOf(total);
+    long bytes =
+        OBJECT_BYTES
+            + DecimalVector.bytesOf(total)
+            + (long) SCALE_BYTES * Math.max(0, termsByScale.size() - 1);
     meter.accept(bytes - chargedBytes);
     chargedBytes = bytes;
   }
