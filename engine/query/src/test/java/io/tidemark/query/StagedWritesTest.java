@@ -41,6 +41,9 @@ class StagedWritesTest {
               CREATE TABLE keyed (id int PRIMARY KEY, n int);
               CREATE TABLE bag (id int, n int);
               CREATE TABLE other (id int PRIMARY KEY, n int);
+              CREATE TABLE wide (id int PRIMARY KEY, n int, pad text);
+              CREATE TABLE indexed (id int PRIMARY KEY, n int, pad text);
+              CREATE INDEX ON indexed (n);
               CREATE MATERIALIZED VIEW keyed_sum AS SELECT count(*) AS rows, sum(n) FROM keyed;
               CREATE MATERIALIZED VIEW bag_sum AS SELECT count(*) AS rows, sum(n) FROM bag;
               """);
@@ -346,6 +349,21 @@ class StagedWritesTest {
     assertThat(commit(client.deleteByKeys("DELETE FROM keyed WHERE n > 2")).number()).isZero();
     diskFull = false;
     assertHolds("keyed", "6001|6000");
+  }
+
+  @Test
+  void aDeletionByKeysIsRefusedIfAnIndexWouldHaveToStoreMuch() {
+    String load = "INSERT INTO %s SELECT n, n, repeat('x', 1000) FROM generate_series(1, 2000) n";
+    commit(client.request(upload(), load.formatted("wide")));
+    commit(client.request(upload(), load.formatted("indexed")));
+    diskFull = true;
+    assertThat(commit(client.deleteByKeys("DELETE FROM wide")).number()).isEqualTo(2000);
+    assertThat(failureOf(() -> commit(client.deleteByKeys("DELETE FROM indexed"))))
+        .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+    assertThat(commit(client.deleteByKeys("DELETE FROM indexed WHERE id > 1700")).number())
+        .isEqualTo(300);
+    diskFull = false;
+    assertThat(commit(client.scan(upload(), "DELETE FROM indexed")).number()).isEqualTo(1700);
   }
 
   @Test

@@ -166,6 +166,6 @@ final class WriteRoom {
   private static SqlException diskIsFull() {
     return new SqlException(
         SqlState.INSUFFICIENT_RESOURCES,
-        "a worker's disk is full or nearly so, and tables cannot grow; DROP and a DELETE of up to 16,000 rows with a primary key still work");
+        "a worker's disk is full or nearly so, and tables cannot grow; DROP and a short DELETE from a table with a primary key still work");
   }
 }

@@ -96,7 +96,7 @@ final class WriteSequencer {
     Outcome.Failed reason =
         new Outcome.Failed(
             SqlState.INSUFFICIENT_RESOURCES,
-            "a worker's disk is full; only DROP, and a DELETE of up to 16,000 rows with a primary key, still work");
+            "a worker's disk is full; only DROP, and a short DELETE from a table with a primary key, still work");
     network.send(gateway, Channel.RESPONSE, new ShardResponse.Declined(write.id(), reason));
     return true;
   }

@@ -6,6 +6,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.QueryMemory;
+import io.tidemark.query.WriteTarget;
 import io.tidemark.query.planning.PlannedQuery;
 import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.query.wire.RequestKind;
@@ -55,6 +56,28 @@ record DeletedKeys(RelationId table, BytesVector keys) {
 
   WireWriter writeTo(WireWriter out) {
     return out.writeLong(table.value()).writeVector(keys, 0);
+  }
+
+  /**
+   * Throws if the table has an index or a view, and the rows are more than a short write's. What
+   * those store to remove a row may be as large as the row, and the deletion cannot be taken back.
+   */
+  void requireShortIfRead(WriteTarget target) {
+    if (target.catalog().withDependents(table).size() == 1) {
+      return;
+    }
+    StoredLayout layout = StoredLayout.of(TableChange.tableIn(target.catalog(), table));
+    Entries rows = new Entries(target.shard(), layout.table());
+    long bytes = 0;
+    for (int row = 0; row < keys.size; row++) {
+      byte[] key = keys.bytes(row);
+      byte[] value = rows.get(key);
+      bytes += key.length + (value == null ? 0 : value.length);
+      if (bytes > Upload.PIECE_BYTES) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_RESOURCES, "this DELETE is too long for its indexes and views");
+      }
+    }
   }
 
   private static void gather(BytesVector keys, BytesVector found) {

@@ -126,6 +126,7 @@ final class StagedWrites {
     if (!admission.admits(new WriteAdmission.Demand(deleted.keys().size, 0, 0, false))) {
       return WriteResult.BUSY;
     }
+    deleted.requireShortIfRead(target);
     StagedWrite write = open();
     write.tables = new int[] {table.id().value()};
     write.rowCount = deleted.keys().size;

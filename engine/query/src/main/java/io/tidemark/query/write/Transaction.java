@@ -78,7 +78,8 @@ public interface Transaction {
 
   /**
    * Does the same for a DELETE from a table with a key, but with only the rows' keys, for which
-   * even a full disk has room. It fails with 53000 if they are too many.
+   * even a full disk has room. It fails with 53000 if they are too many, or if indexes or views
+   * would get many bytes of rows.
    */
   static CompletableFuture<byte[]> deleteByKeys(
       Statement.Delete delete, Catalog catalog, QueryContext context, Executor executor) {
