@@ -12,8 +12,14 @@ the undo.
 written since, and nothing can fail after that. So it removes the rows for good, a part in each epoch, as a `TRUNCATE` does. The
 usual way stays first, since it has no limit on the number of rows.
 
-**Test.** `FullDiskWritesTest`, and `StagedWritesTest.aFullDiskTakesTheKeysOfADeletionThatIsTooLargeForAnEpoch`.
+**Tried in vain.** At first this was done for any table. But an index or a view may store as much to remove a row as the row has. A
+tester of the fixes deleted 15 MB from an indexed table: the reserve ran out, the write could neither end nor be taken back, and the
+worker stayed faulty. Such a table now takes only 384 KiB of rows by their keys.
 
-**Left.** A transaction's `DELETE` may have to be taken back, and a row without a primary key is its own key. Both still need room.
+**Test.** `FullDiskWritesTest`, `StagedWritesTest.aFullDiskTakesTheKeysOfADeletionThatIsTooLargeForAnEpoch` and
+`aDeletionByKeysIsRefusedIfAnIndexWouldHaveToStoreMuch`.
+
+**Left.** A transaction's `DELETE` may have to be taken back, and a row without a primary key is its own key. Both still need room,
+and so do the deletions in an index or a view.
 
 **Cost.** A new kind of piece in the staging area. The statement finds its rows twice.

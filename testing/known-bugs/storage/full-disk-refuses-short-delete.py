@@ -3,7 +3,7 @@
 
 Needs the right to mount a tmpfs.
 One node on 160 MiB gets rows of 96 kB until it refuses them with 53000. Then: DELETE 100 of them, between BEGIN and COMMIT.
-Wrong: the DELETE gets 53000 too. CONTROL=1 deletes 2 rows.
+Wrong: the DELETE gets 53000 too. CONTROL=1 deletes 2 rows. VIEW=1 has a view count the rows, and runs the DELETE on its own.
 """
 import os, subprocess, time
 from rig import Session, Short, SqlError, bar, until
@@ -26,12 +26,16 @@ def check(rig):
             return None
 
     sql = until(connect, 60)
+    with_view = os.environ.get("VIEW")
+    if with_view:
+        sql.read("CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM t")
     for first in range(0, 3000, 20):
         insert = f"INSERT INTO t SELECT i, repeat(md5(i::text), 3000) FROM generate_series({first}, {first + 19}) i"
         if not until(lambda insert=insert: not sql.refusal(insert), 10, 1):
             break
     rows = 2 if os.environ.get("CONTROL") else 100
-    if refusal := sql.refusal(f"BEGIN; DELETE FROM t WHERE id < {rows}; COMMIT"):
+    delete = f"DELETE FROM t WHERE id < {rows}"
+    if refusal := sql.refusal(delete if with_view else f"BEGIN; {delete}; COMMIT"):
         raise Short(f"a DELETE of {rows} rows gets: {refusal}")
     return f"{rows} rows are deleted"
 
