@@ -222,10 +222,14 @@ class WritesTest {
   void aLongUpdateDoesNotConflictWithWritesOfOtherRows() {
     byte[] scanned = client.scan(Upload.none(), "UPDATE stock SET n = n - 1");
     client.write("INSERT INTO stock VALUES (3, 0), (4, 0)");
-    client.write("DELETE FROM stock WHERE id = 3");
+    client.write(transaction, "UPDATE stock SET n = 20 WHERE id = 4");
+    client.write(transaction, "DELETE FROM stock WHERE id = 3");
+    database.commit(transaction.request());
     client.write("UPDATE stock SET id = 5 WHERE id = 4");
+    client.write("INSERT INTO stock VALUES (6, 0)");
+    client.write("DELETE FROM stock WHERE id = 6");
     assertThat(database.commit(scanned)).isEqualTo(2);
-    assertThat(stock()).containsExactly("1|9", "2|-1", "5|0");
+    assertThat(stock()).containsExactly("1|9", "2|-1", "5|20");
   }
 
   @Test
