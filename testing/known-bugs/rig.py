@@ -3,7 +3,7 @@
 The current directory is the product's checkout. Only Python's standard library is used.
 RIG_PORTS=FIRST-LAST picks the ports, and RIG_KEEP=1 keeps the folder with the nodes' logs.
 """
-import base64, contextlib, gzip, http.server, json, os, random, re, shutil, signal, socket, struct, subprocess, sys, tempfile, threading, time, uuid
+import base64, gzip, http.server, json, os, random, re, shutil, signal, socket, struct, subprocess, sys, tempfile, threading, time, uuid
 from pathlib import Path
 
 HOST = "127.0.0.1"
@@ -299,18 +299,6 @@ class Cluster:
 
     def session(self, node=0, timeout=60):
         return Session(self.port + 10 * node, timeout=timeout)
-
-    def watched_session(self):
-        """Its calls end with an OSError once a node has died, so that none waits for a cluster that cannot answer."""
-        session = self.session()
-
-        def watch():
-            until(self.dead, 600)
-            with contextlib.suppress(OSError):
-                session.sock.shutdown(socket.SHUT_RDWR)
-
-        threading.Thread(target=watch, daemon=True).start()
-        return session
 
     def dead(self):
         """Names the nodes whose process of the last `up` has ended."""

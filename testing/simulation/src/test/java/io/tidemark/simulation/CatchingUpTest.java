@@ -67,14 +67,7 @@ class CatchingUpTest {
     Payments payments = new Payments(new Shape(9, SHARDS, WorkerGroups.GROUPED_FROM, 2));
     NodeId deaf = payments.node(3).id();
     payments.simulation.network().dropIf(envelope -> envelope.to().equals(deaf));
-    assertThat(payments.pay(0, 1)).isTrue();
-    payments.simulation.runFor(Duration.ofSeconds(40));
-    assertThat(payments.query("SELECT sum(copies_in_sync) FROM tidemark.nodes WHERE name <> 'n3'"))
-        .containsExactly(String.valueOf(3 * SHARDS));
-
-    payments.simulation.network().heal();
-    payments.simulation.runFor(Duration.ofSeconds(20));
-    assertThat(payments.nodesWhere("copies_in_sync > 0")).contains(3);
+    assertReplacedUntilHealed(payments, Duration.ofSeconds(40));
   }
 
   @Test
@@ -86,14 +79,7 @@ class CatchingUpTest {
         .dropIf(
             involves(payments.node(3).id())
                 .and(envelope -> Set.of(Channel.DATA, Channel.COPY).contains(envelope.channel())));
-    assertThat(payments.pay(0, 1)).isTrue();
-    payments.simulation.runFor(Duration.ofSeconds(45));
-    assertThat(payments.query("SELECT sum(copies_in_sync) FROM tidemark.nodes WHERE name <> 'n3'"))
-        .containsExactly(String.valueOf(3 * SHARDS));
-
-    payments.simulation.network().heal();
-    payments.simulation.runFor(Duration.ofSeconds(20));
-    assertThat(payments.nodesWhere("copies_in_sync > 0")).contains(3);
+    assertReplacedUntilHealed(payments, Duration.ofSeconds(45));
   }
 
   @Test
@@ -111,6 +97,17 @@ class CatchingUpTest {
     delay(payments, _ -> false, Duration.ZERO);
     payments.simulation.runFor(Duration.ofSeconds(30));
     assertThat(payments.nodesWhere("shards_led > 0")).contains(3);
+  }
+
+  private static void assertReplacedUntilHealed(Payments payments, Duration within) {
+    assertThat(payments.pay(0, 1)).isTrue();
+    payments.simulation.runFor(within);
+    assertThat(payments.query("SELECT sum(copies_in_sync) FROM tidemark.nodes WHERE name <> 'n3'"))
+        .containsExactly(String.valueOf(3 * SHARDS));
+
+    payments.simulation.network().heal();
+    payments.simulation.runFor(Duration.ofSeconds(20));
+    assertThat(payments.nodesWhere("copies_in_sync > 0")).contains(3);
   }
 
   private static void keepPaying(Payments payments, Duration time) {

@@ -37,7 +37,6 @@ final class RowEdit {
   private final RowTest test;
   private final @Nullable Formula newRow;
   private final Pace pace;
-
   private final StoredLayout layout;
   private final RowBuffer run;
   private final RowBuffer matches;
@@ -63,7 +62,6 @@ final class RowEdit {
             ? new Formula(execution, wholeRow(update, table))
             : null;
     this.pace = pace;
-
     layout = StoredLayout.of(table);
     Shape shape = Shape.whole(table.types());
     run = new RowBuffer(shape);
