@@ -176,12 +176,13 @@ class StagedWritesTest {
   }
 
   @Test
-  void aLongUpdateConflictsWithALargeTransactionThatHasWrittenItsRows() {
+  void aLongUpdateConflictsWithALargeTransactionOnlyIfThatHasWrittenItsRows() {
     commit(client.request(upload(), LOAD.formatted("keyed", 1, 60_000)));
     byte[] update = client.scan(upload(), "UPDATE keyed SET n = n + 1 WHERE id <= 10");
     byte[] late = client.scan(upload(), "UPDATE keyed SET n = n + 1 WHERE id = 60000");
+    byte[] apart = client.scan(upload(), "UPDATE keyed SET n = n + 10 WHERE id = 21");
     Transaction transaction = Transaction.begin(_ -> {}, upload(), new TablesRead());
-    client.write(transaction, "UPDATE keyed SET n = 1");
+    client.write(transaction, "UPDATE keyed SET n = 1 WHERE id <> 21");
     client.write(transaction, "DELETE FROM keyed WHERE id = 60000");
     client.write(transaction, "INSERT INTO keyed VALUES (60000, 1)");
     transaction.prepare().join();
@@ -190,6 +191,8 @@ class StagedWritesTest {
     assertThat(failureOf(() -> commit(update))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
     assertThat(failureOf(() -> commit(late))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
     assertHolds("keyed", "60000|60000");
+    assertThat(commit(apart).number()).isOne();
+    assertHolds("keyed", "60000|60010");
   }
 
   @Test
