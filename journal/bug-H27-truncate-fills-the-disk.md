@@ -16,4 +16,8 @@ truncation now waits while under a tenth of the disk is free, so the pin's relea
 **Test.** `StagedWritesTest`: `aTruncateOnItsOwnKeepsNoRowsForTakingItBack`, `aTruncateThatCannotBeTakenBackWaitsRatherThanFillTheDisk` and
 `aTruncateThatMayHaveToBeTakenBackLeavesMoreRoomThanItHasUsed`.
 
+**Left.** The wait can come too late, as a tester of the fixes showed. With an index, no key and 45% of a 300 MiB disk, the worker went
+out of service in 3 of 9 runs on busy CPUs. Where the tester followed it up, it recovered by itself with the right rows. The suspected
+cause is that the index's deletions and their checkpoint come after the look at the disk. No fix was tried.
+
 **Cost.** A truncation that may be taken back is refused sooner. One that waits keeps its table locked.
