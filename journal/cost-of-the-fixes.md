@@ -18,6 +18,20 @@ bin/tidemark bench marrowgate --rate 1500000 --engine-cores 8 --connections 4800
 All six kept up, and all their answers were right. The new build's medians are worse: by 6% in CPU time, 26% in freshness and 34% in latency.
 Its two worse runs are also the two in which the host was short of CPU, and its quiet run equals the release. So these runs neither show a cost nor rule one out.
 
+A later series had commit 34ad157b:
+
+| Run | Build | CPU seconds per million events | Freshness, p99 | Queries, p99 | CPUs' wait for the host |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.2.0 | 3.95 | 454 ms | 6.81 ms | 50 s |
+| 2 | 34ad157b | 3.34 | 282 ms | 4.98 ms | 0 s |
+| 3 | 0.2.0 | 3.89 | 418 ms | 7.33 ms | 28 s |
+| 4 | 34ad157b | 3.43 | 321 ms | 5.01 ms | 1 s |
+| 5 | 0.2.0 | 3.39 | 271 ms | 4.92 ms | 1 s |
+| 6 | 34ad157b | 3.49 | 357 ms | 5.16 ms | 3 s |
+
+Again all answers were right. This time the host was short of CPU in two of the release's runs, so the better medians are no gain.
+Beside the release's quiet run, the new build takes between 1% less and 3% more CPU time, and its freshness is 11 to 86 ms worse.
+
 Recovery ran in the same way, with two kills in each run:
 
 ```sh
@@ -28,7 +42,9 @@ bin/tidemark bench failover --fault KILL --rate 100000 --keys 1000000 --warmup 1
 | --- | --- |
 | 0.2.0 | 550, 523; 575, 573; 538, 616 |
 | 514f74fe | 634, 904; 503, 635; 638, 625 |
+| 0.2.0, again | 593, 745; 522, 671; 550, 844 |
+| 583ff7eb | 579, 618; 519, 615; 555, 939 |
 
-That is about 70 ms more by the median. [A spike of queries](bug-B2-spike-makes-tables-stale.md) has its own runs.
+By the median, that is about 70 ms more in the first pair of rows, and 35 ms less in the second. [A spike of queries](bug-B2-spike-makes-tables-stale.md) has its own runs.
 
-Later commits, writes, replacements and restarts were not measured. Each [bug's page](bugs.md) names the cost that is known from its design.
+Later commits, writes, replacements, restarts and the first read of a compacted topic were not measured. Each [bug's page](bugs.md) names the cost that is known from its design.
