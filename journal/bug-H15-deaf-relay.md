@@ -11,3 +11,8 @@ that lasted.
 takes over as its relay.
 
 **Test.** `StallsTest.aRelayThatCannotReceiveIsReplaced` and `aWorkerWithoutAStoreIsNotMadeARelay`.
+
+**On busy CPUs.** One later run went 19 s without a commit, so the fix for far workers was suspected. A comparison did not bear that out.
+With all 23 nodes on two CPUs, commits resumed after 6.3, 10.2 and 8.8 s on 21cc2202, and after 6.1, 9.1 and 6.1 s with that fix. Beside
+four busy loops, in one run each, it took over 45 s and 11.3 s. Beside 16, neither confirmed a write in 45 s, and the newer did not even
+without the cut.
