@@ -70,7 +70,8 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [V30: a view was built as if the ALTER SOURCE before it had not run](bug-V30-view-after-alter-source.md)
 - [V31: tidemark.failures counted rows that were gone](bug-V31-failures-of-rows-that-are-gone.md)
 - [V32: the same text did not repair a view that an earlier release had planned wrongly](bug-V32-same-text-keeps-outdated-plan.md)
-- [V33: ADD COLUMN still dropped counted events, among scattered rejections](bug-V33-added-column-in-joined-span.md)
+- [V33: a replacement counted other events than its view, among scattered rejections](bug-V33-added-column-in-joined-span.md)
+- [V35: a view lost its totals by moving to a source that rejects more](bug-V35-move-to-a-stricter-source.md)
 
 ## Wrong answers from queries and sessions
 
@@ -89,6 +90,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [Q13: a pin gave other rows after a failover, where rows tied under `LIMIT`](bug-Q13-ties-differ-after-failover.md)
 - [Q14: a first view was published incomplete after 15 s of outage](bug-Q14-first-view-after-outage.md)
 - [Q14: a query after DDL commits the first half of its string](bug-Q14-half-an-implicit-transaction.md)
+- [Q14: a long `UPDATE` or `DELETE` on its own was read committed](bug-Q14-long-update-read-committed.md)
 - [Q15: a prepared statement gave one column's values under another's name](bug-Q15-prepared-statement-swaps-columns.md)
 - [Q16: a transaction lost its epoch, and read a view as empty](bug-Q16-transaction-reads-empty.md)
 - [Q17: a stream doubled a row after its view's index had failed for a moment](bug-Q17-stream-doubles-row.md)
@@ -139,6 +141,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [K27: an old answer about `delete.retention.ms` still stopped a source](bug-K27-old-answer-stopped-a-source.md)
 - [K28: a lost unread tail left a source stale for good](bug-K28-lost-tail-keeps-views-stale.md)
 - [K29: a first view that was being built during the upgrade disappeared](bug-K29-upgrade-drops-first-view.md)
+- [K35: a source that was begun under a fast clock missed deletes](bug-K35-begun-under-a-fast-clock.md)
 
 ## Clusters that cannot start or go on
 
@@ -156,6 +159,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [C12: no node started again after many open transactions](bug-C12-held-epochs-keep-nodes-from-restarting.md)
 - [C13: coordinators that missed a change never started](bug-C13-former-coordinators.md)
 - [C14: DROP and CREATE beside a replacement halted the coordinators for good](bug-C14-drop-and-create-beside-replacement.md)
+- [C15: a run of DDL statements killed a gateway](bug-C15-cached-plans-keep-catalogs.md)
 
 ## Rights
 
@@ -225,6 +229,8 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 
 - [B1: a pin was granted that could never be read](bug-B1-pin-that-cannot-be-read.md)
 - [B2: a spike of queries made the tables stale](bug-B2-spike-makes-tables-stale.md)
+- [B3: a large write left unrelated views stale](bug-B3-large-write-makes-views-stale.md)
+- [B4: freshness passes 2 s in the fault checker's runs](bug-B4-freshness-in-the-fault-checker.md)
 - [B5: a backup failed while commits waited](bug-B5-backup-while-commits-wait.md)
 - [B6: two processes with one name displaced each other](bug-B6-two-processes-one-name.md)
 - [B7: changes that the manual offers without history failed with `55000`](bug-B7-replacement-needs-history.md)
@@ -232,6 +238,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [B9: the console misled](bug-B9-console-misleads.md)
 - [B10: `tidemark.builds` emptied an epoch before the view could be read](bug-B10-builds-empties-too-early.md)
 - [B10: one source's rejected events evicted another's](bug-B10-rejections-evict-anothers.md)
+- [B10: an administrator's `release_epoch` ended another session's pin](bug-B10-release-ends-anothers-pin.md)
 - [B11: refusals within the limits, and limits that were silent](bug-B11-refusals-and-silence.md)
 - [B12: a `release_epoch` that timed out took effect, and its retry ended another client's pin](bug-B12-timed-out-release.md)
 - [B13: clients that were fetching rows were ended as idle or stalled](bug-B13-busy-clients-taken-for-idle.md)
@@ -257,7 +264,15 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 
 - [Names that hid system relations, and DDL that was confirmed and did nothing](bug-catalog-names-and-idle-ddl.md)
 - [A decimal column named `after` had every change event rejected](bug-decoders-column-named-after.md)
+- [The copies that operators and functions make ended nodes](bug-limits-copies-of-passing-rows.md)
+- [Cached texts, portals and subscriptions kept plans that nobody was charged for](bug-limits-plans-that-nobody-pays-for.md)
 - [A replacement that read an added column failed with an internal error](bug-replace-added-column-internal-error.md)
+- [A record that was read late let a value be taken across a gap](bug-sources-late-record-in-a-gap.md)
+- [A rejected update that was read before its key's row hid that row](bug-sources-rejected-update-hides-row.md)
+- [An update that leaves a large array of floats alone makes it NULL](bug-sources-unchanged-float-array-is-null.md)
+- [An update beside a deleted key stopped a Debezium source](bug-sources-update-beside-deleted-key.md)
 - [A serializable transaction could write, and a skipped query was answered](bug-sql-serializable-writes.md)
 - [Two leads in storage that did not show](bug-storage-leads-not-shown.md)
 - [A missing manifest made a node delete all its segments](bug-storage-missing-manifest.md)
+- [A pin was granted while a full disk's store was closed](bug-storage-pin-granted-on-closed-store.md)
+- [Small updates used up a full disk's reserve](bug-storage-small-updates-spend-the-reserve.md)

@@ -60,3 +60,12 @@ These remain as they were:
 
 `BoundsTest` checks freshness until the hold of a view that fills the disk ends. Just then the other view is about 2.05 s stale, where 2 s are
 promised. That is part of B4.
+
+## Two failures on overloaded processors
+
+`unread-upserts-are-stale.case` once got an answer where it expects `57P03`. Its topic had been seen empty less than a second before, so the
+answer was within the limit and the case was wrong. It now sends its event first, and waits until the source has seen it. A reviewer who had
+not written the change showed that a first repair only narrowed the race, and proposed this one.
+
+`SubscriptionsTest.streamsStayExactWhileNodesDie` failed twice on processors that other tests shared. Its subscribers read nothing during a
+restart, and one that takes over 30 s rightly cuts them off. The test is unchanged.
