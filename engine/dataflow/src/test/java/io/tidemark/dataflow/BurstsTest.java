@@ -247,4 +247,26 @@ class BurstsTest {
             })
         .hasStackTraceContaining("long overflow");
   }
+
+  @Test
+  void soDoesACountOfSeveralJoins() {
+    // Each has 10^18 rows, which a join may have.
+    String join =
+        "SELECT k FROM e a"
+            + " JOIN e b USING (k) JOIN e c USING (k) JOIN e d USING (k)"
+            + " JOIN e f USING (k) JOIN e g USING (k)";
+    view(
+        "WITH j AS (%s) SELECT count(*) FROM (TABLE j%s) u"
+            .formatted(join, " UNION ALL TABLE j".repeat(9)));
+    engine.insert("e", rows(0, 100, _ -> "1,0,2027-01-01")).commit();
+    assertThat(engine.read("v")).containsExactly("10000000000000");
+    assertThatThrownBy(
+            () -> {
+              for (int epoch = 0; epoch < 9; epoch++) {
+                engine.insert("e", rows(0, 100, _ -> "1,0,2027-01-01")).commit();
+                assertThat(engine.read("v")).noneMatch(count -> count.startsWith("-"));
+              }
+            })
+        .hasStackTraceContaining("long overflow");
+  }
 }

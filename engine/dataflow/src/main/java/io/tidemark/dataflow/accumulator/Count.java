@@ -7,7 +7,7 @@ import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
 import java.util.Arrays;
 
-/** Counts rows. */
+/** Counts rows. It fails before it wraps around, which the rows of several joins can make it do. */
 public final class Count extends Accumulator {
   private long[] counts = {};
 
@@ -29,7 +29,8 @@ public final class Count extends Accumulator {
   public void add(Selection rows, Vector argument) {
     for (int i = 0; i < rows.count; i++) {
       int row = rows.rows[i];
-      counts[rows.groups[row]] += rows.weights[row];
+      int group = rows.groups[row];
+      counts[group] = Math.addExact(counts[group], rows.weights[row]);
     }
   }
 
@@ -44,7 +45,8 @@ public final class Count extends Accumulator {
       long word = Words.loadWithin(data, at);
       int length = Varint.lengthIn(word);
       positions[i] = at + length;
-      counts[groups[i]] += Varint.unzigzag(Varint.read(data, at, word, length));
+      long count = Varint.unzigzag(Varint.read(data, at, word, length));
+      counts[groups[i]] = Math.addExact(counts[groups[i]], count);
     }
   }
 
