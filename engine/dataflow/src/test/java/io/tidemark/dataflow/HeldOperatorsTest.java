@@ -188,6 +188,37 @@ class HeldOperatorsTest {
     assertThat(engine.switchToBuilds().catchUp().read("v")).containsExactly("1,a");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"row_number", "rank"})
+  void aRankingOfGroupsLosesItsDeletedRowsInStepsAndWithoutRenumberingThem(String ranking) {
+    String[] wide = rows(30, i -> 100 + i + ",1," + "z".repeat(300_000));
+    Engine engine =
+        new Engine(SHARDS, 1)
+            .create(Sql.source("e", "id int") + "CREATE TABLE t (id int, k int, note text)")
+            .create(
+                """
+                CREATE MATERIALIZED VIEW v AS SELECT id, r, length(m || e.id) FROM e JOIN
+                  (SELECT *, %s() OVER (PARTITION BY k ORDER BY id DESC) r
+                   FROM (SELECT id, k, max(note) m FROM t GROUP BY 1, 2) g) top USING (id)
+                WHERE r <= 300
+                """
+                    .formatted(ranking))
+            .insert("e", "1", "2", "3")
+            .insert("t", "1,1,a", "2,1,b")
+            .insert("t", wide)
+            .catchUp();
+    blame(engine, first(engine, OperatorNode.Ranking.class));
+    engine.delete("t", wide).step();
+    engine.replace("ALTER MATERIALIZED VIEW v RESUME");
+    long before = engine.parcelBytes();
+    engine.step();
+    assertThat(engine.parcelBytes() - before).isLessThan(3 << 20);
+    engine.insert("t", "3,1,ccc").delete("t", "1,1,a");
+    IntStream.range(0, 30).forEach(_ -> engine.step());
+    assertThat(engine.parcelBytes() - before).isLessThan(2 * 30 * 300_000);
+    assertThat(engine.switchToBuilds().catchUp().read("v")).containsExactly("2,2,2", "3,1,4");
+  }
+
   private static StageSchedule.Task first(Engine engine, Class<? extends OperatorNode> kind) {
     return tasksOf(engine).stream()
         .filter(task -> kind.isInstance(task.node()))

@@ -252,10 +252,8 @@ record NodeRunners(
         view,
         node,
         new OperatorRunner(node, lists),
-        (partition, state, activeRoutes) -> {
-          lists.refresh(partition, state, activeRoutes::publish);
-          return true;
-        });
+        (partition, state, activeRoutes) ->
+            lists.refresh(partition, RefreshingRunner.STEP_BYTES, state, activeRoutes::publish));
   }
 
   private NodeRunner bounding(RelationId view, OperatorNode.Bounding node) {

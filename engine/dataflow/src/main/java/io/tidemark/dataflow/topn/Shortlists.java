@@ -17,6 +17,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,14 +145,23 @@ public final class Shortlists implements Operator {
     state.put(table, keys, values);
   }
 
-  /** Gives the ranking a partition's rows anew, whatever changes it has missed. */
-  public void refresh(byte[] partition, ShardWriter state, Consumer<Batch> output) {
+  /**
+   * Gives the ranking a partition's rows anew, whatever changes it has missed. Returns false if it
+   * has stopped after about so many bytes. The partition must then get no changes until it has been
+   * refreshed.
+   */
+  public boolean refresh(
+      byte[] partition, long maxBytes, ShardWriter state, Consumer<Batch> output) {
     WeightSums changes = new WeightSums();
     BytesVector rows = new BytesVector();
     BytesVector counts = new BytesVector();
-    readRanked(partition, state, rows, counts);
-    for (int row = 0; row < rows.size; row++) {
-      changes.add(rows, row, -Counts.read(counts, row));
+    KeyRange range = KeyRange.prefixed(partition);
+    for (boolean more = true; more; ) {
+      byte[] after = rows.size == 0 ? null : rows.bytes(rows.size - 1);
+      more = state.scanPage(ranked, range, after, PAGE_ROWS, rows, counts);
+      for (int row = 0; row < rows.size; row++) {
+        changes.add(rows, row, -Counts.read(counts, row));
+      }
     }
     Shortlist list = new Shortlist();
     list.spare = minSpare();
@@ -165,12 +176,40 @@ public final class Shortlists implements Operator {
             changes.add(strings, row, 1);
           }
         });
-    changes.emit(format::decode, batch -> ranking.process(List.of(batch), state, output));
+    WeightSums step = new WeightSums();
+    int[] pending = inCheapestOrder(changes);
+    for (int i = 0; i < pending.length && step.strings().used < maxBytes; i++) {
+      step.add(changes.strings(), pending[i], changes.weight(pending[i]));
+    }
+    step.emit(format::decode, batch -> ranking.process(List.of(batch), state, output));
+    if (step.size() < pending.length) {
+      return false;
+    }
     BytesVector keys = new BytesVector();
     BytesVector values = new BytesVector();
     keys.add(partition);
     write(list, values);
     state.put(table, keys, values);
+    return true;
+  }
+
+  /**
+   * Orders changes so that none renumbers a row that another one takes out or has put in. Rows leave
+   * from the bottom up, and then others enter from the top down.
+   */
+  private static int[] inCheapestOrder(WeightSums changes) {
+    BytesVector strings = changes.strings();
+    List<Integer> sorted =
+        IntStream.range(0, changes.size())
+            .filter(change -> changes.weight(change) != 0)
+            .boxed()
+            .sorted((a, b) -> Slices.compare(strings, a, b))
+            .toList();
+    return Stream.concat(
+            sorted.reversed().stream().filter(change -> changes.weight(change) < 0),
+            sorted.stream().filter(change -> changes.weight(change) > 0))
+        .mapToInt(Integer::intValue)
+        .toArray();
   }
 
   private void readRanked(
