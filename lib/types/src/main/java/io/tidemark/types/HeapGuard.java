@@ -24,7 +24,7 @@ public final class HeapGuard {
   private static final long MAX_SENT_BYTES = HEAP_BYTES / 5;
 
   /** A checkpoint copies a stored value several times, on every replica and without a guard. */
-  private static final long MAX_STORED_BYTES = HEAP_BYTES / 6;
+  private static final long MAX_STORED_BYTES = HEAP_BYTES / 10;
 
   /** What is left for other threads, and for the copies that the store makes of the rows. */
   private static final long RESERVE_BYTES = HEAP_BYTES * 2 / 5;

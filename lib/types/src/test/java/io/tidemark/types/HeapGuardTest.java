@@ -6,19 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 
 class HeapGuardTest {
-  private static final long SIXTH = Runtime.getRuntime().maxMemory() / 6;
+  private static final long TENTH = Runtime.getRuntime().maxMemory() / 10;
 
   @Test
-  void aStoredValueMayGrowToASixthOfTheHeap() {
-    assertThatCode(() -> HeapGuard.admitStored(0, SIXTH)).doesNotThrowAnyException();
-    assertThatThrownBy(() -> HeapGuard.admitStored(SIXTH, SIXTH + 1))
+  void aStoredValueMayGrowToATenthOfTheHeap() {
+    assertThatCode(() -> HeapGuard.admitStored(0, TENTH)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> HeapGuard.admitStored(TENTH, TENTH + 1))
         .isInstanceOf(HeapGuard.Exhausted.class)
         .matches(refusal -> HeapGuard.Exhausted.caused(String.valueOf(refusal.getMessage())));
   }
 
   @Test
   void oneThatIsAlreadyLargerMayStayOrShrinkButNotGrow() {
-    long large = 2 * SIXTH;
+    long large = 2 * TENTH;
     assertThatCode(() -> HeapGuard.admitStored(large, large)).doesNotThrowAnyException();
     assertThatCode(() -> HeapGuard.admitStored(large, large - 1)).doesNotThrowAnyException();
     assertThatThrownBy(() -> HeapGuard.admitStored(large, large + 1))

@@ -194,8 +194,8 @@ public final class Shortlists implements Operator {
   }
 
   /**
-   * Orders changes so that none renumbers a row that another one takes out or has put in. Rows leave
-   * from the bottom up, and then others enter from the top down.
+   * Orders changes so that none renumbers a row that another one takes out or has put in. Rows
+   * leave from the bottom up, and then others enter from the top down.
    */
   private static int[] inCheapestOrder(WeightSums changes) {
     BytesVector strings = changes.strings();
