@@ -27,15 +27,19 @@ filters could put work off, so an aggregate or an upsert source that made much o
 - Other views waited for 10 to 25 s, because each budget was in bytes and its own. A trace of seed 11 showed epochs of 25 to 54 MB, of 2 to 5 s
   each, with no view over its limit. A worker now shrinks all budgets while its epochs are slow (`Pace`). One wide row in each shard
   overdrew a slowed operator's share in every epoch, so half of that debt now carries over. A slowed view also has one budget for all its shards.
-- Lists of 50 rows of 500 kB killed a node, whose checkpoint copied that one value. A top N now fails before its value passes a sixth of the heap.
+- Lists of 50 rows of 500 kB killed a node, whose checkpoint copied that one value. A top N now fails before its value passes a tenth of the heap.
+- A tester of the views' fixes found that `RESUME` of a ranking of an aggregate's groups failed after some 40 rows of 512 kB were deleted.
+  They were taken back from the top down in one epoch, and each renumbered the others: 87 MB for 30 rows of 300 kB. `Shortlists.refresh` now takes
+  rows back from the bottom up, adds others from the top down, and pauses after a megabyte. Each step still reads all of the partition's ranked rows into memory.
 
 Not fixed:
 
 - A short top N of very wide rows is still suspended, though it now keeps its state (`views/wide-top-n-is-suspended.py`). It would need
   another layout for wide rows, and to change to that while it runs. That was not tried.
-- A tester of the views' fixes found that `RESUME` of a ranking of an aggregate's groups still fails after some 40 rows of 512 kB are deleted
-  (`views/resume-fails-after-wide-rows-are-deleted.py`). `Shortlists.refresh` takes them back one by one, each renumbers the others, and it
-  cannot pause within a partition. No fix was tried.
+- The bound is on one value. Four lists of some 20 MB each killed a node of 1 GiB in some runs, and suspended the view in others
+  (`views/several-wide-lists-kill-a-node.py`). What fills the heap then was not traced, and no fix was tried.
+- The same tester saw `RESUME` of `ORDER BY … LIMIT 1000` over groups fail in one run of four, after 20 rows of 512 kB were deleted. It held in
+  the one run since. That is other code than `Shortlists`, its cause is unknown, and it has no expected failure.
 - If what a view makes of one event is too much for the heap, it fails on its way into the held operator for good, and that loses its state
   (`views/one-event-that-fills-the-heap-drops-totals.py`). The events themselves would have to be queued. That was not tried either.
 
@@ -44,8 +48,8 @@ An aggregate's queue is not added up, so one epoch's changes to a group reach it
 and since the other fixes no input was found that gets it suspended for their size: neither values of 500 kB from a table, nor 160 MB from a join.
 
 **Test.** `SuspensionTest`, `HeldOperatorsTest`, `SlowedViewsTest`, `WideRowsTest`, `ExtremesTest`, `ViewFailuresTest`, `PaceTest`, `FailingViewsTest`,
-`JoinOperatorTest.aJoinThatIsHeldInTheMiddleOfABurstGoesOn`, and the slowed and held views of `RandomViewsTest`. The bound on a stored value has no
-test in Java, since it follows from the heap. `CostlyInputTest` passes with `-Dcostly=40000` on four CPUs, where other views wait up to 4.3 s in seeds 1 to 3, and up to 6.1 s in seed 11.
+`JoinOperatorTest.aJoinThatIsHeldInTheMiddleOfABurstGoesOn`, and the slowed and held views of `RandomViewsTest`. `HeapGuardTest` pins the bound on a stored value, but
+only a real node shows whether that is low enough. `CostlyInputTest` passes with `-Dcostly=40000` on four CPUs, where other views wait up to 4.3 s in seeds 1 to 3, and up to 6.1 s in seed 11.
 Its default stays at 1,500 costly rows: beside a build on the same CPUs seed 1 waited 8 s, and the test allows 10.
 
 **Tried in vain.** Freezing the state with Kafka's offsets cannot work for an operator that reads a table, and loses the totals if the
@@ -53,7 +57,8 @@ suspension outlasts retention. Stopping only the failed operator and those above
 steps by their time alone shrank them to one record where each had a fixed cost, and the queue never ended. A share for each shard
 was overdrawn by one wide row in all 16 at once, so a lane now carries that debt to its next shard. Storing an extreme's values a few at a time
 did not save a group that a join feeds with wide rows. That took smaller pages of pairs, and a slow start after each rollback. A bound of a twelfth of the heap on a stored value
-suspended a list of 25 events of 900 kB that had worked. That a sixth still keeps nodes alive has not been shown. Refreshing a shard's
+suspended a list of 25 events of 900 kB that had worked. At a sixth and at an eighth, a list of 50 rows of 500 kB over a table killed the node again, in one run each.
+At a tenth it was suspended in both of two runs, and the 25 events passed. Refreshing a shard's
 candidates in one step failed `RESUME` on the size of what it took back.
 
 **Cost.** A suspended view stores its input without bound, until the disk's backpressure stops its sources. A slowed view can make
@@ -61,4 +66,4 @@ the views and upsert sources that it reads answer `57P03`. A hopeless view costs
 visit of an operator has one more look-up. The catalog, `Replace`, `SuspendView` and the summaries of rankings have a new field
 whose absence means the old behaviour, and the queues are new tables. The protocol has changed. Bursts and wide events take longer where
 epochs are slow. A view that keeps failing on the way into a held operator rolls back over 20 epochs before it is given up. A short top N whose value
-would grow beyond a sixth of the heap is suspended, where it might have got by.
+would grow beyond a tenth of the heap is suspended, where it might have got by.

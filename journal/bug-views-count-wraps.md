@@ -1,0 +1,14 @@
+# A count over several joins wrapped around
+
+**Found by** the fixer of L7, from reading the code.
+
+**How it showed.** `count(*)` over a `UNION ALL` of ten joins with 10¹⁸ rows each was -8446744073709551616.
+
+**Cause.** Each join keeps its own rows within a `bigint`, and `Count` relied on that.
+
+**Fix.** `Count` checks its additions, so the view is suspended. On a real node `RESUME` worked once the rows were deleted.
+A query fails with `XX000`, where `22003` would be right. Other sums of weights, as in `CountedRows`, `FloatSum` and `IntervalSum`, are still unchecked, and were not tried.
+
+**Test.** `BurstsTest.soDoesACountOfSeveralJoins`.
+
+**Cost.** A check for each row that is counted. It was not measured.
