@@ -5,7 +5,7 @@ Steps: one node on a disk of 300 MiB. A table without a key and with an index ge
 Right: it succeeds, waits or is refused, and the worker never goes out of service. CONTROL=1 leaves the open transaction out.
 It is a race, which shows most often with TIDEMARK_JAVA_OPTS=-XX:TieredStopAtLevel=1 and four runs at once on three CPUs.
 """
-import contextlib, os, shutil, subprocess, threading, time
+import contextlib, os, shutil, subprocess, time
 from rig import Short, SqlError, bar, until
 
 
