@@ -11,6 +11,9 @@ died too.
 a second. Past a quarter, nothing is added for one that has been behind for a second. Early deltas share a 16th of the store's
 budget, and unsynced ones of replicas that are out of sync another.
 
+A later rerun still killed the sender of a transfer, in two of seven runs. A heap dump showed that `LogReader` kept the last frame that
+it had read of each of over 70 files. It now keeps one. That part has no test in Java.
+
 **Test.** `SendQueueTest` and `ReplicaManagerTest`. Both reproductions killed a node before the fix, and hold now.
 
 **Tried in vain.** A plain limit of a quarter of the heap was written first, and dropped unrun. It would have lost a message of

@@ -259,6 +259,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [B28: a nearly full disk refuses a short DELETE of wide rows](bug-B28-full-disk-refuses-short-delete.md)
 - [B29: a view that started late could not be replaced while its source rejected events](bug-B29-late-view-cannot-be-replaced.md)
 - [B30: a source that was created again inherited its namesake's rejections](bug-B30-recreated-source-refuses-backfills.md)
+- [B32: a node that restarted at once paused commits](bug-B32-quick-restart-pauses-commits.md)
 
 ## Without a number
 
@@ -276,3 +277,4 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [A missing manifest made a node delete all its segments](bug-storage-missing-manifest.md)
 - [A pin was granted while a full disk's store was closed](bug-storage-pin-granted-on-closed-store.md)
 - [Small updates used up a full disk's reserve](bug-storage-small-updates-spend-the-reserve.md)
+- [A count over several joins wrapped around](bug-views-count-wraps.md)

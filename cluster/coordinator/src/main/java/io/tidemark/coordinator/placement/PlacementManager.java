@@ -221,7 +221,14 @@ public final class PlacementManager {
   private @Nullable Placement adjust(Placement old, long committedEpoch, boolean grow) {
     ReplicaIndex replicas = index(old);
     RecoveryRules rules = new RecoveryRules(old.redundancy(), trust::isTrusted);
-    Function<NodeId, BitSet> holdings = workers.holdings(old, committedEpoch);
+    Function<NodeId, BitSet> onDisk = workers.holdings(old, committedEpoch);
+    // To admit such a worker would make the next commit wait for what it is not going to get.
+    Function<NodeId, BitSet> holdings =
+        node ->
+            !replicas.inSync().containsKey(node)
+                    && workers.mayHaveMissedNext(node, old.generation(), committedEpoch)
+                ? new BitSet()
+                : onDisk.apply(node);
     List<ShardPlacement> shards = new ArrayList<>(withLeadsMoved(old, grow));
     List<List<NodeId>> assigned = grow ? rehoming.assigned(old, replicas) : replicas.assigned();
     BitSet doubtful = new BitSet();

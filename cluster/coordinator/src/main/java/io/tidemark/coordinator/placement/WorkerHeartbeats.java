@@ -42,6 +42,9 @@ public final class WorkerHeartbeats {
   /** The last status of each faulty worker before its present fault. */
   private final Map<NodeId, Heard> beforeFault = new HashMap<>();
 
+  /** The epoch that was open when each restarted worker was first heard. */
+  private final Map<NodeId, Stamp> openAtRestart = new HashMap<>();
+
   private @Nullable NodeId sequencer;
 
   /** The newest epoch in which some worker does not rest. */
@@ -97,6 +100,9 @@ public final class WorkerHeartbeats {
     busy = later && !work.resting() ? new Stamp(work.generation(), work.opened()) : busy;
     if (last == null || last.status.incarnation() != status.incarnation()) {
       heard.put(node, new Heard(status, direct, now, now, now));
+      if (last != null) {
+        openAtRestart.put(node, busy);
+      }
       known.add(node);
     } else if (last.status.sequence() < status.sequence()) {
       long silentNanos = now - last.atNanos;
@@ -271,6 +277,20 @@ public final class WorkerHeartbeats {
   public boolean areWritesWaiting(long generation) {
     Work work = sequencer == null ? null : work(sequencer, generation);
     return work != null && work.writesWaiting();
+  }
+
+  /**
+   * Returns whether a worker has just restarted, and an epoch has yet to commit whose changes may
+   * have been sent to its former process.
+   */
+  boolean mayHaveMissedNext(NodeId node, long generation, long committedEpoch) {
+    Stamp open = openAtRestart.get(node);
+    Heard last = heard.get(node);
+    return open != null
+        && last != null
+        && open.generation() == generation
+        && committedEpoch < open.epoch()
+        && clock.nanos() - last.firstNanos < timings.silence().toNanos();
   }
 
   /** Returns the shards that the node has shown to hold on disk through an epoch. */

@@ -19,6 +19,9 @@ public final class LogReader implements AutoCloseable {
 
   private final NavigableMap<Long, FrameFile> files = new TreeMap<>();
 
+  /** Only this one keeps a window, since a log can have hundreds of files. */
+  private @Nullable FrameFile current;
+
   LogReader(Disk folder, List<Long> fileStarts) {
     for (long start : fileStarts) {
       files.put(start, new FrameFile(folder, FileKind.LOG.fileName(start)));
@@ -35,7 +38,7 @@ public final class LogReader implements AutoCloseable {
     }
     try {
       for (LogRecord record :
-          EmptyDeltas.recordsIn(file.getValue().readAt(position - file.getKey()))) {
+          EmptyDeltas.recordsIn(turnTo(file.getValue()).readAt(position - file.getKey()))) {
         if (record instanceof LogRecord.Append append
             && append.replica() == replica
             && append.stamp().equals(stamp)) {
@@ -51,7 +54,7 @@ public final class LogReader implements AutoCloseable {
   /** Hands over all records with their positions. Damage ends a file, but not the log. */
   public void forEach(ObjLongConsumer<LogRecord> action) {
     files.forEach((start, file) -> {
-      while (file.hasNext()) {
+      while (turnTo(file).hasNext()) {
         long position = start + file.position();
         List<LogRecord> records;
         try {
@@ -66,6 +69,14 @@ public final class LogReader implements AutoCloseable {
         records.forEach(record -> action.accept(record, position));
       }
     });
+  }
+
+  private FrameFile turnTo(FrameFile file) {
+    if (current != null && !current.equals(file)) {
+      current.rest();
+    }
+    current = file;
+    return file;
   }
 
   @Override

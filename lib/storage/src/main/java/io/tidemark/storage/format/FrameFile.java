@@ -63,6 +63,11 @@ public final class FrameFile implements AutoCloseable {
     return Arrays.copyOfRange(window, offset, offset + length);
   }
 
+  /** Gives up the bytes that it has read ahead. */
+  public void rest() {
+    window = new byte[0];
+  }
+
   /** Brings the bytes into the window, and returns their offset there. */
   private int fetch(long start, int length, int readAhead) {
     if (start < 0 || length < Frame.PREFIX_BYTES || length > size - start) {
