@@ -175,6 +175,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [S10: `cluster up --credentials` left a running cluster open](bug-S10-credentials-on-running-cluster.md)
 - [S11: a pin followed the grants of a namesake](bug-S11-successor-by-name.md)
 - [S12: GRANT ON ALL TABLES took later tables, and pg_has_role denied a membership](bug-S12-all-tables-and-role.md)
+- [S16: guesses on two threads shared one place in line](bug-S16-guesses-share-a-place.md)
 
 ## Nodes that run out of memory
 

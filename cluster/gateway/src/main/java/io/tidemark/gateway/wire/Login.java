@@ -19,7 +19,6 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -184,22 +183,14 @@ final class Login {
   private CompletableFuture<String> judge(
       Scram exchange, String proof, WrongPasswords wrong, String name) {
     InetAddress client = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-    Duration wait = wrong.waitOf(client, name);
-    if (wait.compareTo(WrongPasswords.LONGEST_WAIT) > 0) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "too many wrong passwords for this user from this address; try again later");
+    WrongPasswords.Verdict judged = wrong.judge(client, name, () -> exchange.verify(proof));
+    if (judged.delay().isPositive()) {
+      waiter.pause(judged.delay());
     }
-    if (wait.isPositive()) {
-      waiter.pause(wait);
-    }
-    try {
-      return CompletableFuture.completedFuture(exchange.verify(proof));
-    } catch (SqlException refusal) {
-      wrong.count(client, name);
+    if (judged.outcome().isCompletedExceptionally()) {
       // Not the user's name: people type passwords there too.
       LOG.warn("Refusing a wrong user or password from {}", channel.remoteAddress());
-      return CompletableFuture.failedFuture(refusal);
     }
+    return judged.outcome();
   }
 }

@@ -2,7 +2,12 @@ package io.tidemark.gateway.auth;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.net.InetAddress;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class WrongPasswordsTest {
@@ -11,16 +16,44 @@ class WrongPasswordsTest {
   private long nanos;
   private final WrongPasswords wrong = new WrongPasswords(() -> nanos);
 
+  private Duration guess(InetAddress address, String user) {
+    return wrong.judge(address, user, WrongPasswordsTest::refuse).delay();
+  }
+
+  private Duration logIn(InetAddress address, String user) {
+    return wrong.judge(address, user, () -> "welcome").delay();
+  }
+
+  private static String refuse() {
+    throw new SqlException(SqlState.INVALID_PASSWORD, "wrong");
+  }
+
   @Test
   void guessesWaitInLineWithoutDelayingOtherUsersOrAddresses() {
     for (int i = 0; i < 30; i++) {
-      assertThat(wrong.waitOf(HERE, "ada")).isEqualTo(WrongPasswords.DELAY.multipliedBy(i));
-      wrong.count(HERE, "ada");
+      assertThat(logIn(HERE, "ada")).isEqualTo(WrongPasswords.DELAY.multipliedBy(i));
+      assertThat(guess(HERE, "ada")).isEqualTo(WrongPasswords.DELAY.multipliedBy(i));
     }
 
-    assertThat(wrong.waitOf(HERE, "bob")).isZero();
-    assertThat(wrong.waitOf(InetAddress.ofLiteral("10.0.0.2"), "ada")).isZero();
+    assertThat(logIn(HERE, "bob")).isZero();
+    assertThat(logIn(InetAddress.ofLiteral("10.0.0.2"), "ada")).isZero();
     nanos += WrongPasswords.DELAY.multipliedBy(30).toNanos();
-    assertThat(wrong.waitOf(HERE, "ada")).isZero();
+    assertThat(logIn(HERE, "ada")).isZero();
+  }
+
+  @Test
+  void guessDuringTheCheckOfAnotherGetsTheNextPlace() throws Exception {
+    FutureTask<Duration> second = new FutureTask<>(() -> guess(HERE, "ada"));
+    Supplier<String> overtaken =
+        () -> {
+          Thread other = Thread.ofPlatform().start(second);
+          while (other.getState() == Thread.State.RUNNABLE) {
+            Thread.onSpinWait();
+          }
+          return refuse();
+        };
+
+    assertThat(wrong.judge(HERE, "ada", overtaken).delay()).isZero();
+    assertThat(second.get()).isEqualTo(WrongPasswords.DELAY);
   }
 }
