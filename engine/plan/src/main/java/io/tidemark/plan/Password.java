@@ -4,6 +4,8 @@ import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
 
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.StringPreparation;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.Optional;
@@ -26,18 +28,28 @@ public record Password(int iterations, byte[] salt, byte[] storedKey, byte[] ser
   /** Hashes a password with a new salt. */
   public static Password hash(String text) {
     byte[] salt = ScramFunctions.salt(SALT_BYTES, new SecureRandom());
-    byte[] salted =
-        ScramFunctions.saltedPassword(
-            SCRAM_SHA_256,
-            StringPreparation.POSTGRESQL_PREPARATION,
-            text.toCharArray(),
-            salt,
-            ITERATIONS);
+    byte[] salted = salted(text, salt);
     return new Password(
         ITERATIONS,
         salt,
         ScramFunctions.storedKey(SCRAM_SHA_256, ScramFunctions.clientKey(SCRAM_SHA_256, salted)),
         ScramFunctions.serverKey(SCRAM_SHA_256, salted));
+  }
+
+  private static byte[] salted(String text, byte[] salt) {
+    try {
+      return ScramFunctions.saltedPassword(
+          SCRAM_SHA_256,
+          StringPreparation.POSTGRESQL_PREPARATION,
+          text.toCharArray(),
+          salt,
+          ITERATIONS);
+    } catch (IllegalArgumentException _) {
+      // SASLprep drops characters such as the soft hyphen, and has left nothing.
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a password cannot be empty, or have only invisible characters");
+    }
   }
 
   /** Reads the form in which PostgreSQL stores a password, if the text has that form. */

@@ -2,6 +2,7 @@ package io.tidemark.gateway.wire;
 
 import io.tidemark.gateway.session.Setting;
 import io.tidemark.gateway.session.Settings;
+import io.tidemark.sql.syntax.Lexer;
 import io.tidemark.types.SqlException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -39,7 +40,8 @@ sealed interface Startup {
       for (String name = message.string(); !name.isEmpty(); name = message.string()) {
         fields.put(name, message.string());
       }
-      String user = fields.getOrDefault("user", "");
+      // CREATE USER has cut the name too.
+      String user = Lexer.truncate(fields.getOrDefault("user", ""), 0);
       String database = fields.getOrDefault("database", "");
       List<String> extensions = new ArrayList<>();
       // As in PostgreSQL, a field of its own overrides an option.

@@ -54,9 +54,6 @@ final class UserBinder {
   }
 
   private static Password password(String text) {
-    if (text.isEmpty()) {
-      throw Errors.of(SqlState.INVALID_PARAMETER_VALUE, "a password cannot be empty");
-    }
     return Password.parseVerifier(text).orElseGet(() -> Password.hash(text));
   }
 }
