@@ -99,7 +99,8 @@ public final class PendingDdl {
               catalog.get(id) instanceof Relation.Virtual
                   || (isProvisional(id) && !(catalog.get(id) instanceof Relation.Table)));
     }
-    return !plan.calls().isEmpty() || (plan.query() != null && !plan.query().reads().isEmpty());
+    return (plan.statement() instanceof Statement.Query && !plan.calls().isEmpty())
+        || (plan.query() != null && !plan.query().reads().isEmpty());
   }
 
   /** Workers know a relation's new columns only once those are committed. */
