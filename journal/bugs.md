@@ -108,6 +108,8 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [Q29: two aggregates with DISTINCT gave wrong values](bug-Q29-distinct-aggregates.md)
 - [Q30: the collections of one group no longer paired up](bug-Q30-collections-lose-their-pairing.md)
 - [Q31: a correlated subquery changed the rows of a LIMIT](bug-Q31-subquery-changes-a-limit.md)
+- [Q32: `SUBSCRIBE` and `COPY TO` could not read their session](bug-Q32-session-values-in-streams.md)
+- [Q33: a write that read its session committed the DDL before it](bug-Q33-session-value-commits-ddl.md)
 
 ## Wrong answers from sources
 
@@ -261,6 +263,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [B29: a view that started late could not be replaced while its source rejected events](bug-B29-late-view-cannot-be-replaced.md)
 - [B30: a source that was created again inherited its namesake's rejections](bug-B30-recreated-source-refuses-backfills.md)
 - [B32: a node that restarted at once paused commits](bug-B32-quick-restart-pauses-commits.md)
+- [B33: a long user name could not log in, and a password gave an internal error](bug-B33-long-names-and-invisible-passwords.md)
 
 ## Without a number
 

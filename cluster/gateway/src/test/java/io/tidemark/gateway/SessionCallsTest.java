@@ -43,6 +43,22 @@ class SessionCallsTest extends GatewayFixture {
   }
 
   @Test
+  void aCopyReadsItsSession() throws IOException {
+    client.query("SET application_name = 'TimeZone'");
+    String zone = "current_setting(current_setting('application_name'))";
+    assertThat(
+            client.query(
+                "COPY (SELECT %s || n FROM numbers WHERE n = 5) TO STDOUT".formatted(zone)))
+        .anyMatch(message -> message.contains("UTC5"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"current_setting(label)", "pin_epoch()", "backup_origin()"})
+  void aCallForEachRowIsNotSupported(String call) throws IOException {
+    assertThat(client.query("SELECT %s FROM numbers".formatted(call))).startsWith("ERROR 0A000");
+  }
+
+  @Test
   void setConfigTakesNullsAsPostgresDoes() throws IOException {
     String pin = client.value("SELECT set_config('read_epoch', pin_epoch()::text, NULL)");
     assertThat(client.value("SELECT current_epoch()")).isEqualTo(pin);

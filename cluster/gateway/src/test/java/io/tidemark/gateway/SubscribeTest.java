@@ -159,6 +159,42 @@ class SubscribeTest extends GatewayFixture {
         .contains("25001");
   }
 
+  @Test
+  void eachSubscriberReadsItsOwnSession() throws Exception {
+    String query =
+        "SUBSCRIBE (SELECT concat_ws('/', current_setting('application_name'), current_user,"
+            + " left(version(), 4)) FROM numbers WHERE n = 5)";
+    try (WireClient other = connect()) {
+      client.query("SET application_name = 'shop'");
+      other.query("SET application_name = 'till'");
+      client.message('Q', query).send();
+      assertThat(client.next()).doesNotContain("ERROR");
+      assertThat(client.next()).contains("insert", "shop/tidemark/Post");
+      other.message('Q', query).send();
+      assertThat(untilCommit(other)).last().asString().contains("insert", "till/tidemark/Post");
+    }
+  }
+
+  @Test
+  void aReplacedViewMayReadOnlyWhatItsSubscriptionHasReadOfTheSession() throws Exception {
+    Catalog base = new Catalog(1, 1003, List.of(FakeCluster.NUMBERS));
+    String view = "CREATE VIEW shown AS SELECT %s AS who FROM numbers WHERE n = 5";
+    String name = "current_setting('application_name')";
+    cluster.catalog = with(base, view.formatted(name + " || current_user"));
+    client.query("SET application_name = 'shop'");
+    client.message('Q', "SUBSCRIBE shown").send();
+    assertThat(client.next()).doesNotContain("ERROR");
+    assertThat(client.next()).contains("insert", "shoptidemark");
+
+    cluster.catalog = with(base.asVersion(10), view.formatted("current_user || " + name));
+    cluster.epoch.incrementAndGet();
+    assertThat(untilCommit(client)).last().asString().contains("insert", "tidemarkshop");
+
+    cluster.catalog = with(base.asVersion(20), view.formatted("current_setting('TimeZone')"));
+    cluster.epoch.incrementAndGet();
+    assertThat(client.untilReady().reversed().get(1)).contains("0A000");
+  }
+
   private static Catalog with(Catalog catalog, String definition) {
     Statement bound =
         ParsedStatement.parseAll(definition).getFirst().bind(catalog, List.of()).statement();

@@ -1,7 +1,6 @@
 package io.tidemark.plan;
 
 import io.tidemark.types.RelationId;
-import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
@@ -91,21 +90,6 @@ public final class Rels {
       case Rel.Sort sort ->
           new Rel.Sort(inputs.getFirst(), sort.order(), sort.offset(), sort.limit());
     };
-  }
-
-  /** Returns the plan with a value in the place of {@code current_user}. */
-  public static Rel forUser(Rel plan, Expr user) {
-    return map(plan, id -> id, expr -> withUser(expr, user));
-  }
-
-  public static boolean dependsOnUser(Rel plan) {
-    return !forUser(plan, new Expr.Literal(null, SqlType.TEXT)).equals(plan);
-  }
-
-  private static Expr withUser(Expr expr, Expr user) {
-    return expr instanceof Expr.Call call && call.function().equals("current_user")
-        ? user
-        : expr.mapChildren(child -> withUser(child, user));
   }
 
   private static void visit(Rel rel, Consumer<Rel> visitor) {

@@ -51,7 +51,8 @@ public final class Executions {
                 copy.query().columns(),
                 session.variables().current().zone());
         yield new CopyingOut(
-            Reads.open(session, planning, Plan.withUser(parameters, session.user())), writer);
+            Reads.open(session, planning, SessionCalls.withReadings(session, planning, parameters)),
+            writer);
       }
       case Statement.Subscribe subscribe ->
           Subscribing.start(session, planning, subscribe, parameters);

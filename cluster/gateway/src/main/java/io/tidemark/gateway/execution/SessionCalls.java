@@ -67,7 +67,7 @@ final class SessionCalls {
     return new SessionCalls(session, planning, parameters).goOn(calls.iterator());
   }
 
-  /** Returns a write's parameters, followed by what it reads of its session. */
+  /** Returns a statement's parameters, followed by what it reads of its session. */
   static Vector[] withReadings(Session session, Planning planning, Vector[] parameters) {
     Plan plan = planning.plan();
     if (plan.calls().isEmpty()) {

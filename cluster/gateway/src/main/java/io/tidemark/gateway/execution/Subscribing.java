@@ -2,13 +2,14 @@ package io.tidemark.gateway.execution;
 
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.planning.Plan;
+import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Settings;
 import io.tidemark.gateway.subscribe.Subscription;
 import io.tidemark.gateway.subscribe.SubscriptionRequest;
 import io.tidemark.gateway.subscribe.Subscriptions;
-import io.tidemark.plan.Rels;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.Step;
 import io.tidemark.router.Cluster;
@@ -24,6 +25,7 @@ import io.tidemark.types.text.TextFormat;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +70,7 @@ public record Subscribing(
             values,
             statement.query().columns(),
             settings.zone(),
-            Rels.dependsOnUser(statement.query().plan()) ? session.user() : null);
+            readings(session, planning, parameters));
     Cluster cluster = session.services().cluster();
     Subscription subscription =
         new Subscription(
@@ -114,6 +116,17 @@ public record Subscribing(
           Restriction now = Restriction.of(cluster, session.user(), plan);
           return now == null ? error : now.withoutValues(error);
         });
+  }
+
+  private static Map<Expr.Call, @Nullable String> readings(
+      Session session, Planning planning, Vector[] parameters) {
+    Vector[] all = SessionCalls.withReadings(session, planning, parameters);
+    Map<Expr.Call, @Nullable String> readings = new HashMap<>();
+    int next = planning.plan().parameterTypes().size();
+    for (SessionCall call : planning.plan().calls()) {
+      readings.put(call.written(), TextFormat.format(call.resultType(), all[next++], 0));
+    }
+    return readings;
   }
 
   private static @Nullable Duration pinEvery(Statement.Subscribe statement) {

@@ -98,22 +98,13 @@ public record Plan(
         yield new Plan(
             statement, types, query.columns(), rest, calls.found(), readsShards(rest, catalog));
       }
-      case Statement.CopyOut copy ->
-          new Plan(
-              statement,
-              types,
-              null,
-              prepareForAnyUser(copy.query(), types.size(), catalog),
-              List.of(),
-              true);
+      case Statement.CopyOut copy -> streaming(bound, copy.query(), null, catalog);
       case Statement.Subscribe subscribe ->
-          new Plan(
-              statement,
-              types,
+          streaming(
+              bound,
+              subscribe.query(),
               subscribe.copy() == null ? subscribe.columns() : null,
-              prepareForAnyUser(subscribe.query(), types.size(), catalog),
-              List.of(),
-              true);
+              catalog);
       case Statement.Explain explain -> {
         Statement.Query lines = Explanations.of(explain, catalog);
         yield new Plan(
@@ -144,6 +135,17 @@ public record Plan(
     };
   }
 
+  private static Plan streaming(
+      BoundStatement bound,
+      Statement.Query query,
+      @Nullable List<Column> columns,
+      Catalog catalog) {
+    List<SqlType> types = bound.parameterTypes();
+    SessionCall.Extractor calls = new SessionCall.Extractor(catalog, types.size());
+    PreparedQuery rest = PreparedQuery.prepare(calls.extractReadingsFrom(query), catalog);
+    return new Plan(bound.statement(), types, columns, rest, calls.found(), true);
+  }
+
   /** A statement gets its epoch before it waits, so that epoch may lack the event. */
   private static void checkWaitStandsAlone(Statement.Query query, List<SessionCall> calls) {
     if (calls.stream().anyMatch(call -> call.kind() == SessionCall.Kind.WAIT_FOR_OFFSET)
@@ -160,20 +162,6 @@ public record Plan(
             && Set.of("current_epoch", "pin_epoch", "backup_origin", "backup_page")
                 .contains(call.function()))
         || value.children().stream().anyMatch(Plan::usesEpoch);
-  }
-
-  /** Prepares a query that takes {@code current_user} as one more parameter. */
-  public static PreparedQuery prepareForAnyUser(
-      Statement.Query query, int parameterCount, Catalog catalog) {
-    Rel plan = Rels.forUser(query.plan(), new Expr.Parameter(parameterCount, SqlType.TEXT));
-    return PreparedQuery.prepare(new Statement.Query(plan, query.columns()), catalog);
-  }
-
-  /** Returns the parameters of such a query. */
-  public static Vector[] withUser(Vector[] parameters, @Nullable String user) {
-    Vector[] all = Arrays.copyOf(parameters, parameters.length + 1);
-    all[parameters.length] = TextFormat.parse(SqlType.TEXT, user);
-    return all;
   }
 
   private static boolean readsShards(PreparedQuery query, Catalog catalog) {

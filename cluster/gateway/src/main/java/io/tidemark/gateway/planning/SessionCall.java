@@ -10,9 +10,11 @@ import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.SessionFunctions;
 import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -21,12 +23,13 @@ import java.util.stream.Stream;
  * A call of a function that asks the session or waits for the cluster, which no expression can. The
  * session makes the call, and gives the query its result as a further parameter.
  *
+ * @param written the call as the statement has it
  * @param arguments yields one row, which ends with whether the statement reaches the call
  * @param column is set for a call that is made for each row of the result instead. That column has
  *     the argument, which the session replaces by the call's result.
  */
 public record SessionCall(
-    Kind kind, PreparedQuery arguments, SqlType resultType, OptionalInt column) {
+    Kind kind, Expr.Call written, PreparedQuery arguments, OptionalInt column) {
   /** The functions, by their names in upper case. */
   public enum Kind {
     PIN_EPOCH,
@@ -45,26 +48,38 @@ public record SessionCall(
     VERSION,
     PG_BACKEND_PID,
     PG_CANCEL_BACKEND,
-    PG_TERMINATE_BACKEND
+    PG_TERMINATE_BACKEND;
+
+    private static Optional<Kind> of(Expr.Call call) {
+      return Stream.of(values())
+          .filter(kind -> kind.name().equalsIgnoreCase(call.function()))
+          .findFirst();
+    }
+  }
+
+  public SqlType resultType() {
+    return written.type();
   }
 
   /**
    * Takes the calls out of a SELECT without FROM, where each is made exactly once. Anywhere else it
-   * takes those that only read the session. The others stay, and are refused when the query is
-   * prepared.
+   * takes those that only read the session. The others are refused.
    */
-  static final class Extractor {
+  public static final class Extractor {
+    private static final Set<String> READINGS =
+        Set.of("current_setting", "current_user", "version", "pg_backend_pid");
+
     private final Catalog catalog;
     private final int firstParameter;
     private final List<SessionCall> found = new ArrayList<>();
     private final List<SessionCall> byRow = new ArrayList<>();
 
-    Extractor(Catalog catalog, int firstParameter) {
+    public Extractor(Catalog catalog, int firstParameter) {
       this.catalog = catalog;
       this.firstParameter = firstParameter;
     }
 
-    List<SessionCall> found() {
+    public List<SessionCall> found() {
       return Stream.concat(found.stream(), byRow.stream()).toList();
     }
 
@@ -78,8 +93,24 @@ public record SessionCall(
                 new Rel.Project(input, replaceAll(expressions));
             case Rel other -> other;
           };
-      return new Statement.Query(
-          replaceSignals(Rels.map(rest, id -> id, this::replaceReading)), query.columns());
+      return withoutCalls(replaceSignals(replaceReadings(rest)), query.columns());
+    }
+
+    /** Takes out of the query of a COPY or SUBSCRIBE the calls that only read the session. */
+    public Statement.Query extractReadingsFrom(Statement.Query query) {
+      return withoutCalls(replaceReadings(query.plan()), query.columns());
+    }
+
+    private static Statement.Query withoutCalls(Rel plan, List<Column> columns) {
+      Rels.expressions(plan).forEach(Extractor::refuseCalls);
+      return new Statement.Query(plan, columns);
+    }
+
+    private static void refuseCalls(Expr expression) {
+      if (expression instanceof Expr.Call call && Kind.of(call).isPresent()) {
+        throw SqlException.unsupported("a call of %s() for each row".formatted(call.function()));
+      }
+      expression.children().forEach(Extractor::refuseCalls);
     }
 
     /** Takes out of a write the calls that only read the session. */
@@ -87,8 +118,7 @@ public record SessionCall(
       Statement.Write rest =
           switch (write) {
             case Statement.Insert(var table, Rel rows, var onConflict) ->
-                new Statement.Insert(
-                    table, Rels.map(rows, id -> id, this::replaceReading), onConflict);
+                new Statement.Insert(table, replaceReadings(rows), onConflict);
             case Statement.Update(var table, Expr condition, var newRow) ->
                 new Statement.Update(
                     table, replaceReading(condition), Expr.map(newRow, this::replaceReading));
@@ -109,22 +139,25 @@ public record SessionCall(
       List<Expr> rest = new ArrayList<>(expressions);
       for (int column = 0; column < rest.size(); column++) {
         for (Kind kind : List.of(Kind.PG_CANCEL_BACKEND, Kind.PG_TERMINATE_BACKEND)) {
-          if (rest.get(column) instanceof Expr.Call(var function, var arguments, var type)
-              && kind.name().equalsIgnoreCase(function)) {
-            rest.set(column, arguments.getFirst());
-            byRow.add(new SessionCall(kind, rowOf(List.of()), type, OptionalInt.of(column)));
+          if (rest.get(column) instanceof Expr.Call call
+              && kind.name().equalsIgnoreCase(call.function())) {
+            rest.set(column, call.arguments().getFirst());
+            byRow.add(new SessionCall(kind, call, rowOf(List.of()), OptionalInt.of(column)));
           }
         }
       }
       return new Rel.Project(input, rest);
     }
 
+    private Rel replaceReadings(Rel plan) {
+      return Rels.map(plan, id -> id, this::replaceReading);
+    }
+
     private Expr replaceReading(Expr expression) {
-      return expression instanceof Expr.Call(var function, var arguments, var type)
-              && Set.of("current_setting", "current_user", "version", "pg_backend_pid")
-                  .contains(function)
-              && arguments.stream().allMatch(Extractor::isConstant)
-          ? replaceCall(function, arguments, type, Exprs.TRUE)
+      return expression instanceof Expr.Call call
+              && READINGS.contains(call.function())
+              && isConstant(call)
+          ? replaceCall(call, Expr.map(call.arguments(), this::replaceReading), Exprs.TRUE)
           : expression.mapChildren(this::replaceReading);
     }
 
@@ -140,8 +173,7 @@ public record SessionCall(
     private Expr replace(Expr expression, Expr reached) {
       return switch (expression) {
         case Expr.Cast(var operand, var type) -> new Expr.Cast(replace(operand, reached), type);
-        case Expr.Call call ->
-            replaceCall(call.function(), replaceOperands(call, reached), call.type(), reached);
+        case Expr.Call call -> replaceCall(call, replaceOperands(call, reached), reached);
         default -> replaceReading(expression);
       };
     }
@@ -170,17 +202,15 @@ public record SessionCall(
           || expression.children().stream().anyMatch(Extractor::asksSession);
     }
 
-    private Expr replaceCall(String function, List<Expr> arguments, SqlType type, Expr reached) {
-      for (Kind kind : Kind.values()) {
-        if (kind.name().equalsIgnoreCase(function)) {
-          List<Expr> row =
-              new ArrayList<>(Expr.map(arguments, value -> Exprs.when(reached, value)));
-          row.add(reached);
-          found.add(new SessionCall(kind, rowOf(List.copyOf(row)), type, OptionalInt.empty()));
-          return new Expr.Parameter(firstParameter + found.size() - 1, type);
-        }
+    private Expr replaceCall(Expr.Call call, List<Expr> arguments, Expr reached) {
+      Optional<Kind> kind = Kind.of(call);
+      if (kind.isEmpty()) {
+        return new Expr.Call(call.function(), arguments, call.type());
       }
-      return new Expr.Call(function, arguments, type);
+      List<Expr> row = new ArrayList<>(Expr.map(arguments, value -> Exprs.when(reached, value)));
+      row.add(reached);
+      found.add(new SessionCall(kind.get(), call, rowOf(List.copyOf(row)), OptionalInt.empty()));
+      return new Expr.Parameter(firstParameter + found.size() - 1, call.type());
     }
 
     private PreparedQuery rowOf(List<Expr> values) {

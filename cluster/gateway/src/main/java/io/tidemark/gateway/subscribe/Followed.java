@@ -2,7 +2,7 @@ package io.tidemark.gateway.subscribe;
 
 import io.tidemark.expression.function.Functions;
 import io.tidemark.gateway.admission.CostlyCursor;
-import io.tidemark.gateway.planning.Plan;
+import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -34,6 +34,7 @@ record Followed(Planned planned, Vector[] parameters) {
   /**
    * The part that is the same whatever the parameters.
    *
+   * @param readings the calls on the session whose results follow the parameters
    * @param indexes those that it may read
    * @param linear is set if each stored row adds to the result on its own, and the same at any
    *     epoch
@@ -41,6 +42,7 @@ record Followed(Planned planned, Vector[] parameters) {
   record Planned(
       Statement.Query bound,
       PreparedQuery query,
+      List<Expr.Call> readings,
       List<RelationId> indexes,
       @Nullable Chain linear) {
     /** All of a gateway's feeds wait meanwhile. */
@@ -66,10 +68,12 @@ record Followed(Planned planned, Vector[] parameters) {
                   .getFirst()
                   .bind(catalog, parameterTypes, zone)
                   .statement();
-      PreparedQuery query = Plan.prepareForAnyUser(bound, parameterTypes.size(), catalog);
+      SessionCall.Extractor calls = new SessionCall.Extractor(catalog, parameterTypes.size());
+      PreparedQuery query = PreparedQuery.prepare(calls.extractReadingsFrom(bound), catalog);
       return new Planned(
           bound,
           query,
+          calls.found().stream().map(SessionCall::written).toList(),
           query.reads().stream()
               .flatMap(id -> catalog.indexesOf(id).stream())
               .map(Relation::id)

@@ -1,9 +1,8 @@
 package io.tidemark.gateway.subscribe;
 
 import io.tidemark.gateway.futures.ClientFutures;
-import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Rels;
+import io.tidemark.plan.Expr;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -175,15 +174,24 @@ final class SubscriptionFeed {
           "the subscribed query has other columns at epoch %d; subscribe again"
               .formatted(epoch.epoch()));
     }
-    if (request.user() == null && Rels.dependsOnUser(planned.bound().plan())) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "the subscribed query depends on current_user at epoch %d; subscribe again"
-              .formatted(epoch.epoch()));
-    }
     return from != null && from.query().planned().suits(planned)
         ? from.query()
-        : new Followed(planned, Plan.withUser(parameters, request.user()));
+        : new Followed(planned, withReadings(planned, epoch));
+  }
+
+  /** The session was read when it subscribed, so a replaced view cannot ask it for more. */
+  private Vector[] withReadings(Followed.Planned planned, Snapshot epoch) {
+    List<Vector> values = new ArrayList<>(List.of(parameters));
+    for (Expr.Call call : planned.readings()) {
+      if (!request.readings().containsKey(call)) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "the subscribed query depends on %s at epoch %d; subscribe again"
+                .formatted(call.function(), epoch.epoch()));
+      }
+      values.add(TextFormat.parse(call.type(), request.readings().get(call)));
+    }
+    return values.toArray(Vector[]::new);
   }
 
   /** {@code rows} are the changes, or at first the result or the beginning of a large one. */

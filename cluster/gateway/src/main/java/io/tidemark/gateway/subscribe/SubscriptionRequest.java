@@ -1,9 +1,11 @@
 package io.tidemark.gateway.subscribe;
 
+import io.tidemark.plan.Expr;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.text.Zone;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sql a query
  * @param parameters its parameters' values, as text
- * @param user who asks, if the query depends on that
+ * @param readings what the query reads of its session, such as {@code current_user}, as text
  */
 public record SubscriptionRequest(
     String sql,
@@ -19,4 +21,4 @@ public record SubscriptionRequest(
     List<@Nullable String> parameters,
     List<Column> columns,
     Zone zone,
-    @Nullable String user) {}
+    Map<Expr.Call, @Nullable String> readings) {}

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.plan.Catalog;
 import io.tidemark.types.text.Zone;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SubscriptionPlansTest {
@@ -20,6 +21,6 @@ class SubscriptionPlansTest {
   }
 
   private static SubscriptionRequest request(String sql) {
-    return new SubscriptionRequest(sql, List.of(), List.of(), List.of(), Zone.UTC, null);
+    return new SubscriptionRequest(sql, List.of(), List.of(), List.of(), Zone.UTC, Map.of());
   }
 }
