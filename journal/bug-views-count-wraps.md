@@ -7,7 +7,7 @@
 **Cause.** Each join keeps its own rows within a `bigint`, and `Count` relied on that.
 
 **Fix.** `Count` checks its additions, so the view is suspended. On a real node `RESUME` worked once the rows were deleted.
-A query fails with `XX000`, where `22003` would be right. Other sums of weights, as in `CountedRows`, `FloatSum` and `IntervalSum`, are still unchecked, and were not tried.
+[V36](bug-V36-weights-wrap-around.md) has the other sums of weights.
 
 **Test.** `BurstsTest.soDoesACountOfSeveralJoins`.
 

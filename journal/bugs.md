@@ -72,6 +72,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [V32: the same text did not repair a view that an earlier release had planned wrongly](bug-V32-same-text-keeps-outdated-plan.md)
 - [V33: a replacement counted other events than its view, among scattered rejections](bug-V33-added-column-in-joined-span.md)
 - [V35: a view lost its totals by moving to a source that rejects more](bug-V35-move-to-a-stricter-source.md)
+- [V36: sums of weights wrapped around](bug-V36-weights-wrap-around.md)
 
 ## Wrong answers from queries and sessions
 

@@ -150,7 +150,7 @@ final class ExactSum extends Accumulator {
     long total = sums[group] + sum;
     if (scales[group] == scale && isNarrow(total)) {
       sums[group] = total;
-      terms[group] += termCount;
+      terms[group] = Math.addExact(terms[group], termCount);
     } else {
       addUnusualSum(group, sum, scale, termCount);
     }
@@ -167,7 +167,7 @@ final class ExactSum extends Accumulator {
           && isNarrowProduct(sum, newFactor)
           && isNarrow(total)) {
         sums[group] = total;
-        terms[group] += termCount;
+        terms[group] = Math.addExact(terms[group], termCount);
         scales[group] = (byte) common;
         usualScale = (byte) common;
         return;

@@ -99,7 +99,7 @@ final class FloatSum extends BoxedAccumulator<FloatSum.State> {
   @Override
   void add(State state, Vector argument, int row, long weight) {
     double value = ((DoubleVector) argument).values[row];
-    state.counts[ANY] += weight;
+    state.counts[ANY] = Math.addExact(state.counts[ANY], weight);
     if (Double.isNaN(value)) {
       state.counts[NOT_A_NUMBER] += weight;
     } else if (Double.isInfinite(value)) {
@@ -120,7 +120,7 @@ final class FloatSum extends BoxedAccumulator<FloatSum.State> {
   @Override
   void merge(State state, StateReader in, int cursor) {
     for (int kind = 0; kind < KINDS; kind++) {
-      state.counts[kind] += in.signed(cursor);
+      state.counts[kind] = Math.addExact(state.counts[kind], in.signed(cursor));
     }
     state.add(new BigInteger(in.bytes(cursor)), (int) in.signed(cursor));
   }

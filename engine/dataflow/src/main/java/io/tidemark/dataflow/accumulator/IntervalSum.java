@@ -10,12 +10,24 @@ import java.math.BigDecimal;
 
 /** Sums intervals part by part. */
 final class IntervalSum extends BoxedAccumulator<IntervalSum.State> {
-  /** Microseconds can pass a long's range and come back. The other parts start as ints. */
+  /** Microseconds are whole. Stored with this scale, they say that months and days follow them. */
+  private static final int WIDE_SCALE = 1;
+
+  /** Each part can pass a long's range and come back. */
   static final class State {
     private long terms;
-    private long months;
-    private long days;
+    private BigDecimal months = BigDecimal.ZERO;
+    private BigDecimal days = BigDecimal.ZERO;
     private BigDecimal micros = BigDecimal.ZERO;
+
+    private boolean isWide() {
+      return Math.max(months.unscaledValue().bitLength(), days.unscaledValue().bitLength())
+          >= Long.SIZE;
+    }
+
+    private BigDecimal storedMicros() {
+      return isWide() ? micros.setScale(WIDE_SCALE) : micros;
+    }
   }
 
   @Override
@@ -26,33 +38,45 @@ final class IntervalSum extends BoxedAccumulator<IntervalSum.State> {
   @Override
   void add(State state, Vector argument, int row, long weight) {
     Interval value = (Interval) ((ObjectVector) argument).values[row];
-    state.terms += weight;
-    state.months += value.months() * weight;
-    state.days += value.days() * weight;
-    state.micros =
-        state.micros.add(BigDecimal.valueOf(value.micros()).multiply(BigDecimal.valueOf(weight)));
+    BigDecimal copies = BigDecimal.valueOf(weight);
+    state.terms = Math.addExact(state.terms, weight);
+    state.months = state.months.add(BigDecimal.valueOf(value.months()).multiply(copies));
+    state.days = state.days.add(BigDecimal.valueOf(value.days()).multiply(copies));
+    state.micros = state.micros.add(BigDecimal.valueOf(value.micros()).multiply(copies));
   }
 
   @Override
   void merge(State state, StateReader in, int cursor) {
-    state.terms += in.signed(cursor);
-    state.months += in.signed(cursor);
-    state.days += in.signed(cursor);
-    state.micros = state.micros.add(in.decimal(cursor));
+    state.terms = Math.addExact(state.terms, in.signed(cursor));
+    BigDecimal months = BigDecimal.valueOf(in.signed(cursor));
+    BigDecimal days = BigDecimal.valueOf(in.signed(cursor));
+    BigDecimal micros = in.decimal(cursor);
+    boolean isWide = micros.scale() == WIDE_SCALE;
+    state.months = state.months.add(isWide ? in.decimal(cursor) : months);
+    state.days = state.days.add(isWide ? in.decimal(cursor) : days);
+    state.micros = state.micros.add(micros.setScale(0));
   }
 
   @Override
   void measure(State state, StateWriter out, int group) {
     out.needBytes(group, 3 * Varint.MAX_BYTES);
-    out.needDecimal(group, state.micros);
+    out.needDecimal(group, state.storedMicros());
+    if (state.isWide()) {
+      out.needDecimal(group, state.months);
+      out.needDecimal(group, state.days);
+    }
   }
 
   @Override
   void write(State state, StateWriter out, int group) {
     out.signed(group, state.terms);
-    out.signed(group, state.months);
-    out.signed(group, state.days);
-    out.decimal(group, state.micros);
+    out.signed(group, state.months.longValue());
+    out.signed(group, state.days.longValue());
+    out.decimal(group, state.storedMicros());
+    if (state.isWide()) {
+      out.decimal(group, state.months);
+      out.decimal(group, state.days);
+    }
   }
 
   @Override
@@ -65,8 +89,8 @@ final class IntervalSum extends BoxedAccumulator<IntervalSum.State> {
       ((ObjectVector) out)
           .add(
               new Interval(
-                  Math.toIntExact(state.months),
-                  Math.toIntExact(state.days),
+                  state.months.intValueExact(),
+                  state.days.intValueExact(),
                   state.micros.longValueExact()));
     } catch (ArithmeticException _) {
       throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "interval out of range");

@@ -94,8 +94,8 @@ abstract class SetAccumulator extends Accumulator {
     BytesVector encoded = encode(rows, argument);
     for (int i = 0; i < rows.count; i++) {
       int row = rows.rows[i];
-      values.add(
-          rows.groups[row], encoded.data, encoded.starts[i], encoded.lengths[i], rows.weights[row]);
+      long copies = retractable ? rows.weights[row] : Long.signum(rows.weights[row]);
+      values.add(rows.groups[row], encoded.data, encoded.starts[i], encoded.lengths[i], copies);
     }
   }
 

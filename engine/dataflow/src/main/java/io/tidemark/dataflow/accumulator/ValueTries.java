@@ -227,7 +227,7 @@ final class ValueTries {
     for (int entry = 0; entry < size; entry++) {
       if (lengths[entry] == length
           && Words.equal(arrays[entry], starts[entry], changes.data, start, length)) {
-        counts[entry] += weights[change];
+        counts[entry] = Math.addExact(counts[entry], weights[change]);
         return;
       }
     }

@@ -38,7 +38,7 @@ final class WideSum {
   }
 
   private void count(int scale, long terms) {
-    if (termsByScale.merge(scale, terms, Long::sum) == 0) {
+    if (termsByScale.merge(scale, terms, Math::addExact) == 0) {
       termsByScale.remove(scale);
     }
   }

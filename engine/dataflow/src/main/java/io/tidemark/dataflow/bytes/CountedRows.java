@@ -76,7 +76,7 @@ public final class CountedRows {
     distinct.intern(keys, rows);
     Arrays.fill(weights, 0, distinct.size(), 0);
     for (int row = 0; row < keys.size; row++) {
-      weights[rows[row]] += Counts.read(values, row);
+      weights[rows[row]] = Math.addExact(weights[rows[row]], Counts.read(values, row));
     }
     summedRows.clear();
     summedCounts.clear();

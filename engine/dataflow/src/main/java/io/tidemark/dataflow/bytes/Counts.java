@@ -20,7 +20,7 @@ public final class Counts {
 
   /** Adds a change to a stored count, which retractions can only bring down to zero. */
   public static long sum(long stored, long change, TableId table) {
-    if (stored + change < 0) {
+    if (Math.addExact(stored, change) < 0) {
       throw new InvariantViolation(
           "%s holds a row %d times and got a change of %d".formatted(table, stored, change));
     }

@@ -226,7 +226,7 @@ final class AppendOnlySide implements SideTable {
       long[] counts = new long[distinct.size()];
       long[] matches = new long[distinct.size()];
       for (int row = 0; row < page.size(); row++) {
-        counts[numbers[row]] += page.counts[row];
+        counts[numbers[row]] = Math.addExact(counts[numbers[row]], page.counts[row]);
         matches[numbers[row]] = page.matches[row];
       }
       heads.clear();

@@ -112,7 +112,7 @@ final class JoinChanges {
     distinctRows.intern(input.keys, numbers);
     for (int row = 0; row < input.size(); row++) {
       inputRows[numbers[row]] = row;
-      weights[numbers[row]] += Counts.read(input.values, row);
+      weights[numbers[row]] = Math.addExact(weights[numbers[row]], Counts.read(input.values, row));
     }
     int size = 0;
     for (int number = 0; number < distinctRows.size(); number++) {

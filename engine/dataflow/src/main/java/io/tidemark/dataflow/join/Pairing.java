@@ -91,10 +91,11 @@ final class Pairing {
       int change = changeOf[matched[i]];
       int row = pageRowOf[matched[i]];
       if (side.alone != Side.Alone.NEVER) {
-        side.changes.matches[change] += page.counts[row];
+        side.changes.matches[change] =
+            Math.addExact(side.changes.matches[change], page.counts[row]);
       }
       if (other.alone != Side.Alone.NEVER) {
-        page.matches[row] += side.changes.weights[change];
+        page.matches[row] = Math.addExact(page.matches[row], side.changes.weights[change]);
       }
     }
     if (emitsPairs && count > 0) {

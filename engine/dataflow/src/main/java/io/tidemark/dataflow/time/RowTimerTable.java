@@ -57,7 +57,7 @@ public final class RowTimerTable extends TimerTable {
       sums[number] = Counts.read(scratch, number);
     }
     for (int i = 0; i < changes.size; i++) {
-      sums[numbers[i]] += changes.weights[i];
+      sums[numbers[i]] = Math.addExact(sums[numbers[i]], changes.weights[i]);
     }
     values.clear();
     for (int number = 0; number < distinct.size(); number++) {

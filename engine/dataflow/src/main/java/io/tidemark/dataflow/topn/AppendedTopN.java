@@ -152,7 +152,7 @@ public final class AppendedTopN implements Operator {
       long storedCount = 0;
       do {
         int copy = prefilter.get(next++);
-        count += counts[copy];
+        count = Math.addExact(count, counts[copy]);
         storedCount += copy < inputSize ? 0 : counts[copy];
       } while (next < prefilter.size() && compare(row, prefilter.get(next)) == 0);
       long keptCount = count > 0 && leadingRows.tally(ranker, rows, row, count, 1) ? count : 0;

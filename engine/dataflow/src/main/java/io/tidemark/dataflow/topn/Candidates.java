@@ -112,7 +112,7 @@ final class Candidates {
     codec.encode(batch.columns(), selected, count, encoded);
     for (int i = 0; i < count; i++) {
       rows.add(encoded, i, batch.weight(selected[i]));
-      total += batch.weight(selected[i]);
+      total = Math.addExact(total, batch.weight(selected[i]));
     }
   }
 
@@ -132,7 +132,7 @@ final class Candidates {
         break;
       }
       trimmed.add(rows.strings(), live[i], rows.weight(live[i]));
-      total += rows.weight(live[i]);
+      total = Math.addExact(total, rows.weight(live[i]));
       if (total >= place) {
         setThreshold(
             rows.strings().data, rows.strings().starts[live[i]], rows.strings().lengths[live[i]]);

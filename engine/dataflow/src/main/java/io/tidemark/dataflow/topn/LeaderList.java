@@ -86,12 +86,12 @@ final class LeaderList {
     for (int next = 0; next < entries.size(); ) {
       Entry entry = entries.get(next++);
       for (; next < entries.size() && entry.compareTo(entries.get(next)) == 0; next++) {
-        entry =
-            new Entry(entry.data, entry.start, entry.length, entry.count + entries.get(next).count);
+        long count = Math.addExact(entry.count, entries.get(next).count);
+        entry = new Entry(entry.data, entry.start, entry.length, count);
       }
       if ((forgetful ? entry.count : Counts.sum(0, entry.count, table)) > 0) {
         entries.set(kept++, entry);
-        total += entry.count;
+        total = Math.addExact(total, entry.count);
       }
     }
     entries.subList(kept, entries.size()).clear();
@@ -102,7 +102,7 @@ final class LeaderList {
   void cutAfter(long place) {
     long total = 0;
     for (int i = 0; i < entries.size(); i++) {
-      total += entries.get(i).count;
+      total = Math.addExact(total, entries.get(i).count);
       if (total >= place) {
         entries.subList(i + 1, entries.size()).clear();
         cut = true;

@@ -208,7 +208,10 @@ public final class LongLists {
     for (int i = 0; i < chosen.length; i++) {
       long before = Counts.read(counts, i);
       long weight = changes.weight(chosen[i]);
-      long after = forgetsLosers ? Math.max(0, before + weight) : Counts.sum(before, weight, rows);
+      long after =
+          forgetsLosers
+              ? Math.max(0, Math.addExact(before, weight))
+              : Counts.sum(before, weight, rows);
       Counts.append(sums, after);
       differences[i] = after - before;
       moreRows += Long.signum(after) - Long.signum(before);
@@ -222,7 +225,7 @@ public final class LongLists {
       RankSummary segment,
       Edits edits,
       ShardWriter state) {
-    long moreCopies = Arrays.stream(edits.differences).sum();
+    long moreCopies = Arrays.stream(edits.differences).reduce(0, Math::addExact);
     long first = segment.firstPlace(segment.shown);
     long last =
         segment.lastPlace(segment.shown)

@@ -44,7 +44,7 @@ final class PartitionRanker {
       peerPrefix = format.peerPrefix(rows, row);
       place = ranking == Rel.Ranking.RANK ? rowsSeen + 1 : place + 1;
     }
-    rowsSeen += copies;
+    rowsSeen = Math.addExact(rowsSeen, copies);
     return place;
   }
 

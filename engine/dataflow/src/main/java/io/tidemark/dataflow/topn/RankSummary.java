@@ -68,7 +68,7 @@ final class RankSummary {
 
   void resize(int moreRows, long moreCopies) {
     distinctRows += moreRows;
-    copies += moreCopies;
+    copies = Math.addExact(copies, moreCopies);
     lastGroupCopies += moreCopies;
   }
 

@@ -75,7 +75,7 @@ public final class SharedThreshold implements Operator {
     for (int row = 0; row < input.size(); row++) {
       if (!hasThreshold() || order.compare(input.columns(), row, threshold, 0) <= 0) {
         rows[size++] = row;
-        count += input.weight(row);
+        count = Math.addExact(count, input.weight(row));
         arrivals += Math.max(0, input.weight(row));
       }
     }
@@ -111,7 +111,7 @@ public final class SharedThreshold implements Operator {
             .limit(wanted + spare)
             .mapToInt(i -> added[i])
             .toArray();
-    count = Arrays.stream(first).mapToLong(changes::weight).sum();
+    count = Arrays.stream(first).mapToLong(changes::weight).reduce(0, Math::addExact);
     BytesVector strings = changes.strings();
     int last = first[first.length - 1];
     setThreshold(strings.data, strings.starts[last], strings.lengths[last]);

@@ -66,7 +66,7 @@ final class WeightSums {
     if (number == weights.length) {
       weights = Scratch.atLeast(weights, number + 1);
     }
-    weights[number] += weight;
+    weights[number] = Math.addExact(weights[number], weight);
   }
 
   /** Sends the rows whose weight is not zero, in bounded batches. */

@@ -95,12 +95,16 @@ public final class Grouper implements RowSource {
   }
 
   private void add(Batch rows) {
-    if (role == Role.FINAL) {
-      for (int row = 0; row < rows.size(); row++) {
-        groups.merge(((BytesVector) rows.column(0)).bytes(row));
+    try {
+      if (role == Role.FINAL) {
+        for (int row = 0; row < rows.size(); row++) {
+          groups.merge(((BytesVector) rows.column(0)).bytes(row));
+        }
+      } else {
+        groups.add(rows);
       }
-    } else {
-      groups.add(rows);
+    } catch (ArithmeticException _) {
+      throw RowCounts.outOfRange();
     }
   }
 

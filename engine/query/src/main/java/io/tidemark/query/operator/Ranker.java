@@ -82,13 +82,18 @@ public final class Ranker implements RowSource {
 
   private void pass(Batch rows, int row) {
     long weight = rows.weight(row);
+    // Rows beyond the last place need no counting.
+    long rowsAfter = rowsBefore > lastPlace ? rowsBefore : rowsBefore + weight;
+    if (rowsAfter < 0) {
+      throw RowCounts.outOfRange();
+    }
     long copies;
     if (plan.ranking() == Rel.Ranking.ROW_NUMBER) {
-      copies = Math.min(rowsBefore + weight, lastPlace) - Math.max(rowsBefore, plan.offset());
+      copies = Math.min(rowsAfter, lastPlace) - Math.max(rowsBefore, plan.offset());
     } else {
       copies = place > plan.offset() && place <= lastPlace ? weight : 0;
     }
-    rowsBefore += weight;
+    rowsBefore = rowsAfter;
     if (copies > 0) {
       output.add(rows, row, copies);
       places.add(place);

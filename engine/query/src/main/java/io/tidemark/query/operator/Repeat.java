@@ -13,6 +13,13 @@ public record Repeat(RowSource input, int timesColumn) implements RowSource {
   @Override
   public Step next() {
     Step step = input.next();
-    return step instanceof Step.Rows(Batch rows) ? new Step.Rows(rows.repeated(timesColumn)) : step;
+    if (!(step instanceof Step.Rows(Batch rows))) {
+      return step;
+    }
+    try {
+      return new Step.Rows(rows.repeated(timesColumn));
+    } catch (ArithmeticException _) {
+      throw RowCounts.outOfRange();
+    }
   }
 }
