@@ -11,11 +11,21 @@ events did not fit. The same text was enough if the first source was from 0.2.0,
 in any span of its own rejections. It may accept more. The same tester then emptied a view by moving it to a new Debezium source, which compaction
 had left without the large values. A move now also fails if more rows have unknown values than before.
 
-**Test.** `FurtherRejectionsTest`, `replace-onto-stricter-source.case`, `replace-onto-upserts-that-know-less.case`.
+Among over 64 scattered rejections, the lists have only counts and checksums. Comparing counts let a source pass that rejected one event there
+and accepted another, and a sum fell from 5898 to 899. Now the switch needs proof. Each span of the new source must lie in a run that
+the old one rejected whole, or in a range where both checksums agree. Checksums agree only between sources that are exactly level, which two
+readers of a busy topic never are. So if proof is missing, `Handover` gives each the other's offsets as an end, and compares again when they meet.
+
+**Test.** `FurtherRejectionsTest`, `WholeVersionsTest`, `replace-onto-stricter-source.case`, `replace-onto-upserts-that-know-less.case`.
 
 **Tried in vain.** At first sources of different kinds were not compared, and a tester of the fixes lost totals that way. Another hid
-the loss of values behind a view below that had more unknown rows. Now only the readers of the two sources count.
+the loss of values behind a view below that had more unknown rows. Now only the readers of the two sources count. Asking for proof without
+levelling the sources refused a sound move under load.
+
+**Cost.** A checksum cannot show that one set lies within another. So a move is refused if the new source accepts some of a joined span's
+rejections but not all, or rejects any event where an earlier release kept only a number. It is also refused if the sources do not meet within 5 s.
+Plans have a new field, `Feed.ends`.
 
 **What is left.** A move to an upsert source is also refused for a rejected record that a later one has overwritten. The coordinators
-know only offsets, not keys. The check stays, since the key would otherwise be missing in silence. Among over 64 scattered rejections, only their numbers are compared. A source that rejects some events there and accepts
-as many others passes. To ask for equal lists would refuse a sound move whenever the sources are not exactly level.
+know only offsets, not keys, and a rejected record of a key without a row leaves no trace in the tables. The check stays, since the key would
+otherwise be missing in silence. To lift it, a source would have to store such keys until their next record.

@@ -59,6 +59,8 @@ public record EpochPlan(
    *     #NOBODY}
    * @param starts for each partition, the offset to go on from unless the reader is further
    * @param marks those of the starts; partitions past its end have none
+   * @param ends the offsets not to pass while the source is brought level with another, or null;
+   *     partitions past its end stand still
    * @param reading false while the source is paused, has failed, or has no view
    * @param horizonMillis events with later record times wait for a later epoch
    * @param holes those that are known, or null if the reader need not look for any
@@ -71,6 +73,7 @@ public record EpochPlan(
       int[] readers,
       long[] starts,
       int[] marks,
+      long @Nullable [] ends,
       boolean reading,
       long horizonMillis,
       NeededDeletes deletes,

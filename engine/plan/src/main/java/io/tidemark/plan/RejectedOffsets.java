@@ -67,7 +67,7 @@ public record RejectedOffsets(
    * @param doubtful whether they may be those of an earlier source of the same name
    */
   public record Span(int partition, long from, long to, Tally tally, boolean doubtful) {
-    private boolean isFull() {
+    public boolean isFull() {
       return tally.count == to - from;
     }
 

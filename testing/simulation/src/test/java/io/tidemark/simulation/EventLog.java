@@ -28,6 +28,7 @@ final class EventLog {
   private long[] starts = {};
   private boolean reachable = true;
   private final Set<Clock> cutOff = new HashSet<>();
+  private final Set<Long> misfits = new HashSet<>();
   private boolean stalled;
   private boolean broken;
 
@@ -76,6 +77,15 @@ final class EventLog {
   /** Returns the same events, which can be reached or not whether these can or not. */
   EventLog overAnotherLink() {
     return new EventLog(this);
+  }
+
+  /** Has the readers over this link reject the events at an offset. */
+  void reject(long offset) {
+    misfits.add(offset);
+  }
+
+  boolean rejects(Event event) {
+    return event.amount() == null || misfits.contains(event.offset());
   }
 
   EventLog original() {

@@ -100,7 +100,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock) implements Connect
         if (event.timeMillis() > horizonMillis) {
           break;
         }
-        if (event.amount() == null) {
+        if (log.rejects(event)) {
           sink.rejected(partition, event.offset(), "unreadable", new byte[] {'?'});
         } else {
           ((LongVector) columns[0]).add(event.payer());

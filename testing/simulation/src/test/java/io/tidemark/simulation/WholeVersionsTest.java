@@ -164,6 +164,67 @@ class WholeVersionsTest {
     assertThat(seen()).isZero();
   }
 
+  @Test
+  void aReplacementDoesNotMoveToASourceThatRejectsAsManyEventsButOthers() {
+    long first = wires.ends()[0] + wires.ends()[1];
+    for (long offset = first; offset < first + 1000; offset += 10) {
+      wires.reject(offset);
+      again.reject(offset);
+    }
+    wires.reject(first + 12);
+    again.reject(first + 14);
+    while (wires.ends()[0] < first + 1000) {
+      wires.append(0, 1, 1, 1);
+    }
+    define(SEEN + "count(*) FROM wires");
+    define(SOURCE.formatted("again"));
+
+    assertThatThrownBy(() -> define(MOVED)).hasMessageContaining("again may have rejected events");
+  }
+
+  @Test
+  void sourcesWithManyRejectionsAreLevelledForAMoveAndThenReadOn() {
+    rejectManyEventsInBoth();
+    CompletableFuture<?> moved = session().define(MOVED);
+    while (!moved.isDone() && simulation.now().toSeconds() < 120) {
+      append(1);
+      simulation.runFor(Duration.ofMillis(10));
+    }
+    await(moved);
+
+    assertBothReadOn();
+  }
+
+  @Test
+  void aMoveThatCannotBeCheckedBecauseTheOldSourceStandsStillIsRefused() {
+    rejectManyEventsInBoth();
+    define("ALTER SOURCE wires PAUSE");
+    append(100);
+
+    assertThatThrownBy(() -> define(MOVED)).hasMessageContaining("again may have rejected events");
+    define("ALTER SOURCE wires RESUME");
+    assertBothReadOn();
+  }
+
+  /** The later ones lie closer together, so they are joined into spans. */
+  private void rejectManyEventsInBoth() {
+    for (long offset = 0; offset < 20_000; offset += offset < 160 ? 4 : 2) {
+      wires.reject(offset);
+      again.reject(offset);
+    }
+    define(SOURCE.formatted("again"));
+    define(SEEN + "count(*) FROM wires");
+    define("CREATE MATERIALIZED VIEW over_wires AS SELECT count(*) FROM wires");
+    define("CREATE MATERIALIZED VIEW over_again AS SELECT count(*) FROM again");
+  }
+
+  private void assertBothReadOn() {
+    append(100);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(List.of(seen(), query("TABLE over_wires"), query("TABLE over_again")))
+        .containsOnly(readable());
+  }
+
   private CompletableFuture<?> createFirstViewUntilItReads(String sql) {
     CompletableFuture<?> created = session().define(sql);
     while (query("SELECT coalesce(sum(next_offset), 0) FROM tidemark.source_offsets") == 0) {
@@ -179,7 +240,7 @@ class WholeVersionsTest {
   private long readable() {
     return IntStream.range(0, 2)
         .mapToObj(partition -> wires.before(partition, Long.MAX_VALUE))
-        .flatMap(events -> events.stream().filter(event -> event.amount() != null))
+        .flatMap(events -> events.stream().filter(event -> !wires.rejects(event)))
         .count();
   }
 

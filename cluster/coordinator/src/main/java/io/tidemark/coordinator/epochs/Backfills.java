@@ -234,6 +234,11 @@ final class Backfills {
     return handovers.holds(source, epoch);
   }
 
+  /** See {@link EpochPlan.Feed#ends}. */
+  long @Nullable [] ends(RelationId source, long epoch) {
+    return handovers.ends(source, epoch);
+  }
+
   /** See {@link SpoiltState#whyRollBack}. */
   Optional<String> whyRollBack(Catalog catalog, CommittedEpoch epoch, List<RelationId> written) {
     return spoiltState.whyRollBack(catalog, epoch.errors(), written);

@@ -162,9 +162,13 @@ final class Coverage {
                     catalog.get(count.source).name(),
                     partitions));
       }
-      had.stream()
-          .filter(before -> !reads(counting, before.source))
-          .forEach(before -> rejections(before, count).ifPresent(losses::add));
+      losses.addAll(
+          rejections(
+              count,
+              counted,
+              counting,
+              FurtherRejections::of,
+              "source %s has rejected events that source %s has accepted, in partitions %s"));
       counted.stream()
           .filter(before -> !before.log.equals(count.log) && !counting.contains(before))
           .filter(before -> topicOf(before).isPresent() && topicOf(before).equals(topicOf(count)))
@@ -176,22 +180,44 @@ final class Coverage {
     return losses;
   }
 
-  /** Says where a source has rejected events that the one whose place it takes has counted. */
-  private Optional<String> rejections(Count before, Count count) {
-    SourceProgress old = requireNonNull(sources.get(before.source));
+  /** Says where nothing shows that the new sources accept what the old version has counted. */
+  List<String> doubts(RelationId old, RelationId fresh) {
+    return of(fresh).stream()
+        .flatMap(count ->
+            rejections(
+                count,
+                of(old),
+                of(fresh),
+                FurtherRejections::possible,
+                "source %s may have rejected events that source %s has accepted, in partitions %s, where they have rejected too many to compare one by one")
+                .stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Finds partitions by two sources' rejections between some offsets. */
+  private interface Comparison {
+    List<Integer> of(RejectedOffsets fresh, RejectedOffsets old, long[] from, long[] to);
+  }
+
+  /** Compares a source's rejections with those of each source whose place it takes. */
+  private List<String> rejections(
+      Count count, Set<Count> counted, Set<Count> counting, Comparison comparison, String format) {
     RejectedOffsets rejected = requireNonNull(sources.get(count.source)).rejected();
-    if (rejected == null || old.rejected() == null) {
-      return Optional.empty();
+    List<String> findings = new ArrayList<>();
+    for (Count before : rivals(count, counted, counting)) {
+      SourceProgress old = requireNonNull(sources.get(before.source));
+      if (rejected != null && old.rejected() != null && !reads(counting, before.source)) {
+        List<Integer> partitions =
+            comparison.of(rejected, old.rejected(), before.offsets(), old.offsets());
+        if (!partitions.isEmpty()) {
+          findings.add(
+              format.formatted(
+                  catalog.get(count.source).name(), catalog.get(before.source).name(), partitions));
+        }
+      }
     }
-    return Optional.of(
-            FurtherRejections.of(rejected, old.rejected(), before.offsets(), old.offsets()))
-        .filter(partitions -> !partitions.isEmpty())
-        .map(partitions ->
-            "source %s has rejected events that source %s has accepted, in partitions %s"
-                .formatted(
-                    catalog.get(count.source).name(),
-                    catalog.get(before.source).name(),
-                    partitions));
+    return findings;
   }
 
   /** Returns the sources that must have come as far as others before a new version is published. */

@@ -70,6 +70,7 @@ public final class EarlyWarmUps {
                 new int[progress.offsets().length],
                 progress.offsets(),
                 progress.marks(),
+                null,
                 true,
                 SourceReader.UNLIMITED,
                 NeededDeletes.NONE,

@@ -194,6 +194,7 @@ final class EpochPlanner {
         readers.assign(source, starts.length, stamp.epoch(), state.history().latest().epoch()),
         starts,
         marks,
+        builds.ends(source, stamp.epoch()),
         reading,
         horizonMillis,
         neededDeletes((Relation.Source) catalog.get(source), progress, starts),

@@ -7,13 +7,16 @@ import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the epoch at which a replacement can move from some sources to others of the same logs. Two
  * readers of a busy log are never level in all partitions at once. So when the new ones are close,
- * the old ones rest until the switch, and no count falls there.
+ * the old ones rest until the switch, and no count falls there. If their rejections can only be
+ * compared by checksum, all are brought to the very same offsets instead.
  */
 final class Handover {
   private static final long CLOSE_NANOS = Duration.ofSeconds(2).toNanos();
@@ -29,6 +32,11 @@ final class Handover {
   private boolean resting;
   private long firstRestingEpoch;
 
+  /** While the sources are being levelled, the latest epoch, whose offsets none may pass. */
+  private @Nullable CommittedEpoch levelling;
+
+  private boolean hasLevelled;
+
   Handover(Clock clock, Set<Move> moves) {
     this.clock = clock;
     this.moves = moves;
@@ -36,17 +44,47 @@ final class Handover {
 
   /** Returns whether a source must not be read in an epoch that is being planned. */
   boolean holds(RelationId source, long epoch) {
-    if (resting && moves.stream().anyMatch(move -> move.from().equals(source))) {
+    if (resting && levelling == null && moves.stream().anyMatch(move -> move.from().equals(source))) {
       firstRestingEpoch = Math.min(firstRestingEpoch, epoch);
       return true;
     }
     return false;
   }
 
+  /** Returns the offsets that a source must not pass in an epoch that is being planned, if any. */
+  Optional<long[]> ends(RelationId source, long epoch) {
+    CommittedEpoch latest = levelling;
+    if (latest == null) {
+      return Optional.empty();
+    }
+    firstRestingEpoch = Math.min(firstRestingEpoch, epoch);
+    return moves.stream()
+        .filter(move -> move.from().equals(source) || move.to().equals(source))
+        .flatMap(move -> Stream.of(move.from(), move.to()))
+        .map(each -> requireNonNull(latest.sources().get(each)).offsets())
+        .reduce((some, others) -> Offsets.later(Offsets.extend(some, others), others));
+  }
+
+  /**
+   * Puts off a switch that is due until the sources are exactly level. Returns false if they are,
+   * or if that has been tried.
+   */
+  boolean level(CommittedEpoch epoch) {
+    if (hasLevelled || isLevel(epoch)) {
+      return false;
+    }
+    hasLevelled = true;
+    levelling = epoch;
+    firstRestingEpoch = Long.MAX_VALUE;
+    sinceNanos = clock.nanos();
+    return true;
+  }
+
   /** Ends a rest that has led to nothing, since it makes the old sources' views stale. */
   void tick() {
     if (resting && clock.nanos() - sinceNanos > LONGEST_REST_NANOS) {
       resting = false;
+      levelling = null;
       goal = null;
     }
   }
@@ -55,6 +93,10 @@ final class Handover {
   boolean isDue(CommittedEpoch epoch) {
     if (moves.isEmpty()) {
       return true;
+    }
+    if (levelling != null) {
+      levelling = epoch;
+      return epoch.epoch() >= firstRestingEpoch && isLevel(epoch);
     }
     if (resting) {
       return epoch.epoch() >= firstRestingEpoch && hasPassed(epoch, epoch);
@@ -66,6 +108,11 @@ final class Handover {
       sinceNanos = clock.nanos();
     }
     return false;
+  }
+
+  private boolean isLevel(CommittedEpoch epoch) {
+    return hasPassed(epoch, epoch)
+        && moves.stream().noneMatch(move -> isBehind(new Move(move.to(), move.from()), epoch, epoch));
   }
 
   private boolean hasPassed(CommittedEpoch epoch, CommittedEpoch other) {

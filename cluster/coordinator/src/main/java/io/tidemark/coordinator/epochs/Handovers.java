@@ -15,6 +15,7 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Checks at the end of each replacement that its new versions have the old ones' events. */
 final class Handovers {
@@ -53,6 +55,14 @@ final class Handovers {
     return held;
   }
 
+  /** See {@link Handover#ends}. */
+  long @Nullable [] ends(RelationId source, long epoch) {
+    return byBuild.values().stream()
+        .flatMap(handover -> handover.ends(source, epoch).stream())
+        .reduce(Offsets::earlier)
+        .orElse(null);
+  }
+
   /** Notes that an epoch commits while a build is not yet being published. */
   void tick(Build build) {
     Optional.ofNullable(byBuild.get(build.id())).ifPresent(Handover::tick);
@@ -66,9 +76,11 @@ final class Handovers {
     Coverage coverage = new Coverage(catalog, epoch.sources(), UnaryOperator.identity());
     Set<Move> moves = new LinkedHashSet<>();
     Set<RelationId> knowingLess = new LinkedHashSet<>();
+    Map<RelationId, RelationId> predecessors = new LinkedHashMap<>();
     for (Relation.View view : BackfillStarts.viewsOf(catalog, build)) {
       RelationId old = build.predecessorOf(view.id()).orElse(null);
       if (old != null && !build.discards() && !view.isIndex()) {
+        predecessors.put(view.id(), old);
         List<String> losses = new ArrayList<>(coverage.losses(old, view.id()));
         for (Move move : coverage.moves(old, view.id())) {
           moves.add(move);
@@ -79,27 +91,34 @@ final class Handovers {
           }
         }
         if (!losses.isEmpty()) {
-          fail.accept(
-              view.id(),
-              BackfillStarts.refusal(catalog, build, Set.of(view.id()), String.join("; ", losses)));
+          refuse(catalog, build, Set.of(view.id()), String.join("; ", losses));
           return false;
         }
       }
     }
-    boolean isDue =
-        byBuild.computeIfAbsent(build.id(), _ -> new Handover(clock, moves)).isDue(epoch);
-    // Until the new sources have caught up, a later record may still bring what they lack.
-    if (isDue && !knowingLess.isEmpty()) {
-      fail.accept(
-          knowingLess.iterator().next(),
-          BackfillStarts.refusal(
-              catalog,
-              build,
-              knowingLess,
-              "the new source does not know values that the old one has"));
+    Handover handover = byBuild.computeIfAbsent(build.id(), _ -> new Handover(clock, moves));
+    if (!handover.isDue(epoch)) {
       return false;
     }
-    return isDue;
+    // Until the new sources have caught up, a later record may still bring what they lack.
+    if (!knowingLess.isEmpty()) {
+      refuse(catalog, build, knowingLess, "the new source does not know values that the old one has");
+      return false;
+    }
+    for (Map.Entry<RelationId, RelationId> view : predecessors.entrySet()) {
+      List<String> doubts = coverage.doubts(view.getValue(), view.getKey());
+      if (!doubts.isEmpty()) {
+        if (!handover.level(epoch)) {
+          refuse(catalog, build, Set.of(view.getKey()), String.join("; ", doubts));
+        }
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void refuse(Catalog catalog, Build build, Set<RelationId> views, String cause) {
+    fail.accept(views.iterator().next(), BackfillStarts.refusal(catalog, build, views, cause));
   }
 
   /** Counts the rows that fail where a view gets them from an upsert source that lacks values. */

@@ -33,6 +33,48 @@ class FurtherRejectionsTest {
     assertThat(between(more, list(junk()), 0, 3000)).containsExactly(0);
   }
 
+  @Test
+  void anotherEventAmongAsManyIsNotRuledOut() {
+    RejectedOffsets old = list(LongStream.concat(junk(), LongStream.of(1001)));
+
+    assertThat(possible(list(LongStream.concat(junk(), LongStream.of(1002))), old, 0))
+        .containsExactly(0);
+    assertThat(possible(list(LongStream.concat(LongStream.of(1001), junk())), old, 0)).isEmpty();
+  }
+
+  @Test
+  void fewerRejectionsPassWhereTheOldOnesAreNamedOrTheSame() {
+    RejectedOffsets old = list(LongStream.concat(junk(), LongStream.range(4000, 4100)));
+
+    assertThat(possible(list(LongStream.concat(junk(), LongStream.of(4007, 4009))), old, 0))
+        .isEmpty();
+    assertThat(possible(RejectedOffsets.NONE, old, 0)).isEmpty();
+    assertThat(possible(list(LongStream.of(1082)), old, 0)).containsExactly(0);
+  }
+
+  @Test
+  void aViewsCutSetsAsideWhatLiesBeforeItsStart() {
+    RejectedOffsets old = list(LongStream.concat(junk().filter(offset -> offset >= 1082), LongStream.of(1083)));
+    RejectedOffsets.Collector all = new RejectedOffsets.Collector(List.of(new long[] {1082}));
+    LongStream.concat(junk(), LongStream.of(1081, 1083)).forEach(offset -> all.add(0, offset));
+
+    assertThat(possible(all.result(), old, 1082)).isEmpty();
+    assertThat(possible(all.result().withCuts(List.of()), old, 1082)).containsExactly(0);
+  }
+
+  @Test
+  void aMereNumberOfRejectionsRulesNothingOut() {
+    RejectedOffsets counted = RejectedOffsets.unlisted(new long[] {100}, 5);
+
+    assertThat(possible(counted, counted, 0)).containsExactly(0);
+    assertThat(possible(list(LongStream.of(7)), counted, 0)).containsExactly(0);
+    assertThat(possible(counted, counted, 100)).isEmpty();
+  }
+
+  private static List<Integer> possible(RejectedOffsets fresh, RejectedOffsets old, long from) {
+    return FurtherRejections.possible(fresh, old, new long[] {from}, new long[] {5000});
+  }
+
   private static LongStream junk() {
     return LongStream.range(0, 3000).filter(offset -> offset % 10 == 0 || offset % 27 == 0);
   }

@@ -32,6 +32,7 @@ final class SourcePosition implements AutoCloseable {
   private WantedColumns columns = new WantedColumns(new BitSet());
   private NeededDeletes deletes = NeededDeletes.NONE;
   private long[] wholeBefore = {};
+  private long @Nullable [] ends;
   private @Nullable LogHoles holes;
   private Places expected = new Places(new long[0], new int[0]);
   private @Nullable SourceReader reader;
@@ -107,6 +108,21 @@ final class SourcePosition implements AutoCloseable {
   /** Returns a replica of the marks that belong to the {@link #positions} last returned. */
   synchronized SortedMap<Integer, Integer> marks() {
     return new TreeMap<>(marks);
+  }
+
+  /** See {@link io.tidemark.protocol.EpochPlan.Feed#ends}. Follows each {@link #assign}. */
+  synchronized void endAt(long @Nullable [] offsets) {
+    boolean wasLimited = ends != null;
+    ends = offsets;
+    if (reader != null && (wasLimited || offsets != null)) {
+      limitToEnds(reader);
+    }
+  }
+
+  private void limitToEnds(SourceReader open) {
+    for (int p : positions.keySet()) {
+      open.limit(p, ends == null ? SourceReader.UNLIMITED : p < ends.length ? ends[p] : 0);
+    }
   }
 
   /** See {@link SourceReader#needs}. */
@@ -224,6 +240,9 @@ final class SourcePosition implements AutoCloseable {
       }
       opened.expectBefore(expected);
       positions.forEach((partition, position) -> seek(opened, partition, position));
+      if (ends != null) {
+        limitToEnds(opened);
+      }
       announces = opened.onArrival(onArrival);
       reader = opened;
     }

@@ -104,6 +104,7 @@ final class SourceReading implements AutoCloseable {
     live.connectAs(source);
     replays.values().forEach(replay -> replay.connectAs(source));
     live.assign(feed.identity(), columns, partitions, feed.starts(), feed.marks(), rewinds);
+    live.endAt(feed.ends());
     live.needs(feed.deletes());
     durations.open(feed, columns, partitions);
     if (feed.holes() != null) {

@@ -38,6 +38,7 @@ class SourceReadingTest {
             new int[2],
             new long[2],
             new int[2],
+            null,
             isRead,
             0,
             NeededDeletes.NONE,
