@@ -11,7 +11,11 @@ setting had always held, and a resume accepted losses that its trial had not rea
 **Fix.** A hidden retention is 0. A partition is exempt only during the first read of the whole source. The leader commits the latest moment
 before which compaction was ever free to remove deletes. A resume accepts only a loss that it records.
 
-**Test.** `KafkaLogTest.soDoesOneInAPartitionThatHadNoRecordBefore` and `soDoesOneWhoseTopicKeepsDeletesForLongerAgain`, and
+The guard also compared the wall clocks of different machines. A leader's clock was an hour ahead until an outage, and the first epoch
+after it passed a gap by that leader's time, before any commit had corrected it. A deleted key stayed. Plans now restate that moment as commits do, and
+carry the leader's time. A reader measures only ages, each by the longer of its two clocks. Its own time of day can only stop it sooner.
+
+**Test.** `TombstonesTest`, `EpochPlannerTest`, `KafkaLogTest.soDoesOneInAPartitionThatHadNoRecordBefore` and `soDoesOneWhoseTopicKeepsDeletesForLongerAgain`, and
 `KafkaRulesTest.aGapStopsTheReaderIfDeletesWereEverKeptForTooShortATime`. The hidden setting and the resume were checked with their
 reproductions only.
 
@@ -21,9 +25,11 @@ Every outage of a busy topic would then need `history = 'available'`, so the cha
 
 **What is left.** Kafka keeps no trace of a removed delete or of earlier settings. So a retention that is lowered and raised again while the
 whole cluster is down cannot be told from the unread records. It would take reading the whole topic again after each such outage, and comparing
-its keys with the stored ones, which was not built. The guard also still compares wall clocks.
+its keys with the stored ones, which was not built.
 `testing/known-bugs/sources/retention-changed-during-outage-hides-delete.py` shows it: the log and the settings that the source finds
 are the same as if only updates had been compacted.
+The length of an outage can only be told by wall clocks, so it is also understated if most clocks were set back during it, or if a
+first read began under a clock that was ahead and ended in that outage.
 
 **Cost.** Without `DESCRIBE_CONFIGS`, an upsert source stops at each gap that is newer than its first read.
 [Older ones](bug-K13-outdated-large-value.md) hide no delete, and no longer stop it.

@@ -257,7 +257,7 @@ class KafkaRulesTest {
     assertThat(topic.awaitFound(_ -> true).cleanup().deleteRetentionMillis())
         .isEqualTo(Duration.ofDays(1).toMillis());
 
-    topic.reader.needs(new NeededDeletes(now, now - 1, new long[0], List.of()));
+    topic.reader.needs(new NeededDeletes(now, now, now - 1, new long[0], List.of()));
     TestTopic.await(() -> {
       topic.received.rows.clear();
       topic.seek(0, 0);
@@ -265,7 +265,7 @@ class KafkaRulesTest {
       return topic.numbers().equals(List.of(11, 3));
     });
 
-    topic.reader.needs(new NeededDeletes(now, now + 1, new long[0], List.of()));
+    topic.reader.needs(new NeededDeletes(now, now, now + 1, new long[0], List.of()));
     topic.seek(0, 0);
     topic.readUntil(() -> topic.reader.failure().isPresent() || topic.reader.position(0) == 3);
     assertThat(topic.reader.failure().orElse("")).contains(NeededDeletes.MAY_BE_GONE, "raised");

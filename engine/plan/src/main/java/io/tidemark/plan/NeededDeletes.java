@@ -3,8 +3,9 @@ package io.tidemark.plan;
 import java.util.List;
 
 /**
- * The deletes that an upsert source's reader must not miss.
+ * The deletes that an upsert source's reader must not miss. All times are by the leader's clock.
  *
+ * @param nowMillis when this was worked out
  * @param sinceMillis those that were written from this wall time on may be unread
  * @param goneBeforeMillis those that were written before this may be gone, by the log's settings at
  *     some earlier time
@@ -13,9 +14,13 @@ import java.util.List;
  * @param waived the offsets whose deletes an operator has chosen to go on without
  */
 public record NeededDeletes(
-    long sinceMillis, long goneBeforeMillis, long[] firstOffsets, List<SourceGaps.Gap> waived) {
+    long nowMillis,
+    long sinceMillis,
+    long goneBeforeMillis,
+    long[] firstOffsets,
+    List<SourceGaps.Gap> waived) {
   public static final NeededDeletes NONE =
-      new NeededDeletes(Long.MAX_VALUE, 0, new long[0], List.of());
+      new NeededDeletes(0, Long.MAX_VALUE, 0, new long[0], List.of());
 
   /** Part of the reason that a source gives if it stops for such a delete. */
   public static final String MAY_BE_GONE = "may have removed deletes";

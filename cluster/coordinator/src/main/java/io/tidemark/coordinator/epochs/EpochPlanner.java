@@ -16,6 +16,7 @@ import io.tidemark.plan.NeededDeletes;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
 import io.tidemark.protocol.Assignment;
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.ToCoordinator;
@@ -197,7 +198,12 @@ final class EpochPlanner {
         builds.ends(source, stamp.epoch()),
         reading,
         horizonMillis,
-        neededDeletes((Relation.Source) catalog.get(source), progress, starts),
+        neededDeletes(
+            (Relation.Source) catalog.get(source),
+            progress,
+            starts,
+            completeMillis(progress, state.history().latest(), stamp, clock.wallMillis()),
+            clock.wallMillis()),
         knownHoles((Relation.Source) catalog.get(source), committed),
         RejectionLists.isMissing(committed),
         replays);
@@ -242,7 +248,11 @@ final class EpochPlanner {
    * After that read a key may come from any partition, also one that has had no record so far.
    */
   static NeededDeletes neededDeletes(
-      Relation.Source source, SourceProgress progress, long[] starts) {
+      Relation.Source source,
+      SourceProgress progress,
+      long[] starts,
+      long completeMillis,
+      long nowMillis) {
     if (!Upserts.feed(source)) {
       return NeededDeletes.NONE;
     }
@@ -255,10 +265,19 @@ final class EpochPlanner {
                 ? starts[p]
                 : -1);
     return new NeededDeletes(
-        Math.max(progress.completeMillis(), progress.beganMillis()),
+        nowMillis,
+        Math.max(completeMillis, progress.beganMillis()),
         progress.deletesGoneMillis(),
         firstOffsets,
         source.gaps().compacted());
+  }
+
+  /** The first epochs after an outage meet its gaps before any commit has restated this moment. */
+  static long completeMillis(
+      SourceProgress progress, CommittedEpoch latest, Stamp stamp, long nowMillis) {
+    return new LogEnds.Reached(progress.completeMillis(), progress.currentMillis())
+        .restated(latest, stamp, nowMillis, nowMillis)
+        .completeMillis();
   }
 
   private boolean isReadable(Catalog catalog, RelationId source) {

@@ -32,7 +32,10 @@ final class FurtherRejections {
     if (own.isPresent() && own.equals(tallyFrom(old, from))) {
       return List.of();
     }
-    return ranges(from, to).filter(all -> !isRuledOut(fresh, old, all)).map(Range::partition).toList();
+    return ranges(from, to)
+        .filter(all -> !isRuledOut(fresh, old, all))
+        .map(Range::partition)
+        .toList();
   }
 
   private static Stream<Range> ranges(long[] from, long[] to) {
@@ -90,7 +93,9 @@ final class FurtherRejections {
       Range wider = this;
       for (Span span : spans) {
         if (wider.within(span).size() > 0) {
-          wider = new Range(partition, Math.min(wider.from, span.from()), Math.max(wider.to, span.to()));
+          wider =
+              new Range(
+                  partition, Math.min(wider.from, span.from()), Math.max(wider.to, span.to()));
         }
       }
       return wider.equals(this) ? this : wider.widenedBy(spans);

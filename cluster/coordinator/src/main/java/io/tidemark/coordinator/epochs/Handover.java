@@ -44,7 +44,9 @@ final class Handover {
 
   /** Returns whether a source must not be read in an epoch that is being planned. */
   boolean holds(RelationId source, long epoch) {
-    if (resting && levelling == null && moves.stream().anyMatch(move -> move.from().equals(source))) {
+    if (resting
+        && levelling == null
+        && moves.stream().anyMatch(move -> move.from().equals(source))) {
       firstRestingEpoch = Math.min(firstRestingEpoch, epoch);
       return true;
     }
@@ -112,7 +114,8 @@ final class Handover {
 
   private boolean isLevel(CommittedEpoch epoch) {
     return hasPassed(epoch, epoch)
-        && moves.stream().noneMatch(move -> isBehind(new Move(move.to(), move.from()), epoch, epoch));
+        && moves.stream()
+            .noneMatch(move -> isBehind(new Move(move.to(), move.from()), epoch, epoch));
   }
 
   private boolean hasPassed(CommittedEpoch epoch, CommittedEpoch other) {

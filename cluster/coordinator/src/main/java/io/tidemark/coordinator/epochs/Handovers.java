@@ -102,7 +102,8 @@ final class Handovers {
     }
     // Until the new sources have caught up, a later record may still bring what they lack.
     if (!knowingLess.isEmpty()) {
-      refuse(catalog, build, knowingLess, "the new source does not know values that the old one has");
+      refuse(
+          catalog, build, knowingLess, "the new source does not know values that the old one has");
       return false;
     }
     for (Map.Entry<RelationId, RelationId> view : predecessors.entrySet()) {

@@ -131,7 +131,8 @@ public final class SourceWatch implements AutoCloseable {
 
   /** Returns the source's trial, and begins one if none is under way. */
   TrialRead trial(Relation.Source source, SourceProgress progress) {
-    return trials.computeIfAbsent(source.id(), _ -> new TrialRead(connectors, source, progress));
+    return trials.computeIfAbsent(
+        source.id(), _ -> new TrialRead(connectors, source, progress, clock.wallMillis()));
   }
 
   void endTrial(RelationId source) {

@@ -14,10 +14,12 @@ final class TrialRead implements SourceReader.Sink, AutoCloseable {
   private final SourceReader reader;
   private final long[] starts;
 
-  TrialRead(Connectors connectors, Relation.Source source, SourceProgress progress) {
+  TrialRead(
+      Connectors connectors, Relation.Source source, SourceProgress progress, long nowMillis) {
     reader = connectors.reader(source, new BitSet());
     starts = source.gaps().past(progress.offsets());
-    reader.needs(EpochPlanner.neededDeletes(source, progress, starts));
+    reader.needs(
+        EpochPlanner.neededDeletes(source, progress, starts, progress.completeMillis(), nowMillis));
     int[] marks = EpochPlanner.marksAt(progress, starts);
     for (int partition = 0; partition < starts.length; partition++) {
       reader.seek(progress.identity(), partition, starts[partition]);

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.SourceMonitor.Found;
 import io.tidemark.connectors.SourceReader.Backlog;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.types.Stamp;
+import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class EpochPlannerTest {
@@ -20,6 +25,27 @@ class EpochPlannerTest {
     assertThat(EpochPlanner.beganMillis(500, 9000, 600, 1000)).isEqualTo(500);
     assertThat(EpochPlanner.beganMillis(9000, 0, 600, 1000)).isLessThanOrEqualTo(600);
     assertThat(EpochPlanner.beganMillis(9000, 0, Backlog.UNKNOWN, 1000)).isEqualTo(1000);
+  }
+
+  @Test
+  void theLeadOfAnEarlierLeadersClockDoesNotShortenAnOutage() {
+    long leadMillis = 3_600_000;
+    long[] offsets = {0};
+    SourceProgress read =
+        new SourceProgress("log", offsets, offsets, new int[1], 1000 + leadMillis, 0, 0, 0);
+    CommittedEpoch last =
+        new CommittedEpoch(
+            new Stamp(1, 5),
+            1_000_000,
+            1000 + leadMillis,
+            0,
+            0,
+            new TreeMap<>(),
+            new TreeMap<>(),
+            List.of());
+
+    assertThat(EpochPlanner.completeMillis(read, last, new Stamp(2, 6), 2 * leadMillis))
+        .isEqualTo(1000);
   }
 
   private static long goneBefore(long earlier, long now, long retention) {

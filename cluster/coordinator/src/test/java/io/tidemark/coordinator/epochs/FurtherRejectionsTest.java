@@ -54,7 +54,8 @@ class FurtherRejectionsTest {
 
   @Test
   void aViewsCutSetsAsideWhatLiesBeforeItsStart() {
-    RejectedOffsets old = list(LongStream.concat(junk().filter(offset -> offset >= 1082), LongStream.of(1083)));
+    RejectedOffsets old =
+        list(LongStream.concat(junk().filter(offset -> offset >= 1082), LongStream.of(1083)));
     RejectedOffsets.Collector all = new RejectedOffsets.Collector(List.of(new long[] {1082}));
     LongStream.concat(junk(), LongStream.of(1081, 1083)).forEach(offset -> all.add(0, offset));
 

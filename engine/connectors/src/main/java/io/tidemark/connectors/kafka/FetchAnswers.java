@@ -12,6 +12,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
 
 /** Checks what a fetch brought for each partition, and adds it to that partition's buffer. */
 final class FetchAnswers {
@@ -38,7 +39,7 @@ final class FetchAnswers {
       PartitionBuffer partition,
       long offset,
       int leaderEpoch,
-      long deletesKnownMillis,
+      @Nullable Moment deletesKnown,
       boolean looksBack,
       long searchOffset) {
     static Asked forSearch(PartitionBuffer partition) {
@@ -46,7 +47,7 @@ final class FetchAnswers {
           partition,
           partition.fetchOffset(),
           SourceReader.NO_MARK,
-          0,
+          null,
           false,
           partition.searchOffset());
     }
@@ -56,7 +57,7 @@ final class FetchAnswers {
           partition,
           partition.fetchOffset(),
           partition.lastFetchedEpoch().orElse(SourceReader.NO_MARK),
-          partition.deletesKnownMillis(),
+          partition.deletesKnown(),
           partition.looksBack(),
           -1);
     }
@@ -89,7 +90,7 @@ final class FetchAnswers {
     expected = places;
   }
 
-  Next take(Layout layout, Node leader, long askedMillis, Asked asked, PartitionData data)
+  Next take(Layout layout, Node leader, Moment sent, Asked asked, PartitionData data)
       throws UnreadableLog {
     PartitionBuffer partition = asked.partition();
     if (!isCurrent(asked)) {
@@ -117,7 +118,7 @@ final class FetchAnswers {
       return diverged(asked, data.divergingEpoch().endOffset());
     }
     try {
-      return append(leader, askedMillis, asked, data);
+      return append(leader, sent, asked, data);
     } catch (KafkaException e) {
       if (damagedFetches.merge(partition.index, 1, Integer::sum) >= MAX_DAMAGED_FETCHES) {
         throw new UnreadableLog("a batch from offset " + asked.offset() + " on is damaged", e);
@@ -206,7 +207,7 @@ final class FetchAnswers {
     return Next.GO_ON;
   }
 
-  private Next append(Node leader, long askedMillis, Asked asked, PartitionData data)
+  private Next append(Node leader, Moment sent, Asked asked, PartitionData data)
       throws UnreadableLog {
     PartitionBuffer partition = asked.partition();
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
@@ -234,11 +235,10 @@ final class FetchAnswers {
         return Next.GO_ON;
       }
       holes.search(
-          partition.index, asked.offset(), fetched, data.highWatermark(), askedMillis, first);
+          partition.index, asked.offset(), fetched, data.highWatermark(), sent.wallMillis(), first);
       synchronized (partitions) {
         if (isCurrent(asked)) {
-          partition.append(
-              fetched, data.lastStableOffset(), data.highWatermark(), askedMillis, first);
+          partition.append(fetched, data.lastStableOffset(), data.highWatermark(), sent, first);
           granted -= fetched.heapBytes();
           partition.trouble = null;
           partition.batchBytes = batchBytes == null ? partition.batchBytes : batchBytes;

@@ -94,12 +94,7 @@ final class Fetcher {
 
   /** One fetch. */
   private record Fetch(
-      Layout layout,
-      Node leader,
-      long nanos,
-      long wallMillis,
-      boolean waits,
-      Map<Integer, Asked> partitions) {}
+      Layout layout, Node leader, Moment sent, boolean waits, Map<Integer, Asked> partitions) {}
 
   private final TopicLink link;
   private final Partitions partitions;
@@ -346,7 +341,7 @@ final class Fetcher {
     long quietNanos = asked.size() == led.size() ? clock.nanos() - line.lastRecordNanos : 0;
     int waitMillis =
         caughtUp ? Math.clamp(quietNanos / 1_000_000, LEAST_WAIT_MILLIS, MOST_WAIT_MILLIS) : 0;
-    Fetch fetch = new Fetch(layout, leader, clock.nanos(), clock.wallMillis(), caughtUp, asked);
+    Fetch fetch = new Fetch(layout, leader, Moment.now(clock), caughtUp, asked);
     request(line, fetch, wanted, IsolationLevel.READ_COMMITTED, waitMillis, fetchBytes);
   }
 
@@ -375,7 +370,7 @@ final class Fetcher {
       }
     }
     if (!asked.isEmpty()) {
-      Fetch fetch = new Fetch(layout, leader, clock.nanos(), clock.wallMillis(), false, asked);
+      Fetch fetch = new Fetch(layout, leader, Moment.now(clock), false, asked);
       request(line, fetch, wanted, IsolationLevel.READ_UNCOMMITTED, 0, fetchBytes);
     }
     return !asked.isEmpty();
@@ -400,8 +395,8 @@ final class Fetcher {
             .isolationLevel(isolation)
             .setMaxBytes(fetchBytes);
     line.inFlight = true;
-    line.sentNanos = fetch.nanos();
-    line.waitEndNanos = fetch.nanos() + Duration.ofMillis(waitMillis).toNanos();
+    line.sentNanos = fetch.sent().nanos();
+    line.waitEndNanos = fetch.sent().nanos() + Duration.ofMillis(waitMillis).toNanos();
     link.brokers()
         .send(fetch.leader(), request, waitMillis, response -> onAnswer(line, fetch, response));
   }
@@ -422,7 +417,7 @@ final class Fetcher {
       arrived = true;
       line.lastRecordNanos = bytes > 0 ? clock.nanos() : line.lastRecordNanos;
       if (!fetch.waits()) {
-        resize(line, bytes, clock.nanos() - fetch.nanos());
+        resize(line, bytes, clock.nanos() - fetch.sent().nanos());
       }
     } else {
       String trouble = link.brokers().trouble(fetch.leader());
@@ -441,7 +436,7 @@ final class Fetcher {
       return;
     }
     try {
-      switch (answers.take(fetch.layout(), fetch.leader(), fetch.wallMillis(), asked, data)) {
+      switch (answers.take(fetch.layout(), fetch.leader(), fetch.sent(), asked, data)) {
         case GO_ON -> {}
         case RETRY -> {
           link.brokers().doubt(fetch.leader());

@@ -27,7 +27,7 @@ final class PartitionBuffer {
   private record Held(DefaultRecordBatch batch, long freedBytes, long writtenAfterMillis) {}
 
   /** A fetch that waits for the markers of its transactions. */
-  private record Unsettled(FetchedBatches fetched, long askedMillis, boolean first) {}
+  private record Unsettled(FetchedBatches fetched, Moment asked, boolean first) {}
 
   final String identity;
   final int index;
@@ -84,7 +84,7 @@ final class PartitionBuffer {
   private long position;
   private long fetchOffset;
   private long stableEnd = NO_ANSWER;
-  private long deletesKnownMillis;
+  private @Nullable Moment deletesKnown;
 
   /** When the log last had nothing from the fetch offset on, or 0. */
   private long endSeenMillis;
@@ -133,9 +133,9 @@ final class PartitionBuffer {
     return stableEnd != NO_ANSWER;
   }
 
-  /** Returns a wall time before which no delete can matter that is still to be fetched, or 0. */
-  long deletesKnownMillis() {
-    return deletesKnownMillis;
+  /** Returns a moment before which no delete can matter that is still to be fetched. */
+  @Nullable Moment deletesKnown() {
+    return deletesKnown;
   }
 
   long heldBytes() {
@@ -216,7 +216,7 @@ final class PartitionBuffer {
 
   /** Takes batches whose bytes the budget has granted, and which may be the first ever read. */
   void append(
-      FetchedBatches fetched, long lastStableOffset, long logEnd, long askedMillis, boolean first)
+      FetchedBatches fetched, long lastStableOffset, long logEnd, Moment asked, boolean first)
       throws UnreadableLog {
     if (!fetched.all().isEmpty()
         && fetched.all().getFirst().partitionLeaderEpoch() < leastNextEpoch) {
@@ -226,7 +226,7 @@ final class PartitionBuffer {
     // It falls if an unread tail is lost. Kept higher, it would stand for an endless backlog.
     stableEnd = lastStableOffset < 0 ? stableEnd : lastStableOffset;
     transactions.begin(fetched, logEnd);
-    unsettled = new Unsettled(fetched, askedMillis, first);
+    unsettled = new Unsettled(fetched, asked, first);
     settle();
   }
 
@@ -252,8 +252,8 @@ final class PartitionBuffer {
     for (DefaultRecordBatch batch : fetched.committed()) {
       batches.add(new Held(batch, --left == 0 ? fetched.heapBytes() : 0, endSeenMillis));
     }
-    endSeenMillis = isCaughtUp() ? waited.askedMillis : endSeenMillis;
-    deletesKnownMillis = waited.first || isCaughtUp() ? waited.askedMillis : deletesKnownMillis;
+    endSeenMillis = isCaughtUp() ? waited.asked.wallMillis() : endSeenMillis;
+    deletesKnown = waited.first || isCaughtUp() ? waited.asked : deletesKnown;
   }
 
   /** Returns the next slice to cut, or null if there was only a gap to pass. */
@@ -301,7 +301,7 @@ final class PartitionBuffer {
     resting = null;
     free(heldBytes);
     batches.clear();
-    deletesKnownMillis = fetchOffset == position ? deletesKnownMillis : 0;
+    deletesKnown = fetchOffset == position ? deletesKnown : null;
     endSeenMillis = fetchOffset == position ? endSeenMillis : 0;
     unsettled = null;
     fetchOffset = position;

@@ -20,9 +20,12 @@ import org.apache.kafka.common.requests.DescribeConfigsResponse;
 final class Tombstones {
   private static final long SETTING_LASTS_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** What the leader has said, and when that was heard. */
+  private record Needed(NeededDeletes deletes, Moment heard) {}
+
   private final TopicLink link;
   private final Clock clock;
-  private volatile NeededDeletes needed = NeededDeletes.NONE;
+  private volatile Needed needed;
 
   /** It is taken to be 0 if the login may not see it. */
   private long retentionMillis;
@@ -42,17 +45,20 @@ final class Tombstones {
   Tombstones(TopicLink link, Clock clock) {
     this.link = link;
     this.clock = clock;
+    needed = new Needed(NeededDeletes.NONE, Moment.now(clock));
     outdatedNanos = clock.nanos();
   }
 
   /** See {@link SourceReader#needs}. */
   void needs(NeededDeletes deletes) {
-    needed = deletes;
+    if (!deletes.equals(needed.deletes)) {
+      needed = new Needed(deletes, Moment.now(clock));
+    }
   }
 
   /** Returns whether nothing was read from the partition before this fetch. */
   boolean isFirst(FetchAnswers.Asked asked) {
-    return needed.beginsAt(asked.partition().index, asked.offset());
+    return needed.deletes.beginsAt(asked.partition().index, asked.offset());
   }
 
   /** Returns whether the topic's setting is to be asked for before the next fetch. */
@@ -65,12 +71,8 @@ final class Tombstones {
    * have to be fetched again.
    */
   boolean allow(FetchAnswers.Asked asked, FetchedBatches fetched) throws UnreadableLog {
-    NeededDeletes deletes = needed;
-    // A moment in the future is from a clock that was ahead.
-    long knownMillis =
-        asked.deletesKnownMillis() > clock.wallMillis() ? 0 : asked.deletesKnownMillis();
-    long sinceMillis = Math.max(deletes.sinceMillis(), knownMillis);
-
+    Needed latest = needed;
+    NeededDeletes deletes = latest.deletes;
     if (deletes.sinceMillis() == NeededDeletes.NONE.sinceMillis()
         || isFirst(asked)
         || !fetched.hasGapFrom(deletes.firstNeeded(asked.partition().index, asked.offset()))) {
@@ -81,7 +83,16 @@ final class Tombstones {
       awaited = true;
       return false;
     }
-    boolean trails = clock.wallMillis() - sinceMillis >= retentionMillis;
+    long leaderMillis = deletes.nowMillis() + latest.heard.ageMillis(clock);
+    long sinceMillis = deletes.sinceMillis();
+    // The leader's word may have been long on its way, which only this node's clock can show.
+    long behindMillis = Math.max(leaderMillis, clock.wallMillis()) - sinceMillis;
+    if (asked.deletesKnown() != null) {
+      long ageMillis = asked.deletesKnown().ageMillis(clock);
+      behindMillis = Math.min(behindMillis, ageMillis);
+      sinceMillis = Math.max(sinceMillis, leaderMillis - ageMillis);
+    }
+    boolean trails = behindMillis >= retentionMillis;
     if (!trails && sinceMillis > deletes.goneBeforeMillis()) {
       awaited = false;
       rechecked = false;

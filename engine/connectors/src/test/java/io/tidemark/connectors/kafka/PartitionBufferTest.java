@@ -75,8 +75,8 @@ class PartitionBufferTest {
   @Test
   void aBatchIsKnownToBeNewOnlyIfTheLogWasSeenToEndBeforeIt() throws UnreadableLog {
     FetchedBatches none = FetchedBatches.of(new PartitionData().setRecords(MemoryRecords.EMPTY), 0);
-    partition.append(none, 0, 0, 1000, false);
-    partition.append(none, 1, 1, 2000, false);
+    partition.append(none, 0, 0, new Moment(0, 1000), false);
+    partition.append(none, 1, 1, new Moment(0, 2000), false);
     fetch(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1])), 1);
     assertThat(partition.nextOrder(SourceReader.UNLIMITED))
         .extracting(Slicer.Order::writtenAfterMillis)
@@ -99,7 +99,7 @@ class PartitionBufferTest {
       throws UnreadableLog {
     PartitionData data =
         new PartitionData().setRecords(records).setAbortedTransactions(List.of(aborted));
-    partition.append(FetchedBatches.of(data, 0), stableEnd, stableEnd, 0, false);
+    partition.append(FetchedBatches.of(data, 0), stableEnd, stableEnd, new Moment(0, 0), false);
   }
 
   private static MemoryRecords event(long offset) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.NeededDeletes;
+import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.ClientResponse;
@@ -21,7 +22,20 @@ import org.junit.jupiter.api.Test;
 /** A reader passes gaps of compaction, while {@code delete.retention.ms} changes. */
 class TombstonesTest {
   private final ManualClock clock = new ManualClock();
-  private final Tombstones tombstones = new Tombstones(null, clock);
+  private long skewMillis;
+  private final Clock readersClock =
+      new Clock() {
+        @Override
+        public long nanos() {
+          return clock.nanos();
+        }
+
+        @Override
+        public long wallMillis() {
+          return clock.wallMillis() + skewMillis;
+        }
+      };
+  private final Tombstones tombstones = new Tombstones(null, readersClock);
 
   @Test
   void onlyAnAnswerFromAfterAGapWasSeenStopsTheReader() throws UnreadableLog {
@@ -39,14 +53,57 @@ class TombstonesTest {
     assertThatThrownBy(() -> passesGapAfter(30_000)).hasMessageContaining("of 20000");
   }
 
+  @Test
+  void aReaderWhoseClockIsBehindStopsAllTheSame() {
+    skewMillis = -3_600_000;
+    clock.advance(Duration.ofSeconds(20));
+    needsSince(0, -1);
+    answer(10_000);
+
+    assertThatThrownBy(() -> passesGap(null)).hasMessageContaining("of 10000");
+  }
+
+  @Test
+  void soDoesOneWhoseClockWasSetBackSinceItSawTheLogsEnd() {
+    Moment caughtUp = Moment.now(readersClock);
+    clock.advance(Duration.ofSeconds(20));
+    skewMillis = -15_000;
+    needsSince(0, -1);
+    answer(10_000);
+
+    assertThatThrownBy(() -> passesGap(caughtUp)).hasMessageContaining("of 10000");
+  }
+
+  @Test
+  void aClockThatIsAheadNeitherHidesALoweredSettingNorStopsAReaderThatKeepsUp()
+      throws UnreadableLog {
+    skewMillis = 3_600_000;
+    Moment early = Moment.now(readersClock);
+    clock.advance(Duration.ofSeconds(20));
+    needsSince(0, 15_000);
+    answer(60_000);
+
+    assertThat(passesGap(Moment.now(readersClock))).isTrue();
+    assertThatThrownBy(() -> passesGap(early)).hasMessageContaining("raised");
+  }
+
+  private void needsSince(long millis, long goneBeforeMillis) {
+    tombstones.needs(
+        new NeededDeletes(clock.wallMillis(), millis, goneBeforeMillis, new long[0], List.of()));
+  }
+
   private boolean passesGapAfter(long pauseMillis) throws UnreadableLog {
-    tombstones.needs(new NeededDeletes(clock.wallMillis(), -1, new long[0], List.of()));
+    needsSince(clock.wallMillis(), -1);
     clock.advance(Duration.ofMillis(pauseMillis));
+    return passesGap(null);
+  }
+
+  private boolean passesGap(Moment caughtUp) throws UnreadableLog {
     PartitionBuffer partition = new PartitionBuffer(this, new FetchBudget(1 << 20), "log", 0, 0);
     MemoryRecords later =
         MemoryRecords.withRecords(5, Compression.NONE, new SimpleRecord(new byte[1]));
     return tombstones.allow(
-        new FetchAnswers.Asked(partition, 0, 0, 0, false, -1),
+        new FetchAnswers.Asked(partition, 0, 0, caughtUp, false, -1),
         FetchedBatches.of(new PartitionData().setRecords(later), 0));
   }
 
