@@ -11,10 +11,13 @@ counted no new events.
 reached. A sole coordinator goes by a majority of all nodes that call it, if there are three or more. A smaller cluster has no such
 guard, and nor has one whose majority jumps.
 
+A tester of the core then restarted a sole coordinator with its clock ahead. Its first epoch opened before the other nodes' next call, so it
+went by its own clock. Workers' heartbeats, without which no epoch opens, now carry the time too.
+
 **Test.** `ClockTest`.
 
-**Cost.** One more field in a heartbeat, and in each node's call. `now()` follows the majority if that is behind. Nodes call every 5 s, so a
-sole coordinator may take that long to follow a true correction.
+**Cost.** One more field in heartbeats, and in each node's call. `now()` follows the majority if that is behind. Nodes without a worker call
+every 5 s, so a sole coordinator may take that long to follow a true correction.
 
 **What is left.** With one clock, or two that differ, no fix is possible. A wrong jump looks just like a correction or the end of a suspension, and `now()` may
 not fall, since views have dropped rows by it. Following a jump only after a while would cover only jumps that are shorter than that, and

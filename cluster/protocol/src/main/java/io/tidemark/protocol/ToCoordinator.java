@@ -44,7 +44,8 @@ public sealed interface ToCoordinator {
       boolean anonymous,
       List<Holding> durable,
       List<NodeId> silentPeers,
-      Work work)
+      Work work,
+      long wallMillis)
       implements ToCoordinator {}
 
   /**

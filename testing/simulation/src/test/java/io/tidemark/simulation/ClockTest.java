@@ -18,11 +18,7 @@ class ClockTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 1})
   void oneClockThatIsAheadForAWhileLeavesTheTimeRight(int coordinators) {
-    cluster =
-        new SimulatedCluster(
-            simulation,
-            SimulatedCluster.Shape.small(3).withCoordinators(coordinators),
-            new Bank().logs);
+    start(coordinators);
     simulation.runFor(Duration.ofSeconds(3));
     Duration before = aheadOfSimulation();
     for (SimulatedNode node : simulation.nodes()) {
@@ -36,6 +32,29 @@ class ClockTest {
     simulation.nodes().forEach(node -> node.jumpWallClock(Duration.ofHours(1)));
     simulation.runFor(Duration.ofSeconds(12));
     assertThat(aheadOfSimulation()).isCloseTo(before.plusHours(1), Duration.ofSeconds(10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 1})
+  void aNodeThatReturnsWithItsClockAheadLeavesTheTimeRight(int coordinators) {
+    start(coordinators);
+    simulation.runFor(Duration.ofSeconds(20));
+    Duration before = aheadOfSimulation();
+    SimulatedNode node = simulation.nodes().getFirst();
+
+    node.kill();
+    node.jumpWallClock(Duration.ofHours(1));
+    node.start();
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(aheadOfSimulation()).isCloseTo(before, Duration.ofSeconds(10));
+  }
+
+  private void start(int coordinators) {
+    cluster =
+        new SimulatedCluster(
+            simulation,
+            SimulatedCluster.Shape.small(3).withCoordinators(coordinators),
+            new Bank().logs);
   }
 
   private Duration aheadOfSimulation() {

@@ -49,6 +49,7 @@ public final class NodeRegistry {
   private final SortedMap<NodeId, Heard<Presence>> nodes = new TreeMap<>();
   private final SortedSet<NodeId> stopping = new TreeSet<>();
   private final Map<NodeId, Heard<CoordinatorStatus>> coordinators = new HashMap<>();
+  private final Map<NodeId, Heard<Long>> clocks = new HashMap<>();
   private int publishedEra;
   private long soughtNanos;
   private long soughtVotersNanos;
@@ -68,6 +69,7 @@ public final class NodeRegistry {
 
   public void accept(NodeId node, Presence presence) {
     nodes.put(node, new Heard<>(presence, clock.nanos()));
+    noteClock(node, presence.wallMillis());
     if (presence.stopping()) {
       stopping.add(node);
     } else {
@@ -80,6 +82,11 @@ public final class NodeRegistry {
 
   public void accept(NodeId coordinator, CoordinatorStatus status) {
     coordinators.put(coordinator, new Heard<>(status, clock.nanos()));
+  }
+
+  /** Workers report theirs too, since an epoch may open before their nodes have called. */
+  public void noteClock(NodeId node, long wallMillis) {
+    clocks.put(node, new Heard<>(wallMillis, clock.nanos()));
   }
 
   /**
@@ -109,9 +116,10 @@ public final class NodeRegistry {
   }
 
   private List<Long> clocksOfNodes() {
-    return nodes.entrySet().stream()
-        .filter(node -> !node.getKey().equals(network.self()) && presence(node.getKey()) != null)
-        .map(node -> node.getValue().message.wallMillis() + millisSince(node.getValue()))
+    clocks.values().removeIf(last -> within(last, PRESENT_NANOS) == null);
+    return clocks.entrySet().stream()
+        .filter(node -> !node.getKey().equals(network.self()))
+        .map(node -> node.getValue().message + millisSince(node.getValue()))
         .toList();
   }
 

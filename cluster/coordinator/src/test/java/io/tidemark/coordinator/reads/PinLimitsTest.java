@@ -65,7 +65,8 @@ class PinLimitsTest {
             false,
             List.of(),
             List.of(),
-            Work.idle(0, List.of())),
+            Work.idle(0, List.of()),
+            0),
         true);
   }
 }

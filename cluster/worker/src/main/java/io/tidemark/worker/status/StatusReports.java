@@ -122,7 +122,8 @@ public final class StatusReports {
             now.anonymous(),
             now.durable(),
             now.silentPeers(),
-            now.work()),
+            now.work(),
+            clock.wallMillis()),
         news);
   }
 
