@@ -145,6 +145,8 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [K28: a lost unread tail left a source stale for good](bug-K28-lost-tail-keeps-views-stale.md)
 - [K29: a first view that was being built during the upgrade disappeared](bug-K29-upgrade-drops-first-view.md)
 - [K35: a source that was begun under a fast clock missed deletes](bug-K35-begun-under-a-fast-clock.md)
+- [K36: a move to another upsert source brought deleted rows back](bug-K36-move-revives-deleted-keys.md)
+- [K37: a transaction with many first views never finished](bug-K37-many-first-views-never-finish.md)
 
 ## Clusters that cannot start or go on
 

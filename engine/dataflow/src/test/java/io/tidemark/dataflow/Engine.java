@@ -479,6 +479,11 @@ final class Engine {
         .reduce(RejectedOffsets.NONE, RejectedOffsets::plus);
   }
 
+  boolean mayRevive(String old, String fresh) {
+    return shards.stream()
+        .anyMatch(shard -> anyLane().mayRevive(relation(old).id(), relation(fresh).id(), shard));
+  }
+
   int shardCount() {
     return shards.size();
   }

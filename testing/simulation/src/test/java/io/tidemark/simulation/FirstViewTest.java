@@ -46,6 +46,22 @@ class FirstViewTest {
   }
 
   @Test
+  void manyInOneTransactionComeToBeAfterTheBacklogOfAQuietLog() {
+    IntStream.range(0, 3000).forEach(_ -> wires.append(simulation.random(), 0));
+    wires.setReachable(true);
+    wires.stallReaders(true);
+    List<String> views =
+        IntStream.range(0, 60).mapToObj(n -> VIEW.replace("seen", "seen" + n)).toList();
+    CompletableFuture<?> committed =
+        session().commit(await(session().latest()), 1, views, List.of(), new CompletableFuture<>());
+    simulation.runFor(Duration.ofSeconds(3));
+    wires.stallReaders(false);
+
+    await(committed);
+    assertThat(await(session().latest()).catalog().find("seen59")).isPresent();
+  }
+
+  @Test
   void itFailsIfTheSourceHasNeverGivenAnEvent() {
     assertThatThrownBy(() -> await(session().define(VIEW)))
         .hasMessageContaining("source wires cannot be read")

@@ -15,6 +15,7 @@ import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.runtime.Clock;
@@ -239,6 +240,11 @@ final class Backfills {
     return handovers.ends(source, epoch);
   }
 
+  /** See {@link EpochPlan.Feed#comparedWith}. */
+  List<RelationId> comparedWith(RelationId source, long epoch) {
+    return handovers.comparedWith(source, epoch);
+  }
+
   /** See {@link SpoiltState#whyRollBack}. */
   Optional<String> whyRollBack(Catalog catalog, CommittedEpoch epoch, List<RelationId> written) {
     return spoiltState.whyRollBack(catalog, epoch.errors(), written);
@@ -248,7 +254,8 @@ final class Backfills {
    * Publishes the builds whose views are all whole in an epoch that is committing, and fails those
    * that cannot become so.
    */
-  void review(Catalog catalog, CommittedEpoch epoch) {
+  void review(Catalog catalog, CommittedEpoch epoch, List<EpochResult> results) {
+    handovers.note(epoch.epoch(), results);
     spoiltState.review(catalog, epoch.errors());
     epoch
         .builds()
@@ -274,7 +281,7 @@ final class Backfills {
       }
       handovers.tick(build);
       if (views.stream().allMatch(view -> isLevel(view, epoch))
-          && views.stream().allMatch(view -> hasDrained(catalog, view, epoch))
+          && haveDrained(catalog, views, epoch)
           && views.stream().noneMatch(view -> isResuming(catalog, view, epoch))
           && handovers.losesNothing(catalog, build, epoch)) {
         finished.addAll(views);
@@ -359,6 +366,15 @@ final class Backfills {
     return course;
   }
 
+  /** Each view is asked, so that their rounds run side by side. */
+  private boolean haveDrained(Catalog catalog, List<RelationId> views, CommittedEpoch epoch) {
+    boolean all = true;
+    for (RelationId view : views) {
+      all &= hasDrained(catalog, view, epoch);
+    }
+    return all;
+  }
+
   /** The first view on a source takes in what the log already holds before anyone can query it. */
   private boolean hasDrained(Catalog catalog, RelationId view, CommittedEpoch epoch) {
     Course course = requireNonNull(started.get(view));
@@ -390,7 +406,7 @@ final class Backfills {
       SourceMonitor.Found found = watch.found(goal.getKey());
       nextRound += found == null ? 0 : Offsets.total(found.ends()) - Offsets.total(goal.getValue());
     }
-    if (nextRound > course.lastRound * 3 / 4) {
+    if (nextRound <= 0 || nextRound > course.lastRound * 3 / 4) {
       return true;
     }
     course.lastRound = nextRound;

@@ -76,6 +76,7 @@ public final class EarlyWarmUps {
                 NeededDeletes.NONE,
                 null,
                 false,
+                List.of(),
                 List.of()));
       }
     }

@@ -7,6 +7,7 @@ import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ final class Handover {
   private @Nullable CommittedEpoch levelling;
 
   private boolean hasLevelled;
+  private @Nullable KeyComparison comparison;
 
   Handover(Clock clock, Set<Move> moves) {
     this.clock = clock;
@@ -82,11 +84,23 @@ final class Handover {
     return true;
   }
 
+  /** Begins to compare the keys of some moves that are due, unless that has begun. */
+  KeyComparison compare(List<Move> some) {
+    comparison = comparison == null ? new KeyComparison(some) : comparison;
+    return comparison;
+  }
+
+  Optional<KeyComparison> comparison() {
+    return Optional.ofNullable(comparison);
+  }
+
   /** Ends a rest that has led to nothing, since it makes the old sources' views stale. */
   void tick() {
     if (resting && clock.nanos() - sinceNanos > LONGEST_REST_NANOS) {
       resting = false;
       levelling = null;
+      // The old sources go on, and would have deletes that the new ones have yet to read.
+      comparison = comparison().filter(KeyComparison::isPlanned).orElse(null);
       goal = null;
     }
   }

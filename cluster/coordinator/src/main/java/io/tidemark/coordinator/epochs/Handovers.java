@@ -10,6 +10,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.EpochResult;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks at the end of each replacement that its new versions have the old ones' events. */
@@ -61,6 +63,20 @@ final class Handovers {
         .flatMap(handover -> handover.ends(source, epoch).stream())
         .reduce(Offsets::earlier)
         .orElse(null);
+  }
+
+  /** See {@link KeyComparison#plan}. */
+  List<RelationId> comparedWith(RelationId source, long epoch) {
+    return comparisons().flatMap(each -> each.plan(source, epoch).stream()).sorted().toList();
+  }
+
+  /** Takes what the shards have found in an epoch. */
+  void note(long epoch, List<EpochResult> results) {
+    comparisons().forEach(each -> each.note(epoch, results));
+  }
+
+  private Stream<KeyComparison> comparisons() {
+    return byBuild.values().stream().flatMap(handover -> handover.comparison().stream());
   }
 
   /** Notes that an epoch commits while a build is not yet being published. */
@@ -106,6 +122,9 @@ final class Handovers {
           catalog, build, knowingLess, "the new source does not know values that the old one has");
       return false;
     }
+    if (!revivesNothing(catalog, build, predecessors.keySet(), moves, epoch)) {
+      return false;
+    }
     for (Map.Entry<RelationId, RelationId> view : predecessors.entrySet()) {
       List<String> doubts = coverage.doubts(view.getValue(), view.getKey());
       if (!doubts.isEmpty()) {
@@ -116,6 +135,28 @@ final class Handovers {
       }
     }
     return true;
+  }
+
+  /** Returns whether it is known that no deleted key comes back. The build fails if one may. */
+  private boolean revivesNothing(
+      Catalog catalog, Build build, Set<RelationId> views, Set<Move> moves, CommittedEpoch epoch) {
+    List<Move> suspects =
+        moves.stream().filter(move -> KeyComparison.isNeeded(catalog, move, epoch)).toList();
+    if (suspects.isEmpty()) {
+      return true;
+    }
+    Optional<List<Move>> reviving = requireNonNull(byBuild.get(build.id())).compare(suspects).reviving();
+    reviving.stream()
+        .flatMap(List::stream)
+        .findFirst()
+        .ifPresent(move ->
+            refuse(
+                catalog,
+                build,
+                views,
+                "source %s may have keys that source %s has deleted, since compaction has removed deletes"
+                    .formatted(catalog.get(move.to()).name(), catalog.get(move.from()).name())));
+    return reviving.filter(List::isEmpty).isPresent();
   }
 
   private void refuse(Catalog catalog, Build build, Set<RelationId> views, String cause) {

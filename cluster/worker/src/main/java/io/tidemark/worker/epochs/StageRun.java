@@ -2,6 +2,7 @@ package io.tidemark.worker.epochs;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.Shard;
@@ -114,6 +115,12 @@ final class StageRun {
       if (stage == epoch.program.plan().lastStage()) {
         if (epoch.listsStoredRejections) {
           storedRejections.add(dataflow.storedRejections(shard.writer()));
+        }
+        for (EpochPlan.Feed feed : epoch.compared) {
+          if (feed.comparedWith().stream()
+              .anyMatch(old -> dataflow.mayRevive(old, feed.source(), shard.writer()))) {
+            epoch.reviving.add(feed.source());
+          }
         }
         deltas.add(shard.seal(epoch.stamp()));
       }

@@ -10,8 +10,10 @@ import io.tidemark.worker.exchange.Exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class WorkerEpoch {
   final MemberDuties duties;
   final Exchange exchange;
   final boolean listsStoredRejections;
+  final List<EpochPlan.Feed> compared;
   private final SortedMap<RelationId, RejectedOffsets> storedRejections = new TreeMap<>();
 
   /** The shards that another worker led in the epoch before. */
@@ -38,6 +41,9 @@ final class WorkerEpoch {
    * it.
    */
   volatile boolean resting;
+
+  /** See {@link EpochResult#reviving}. Lanes add to it. */
+  final Set<RelationId> reviving = new ConcurrentSkipListSet<>();
 
   /** Lanes set it. */
   volatile boolean outOfRoom;
@@ -64,6 +70,7 @@ final class WorkerEpoch {
     this.exchange = exchange;
     this.partsLeft = lanes;
     listsStoredRejections = plan.feeds().stream().anyMatch(EpochPlan.Feed::listsStoredRejections);
+    compared = plan.feeds().stream().filter(feed -> !feed.comparedWith().isEmpty()).toList();
   }
 
   void addStoredRejections(Map<RelationId, RejectedOffsets> ofShard) {
@@ -83,6 +90,7 @@ final class WorkerEpoch {
         outOfRoom,
         changedBytes,
         storedRejections,
+        List.copyOf(reviving),
         writes == null ? List.of() : writes.written());
   }
 }

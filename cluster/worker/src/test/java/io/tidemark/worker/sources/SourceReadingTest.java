@@ -44,6 +44,7 @@ class SourceReadingTest {
             NeededDeletes.NONE,
             null,
             false,
+            List.of(),
             List.of());
     try (SourceReading reading = new SourceReading(null, new ManualClock(), source, () -> {})) {
       reading.open(feed, catalog, new WantedColumns(new BitSet()), new int[] {0, 1}, false, 1);

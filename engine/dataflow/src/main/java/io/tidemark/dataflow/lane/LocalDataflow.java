@@ -39,6 +39,7 @@ public final class LocalDataflow implements Dataflow {
 
   private final Catalog catalog;
   private final StageSchedule schedule;
+  private final int shardCount;
   private final TaskIndex index;
   private final Set<List<Object>> durationsChecked = new HashSet<>();
   private final BitSet due = new BitSet();
@@ -61,6 +62,7 @@ public final class LocalDataflow implements Dataflow {
     this.index = index;
     this.catalog = catalog;
     this.schedule = schedule;
+    this.shardCount = shardCount;
     wiring = new Wiring(schedule, shardCount, limits);
     activeRoutes = new ActiveRoutes(wiring);
     feeding = new Feeding(schedule, wiring, activeRoutes, shardCount);
@@ -121,6 +123,12 @@ public final class LocalDataflow implements Dataflow {
             .findFirst()
             .orElseThrow();
     return rejectionSweep.list((OperatorNode.Appending) task.node(), state);
+  }
+
+  @Override
+  public boolean mayRevive(RelationId old, RelationId fresh, ShardWriter state) {
+    return RevivedKeys.mayExist(
+        (Relation.Source) catalog.get(old), (Relation.Source) catalog.get(fresh), state, shardCount);
   }
 
   @Override

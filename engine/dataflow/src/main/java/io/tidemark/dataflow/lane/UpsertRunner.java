@@ -73,10 +73,17 @@ final class UpsertRunner implements NodeRunner {
     this.node = node;
     this.reader = reader;
     List<SqlType> types = node.input().types();
-    List<Integer> key = node.input().placement().shardColumns();
     width = types.size() - Upserts.RECORD_TYPES.size();
     events = new CountedRows(types, node.input().key());
-    format = RowFormat.of(source, types.subList(0, width + Upserts.OFFSET), key);
+    format = formatOf(node, source);
+  }
+
+  /** Returns the format of rows and tombstones, which end with their partition and time. */
+  static RowFormat formatOf(OperatorNode.Upserting node, Relation source) {
+    return RowFormat.of(
+        source,
+        node.input().types().subList(0, source.columns().size() + Upserts.OFFSET),
+        node.input().placement().shardColumns());
   }
 
   @Override

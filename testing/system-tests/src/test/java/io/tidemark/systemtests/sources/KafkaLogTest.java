@@ -100,7 +100,7 @@ class KafkaLogTest {
 
     assertThatThrownBy(() -> site.run("ALTER SOURCE paused RESUME"))
         .hasMessageContainingAll("cannot go on", "delete.retention.ms");
-    keepDeletes("paused");
+    keepDeletes("paused", 3_600_000);
     assertThatThrownBy(() -> site.run("ALTER SOURCE paused RESUME"))
         .hasMessageContainingAll("cannot go on", "delete.retention.ms");
     site.run("ALTER SOURCE paused RESUME WITH (history = 'available')");
@@ -142,7 +142,7 @@ class KafkaLogTest {
     pause("raised");
     put("raised", "a", null);
     compactUntilGone("raised", "a");
-    keepDeletes("raised");
+    keepDeletes("raised", 3_600_000);
 
     site.run("ALTER SOURCE raised RESUME");
 
@@ -354,6 +354,33 @@ class KafkaLogTest {
    * Returns once no worker fetches any more, however slow it is. A table's row commits only after
    * all workers have run an epoch that knows the table, and so the pause.
    */
+  @Test
+  void aViewDoesNotMoveToASourceThatHasMissedADeleteInAnotherPartition() throws Exception {
+    readTwoKeys("spread", 3_600_000);
+    var grown = NewPartitions.increaseTo(2, List.of(List.of(1)));
+    site.admin.createPartitions(Map.of("spread", grown)).all().get();
+    try (var producer = site.producer(Map.of())) {
+      producer.send(new ProducerRecord<>("spread", 1, "a", null)).get();
+      site.await("SELECT k FROM spread_rows", "b");
+      pause("spread");
+      keepDeletes("spread", 100);
+      await(
+          () -> {
+            producer.send(new ProducerRecord<>("spread", 1, "k" + System.nanoTime(), "{}")).get();
+            return keys(new TopicPartition("spread", 1)).contains("a");
+          },
+          false);
+    }
+    keepDeletes("spread", 3_600_000);
+    site.run(
+        "CREATE SOURCE anew (k TEXT PRIMARY KEY, n INT) WITH (connector = 'kafka', brokers = '%s', topic = 'spread', format = 'json', envelope = 'upsert')"
+            .formatted(site.kafka.address()));
+
+    assertThatThrownBy(
+            () -> site.run("CREATE OR REPLACE MATERIALIZED VIEW spread_rows AS SELECT k, n FROM anew"))
+        .hasMessageContaining("anew may have keys that source spread has deleted");
+  }
+
   private static void pause(String source) throws Exception {
     site.run("ALTER SOURCE %s PAUSE".formatted(source));
     site.run("CREATE TABLE after_%s (n int)".formatted(source));
@@ -382,8 +409,8 @@ class KafkaLogTest {
                     "delete.retention.ms", String.valueOf(deleteRetentionMillis))));
   }
 
-  private static void keepDeletes(String topic) throws Exception {
-    var change = new AlterConfigOp(new ConfigEntry("delete.retention.ms", "3600000"), OpType.SET);
+  private static void keepDeletes(String topic, int millis) throws Exception {
+    var change = new AlterConfigOp(new ConfigEntry("delete.retention.ms", "" + millis), OpType.SET);
     site.admin
         .incrementalAlterConfigs(
             Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
