@@ -17,10 +17,13 @@ none of the old ones. Some views that 0.2.0 replaced do not say that their state
 an upsert source whose views were all replaced or dropped does not say so of its rows. The uses of a `WITH` query can still keep
 different rows of a tie.
 
-**Test.** `ChangedMeaningTest` and `WrongDurationsTest`. `DurationProbe` has no test in Java. The expected failure shows the fix on a real cluster
+**Test.** `ChangedMeaningTest`, `WrongDurationsTest` and `DurationProbeTest`. The expected failure shows the fix on a real cluster
 of 0.1.0, beside the ties and an empty topic.
 
-**Tried in vain.** The first check of durations failed the whole view. A tester of the operator's tools showed that this took right totals
+**Tried in vain.** At first the probe ended for all partitions if retention had removed the last events of one. It now asks where they begin,
+and reads what is left.
+
+The first check of durations failed the whole view. A tester of the operator's tools showed that this took right totals
 away for good once their history was gone, and that a replacement before the next event escaped it. A missing `key_version` was then
 taken for a sign of 0.1.0, which failed the right durations of upsert sources from 0.2.0, as a tester of these fixes showed.
 

@@ -65,7 +65,8 @@ public record EpochPlan(
    * @param horizonMillis events with later record times wait for a later epoch
    * @param holes those that are known, or null if the reader need not look for any
    * @param listsStoredRejections whether the shards are to report its rejected events
-   * @param comparedWith the upsert sources whose deleted keys the shards are to look for in this one
+   * @param comparedWith the upsert sources whose deleted keys the shards are to look for in this
+   *     one
    * @param replays the new views that read this source
    */
   public record Feed(

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param changedBytes the size of the deltas of the shards that it leads, without empty ones
  * @param written the builds whose transactions' writes have succeeded in it
  * @param storedRejections by source, what its shards hold, if the plan has asked for that
- * @param reviving the sources that may have keys which those that they were compared with have deleted
+ * @param reviving the sources that may have keys which those that they were compared with have
+ *     deleted
  */
 public record EpochResult(
     long epoch,

@@ -40,7 +40,11 @@ class RevivedKeysTest {
 
   @Test
   void oneKeyAmongManyDeletedOnesIsFound() {
-    send("first", IntStream.range(0, 5000).mapToObj(n -> n + ",NULL,1,50," + n + ",t").toArray(String[]::new));
+    send(
+        "first",
+        IntStream.range(0, 5000)
+            .mapToObj(n -> n + ",NULL,1,50," + n + ",t")
+            .toArray(String[]::new));
     assertThat(engine.mayRevive("first", "second")).isFalse();
 
     send("second", "x,4321,7,0,10,0,f");

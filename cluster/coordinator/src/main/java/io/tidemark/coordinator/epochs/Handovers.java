@@ -145,7 +145,8 @@ final class Handovers {
     if (suspects.isEmpty()) {
       return true;
     }
-    Optional<List<Move>> reviving = requireNonNull(byBuild.get(build.id())).compare(suspects).reviving();
+    Optional<List<Move>> reviving =
+        requireNonNull(byBuild.get(build.id())).compare(suspects).reviving();
     reviving.stream()
         .flatMap(List::stream)
         .findFirst()

@@ -54,7 +54,8 @@ final class KeyComparison {
     if (epoch == plannedEpoch) {
       reviving =
           moves.stream()
-              .filter(move -> results.stream().anyMatch(each -> each.reviving().contains(move.to())))
+              .filter(
+                  move -> results.stream().anyMatch(each -> each.reviving().contains(move.to())))
               .toList();
     }
   }

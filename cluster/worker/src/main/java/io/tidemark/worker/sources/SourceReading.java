@@ -160,7 +160,7 @@ final class SourceReading implements AutoCloseable {
 
   /** Reads a batch for the live views, and returns its size. */
   int pollLive(int maxEvents, long roomBytes, Dataflow dataflow) {
-    durations.poll(dataflow);
+    durations.poll(field -> dataflow.readDuration(source.id(), field));
     Ingestion sink;
     synchronized (this) {
       if (!reading || isHeldForMeeting()) {
@@ -227,7 +227,7 @@ final class SourceReading implements AutoCloseable {
 
   /** Returns whether there may be work that no reader announces, such as the end of a meeting. */
   synchronized boolean needsPolling() {
-    return live.needsPolling() || !replays.isEmpty();
+    return live.needsPolling() || durations.needsPolling() || !replays.isEmpty();
   }
 
   private synchronized List<RelationId> replayingViews() {

@@ -128,7 +128,10 @@ public final class LocalDataflow implements Dataflow {
   @Override
   public boolean mayRevive(RelationId old, RelationId fresh, ShardWriter state) {
     return RevivedKeys.mayExist(
-        (Relation.Source) catalog.get(old), (Relation.Source) catalog.get(fresh), state, shardCount);
+        (Relation.Source) catalog.get(old),
+        (Relation.Source) catalog.get(fresh),
+        state,
+        shardCount);
   }
 
   @Override

@@ -376,8 +376,8 @@ class KafkaLogTest {
         "CREATE SOURCE anew (k TEXT PRIMARY KEY, n INT) WITH (connector = 'kafka', brokers = '%s', topic = 'spread', format = 'json', envelope = 'upsert')"
             .formatted(site.kafka.address()));
 
-    assertThatThrownBy(
-            () -> site.run("CREATE OR REPLACE MATERIALIZED VIEW spread_rows AS SELECT k, n FROM anew"))
+    assertThatThrownBy(() ->
+            site.run("CREATE OR REPLACE MATERIALIZED VIEW spread_rows AS SELECT k, n FROM anew"))
         .hasMessageContaining("anew may have keys that source spread has deleted");
   }
 
