@@ -230,6 +230,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [H25: one large UPDATE filled every disk and stopped all commits](bug-H25-large-write-fills-disk.md)
 - [H26: old versions filled the disk for good](bug-H26-old-versions-fill-the-disk.md)
 - [H27: TRUNCATE filled the disk while it was taken back](bug-H27-truncate-fills-the-disk.md)
+- [H32: a new leader waited all over again for a dead gateway](bug-H32-new-leader-restarts-wait.md)
 
 ## Other broken promises
 
@@ -266,6 +267,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [B29: a view that started late could not be replaced while its source rejected events](bug-B29-late-view-cannot-be-replaced.md)
 - [B30: a source that was created again inherited its namesake's rejections](bug-B30-recreated-source-refuses-backfills.md)
 - [B32: a node that restarted at once paused commits](bug-B32-quick-restart-pauses-commits.md)
+- [B40: a far worker was shown as catching up for good](bug-B40-far-worker-catching-up.md)
 - [B33: a long user name could not log in, and a password gave an internal error](bug-B33-long-names-and-invisible-passwords.md)
 
 ## Without a number

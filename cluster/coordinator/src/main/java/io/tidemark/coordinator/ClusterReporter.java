@@ -201,6 +201,9 @@ final class ClusterReporter {
       detail = peer.status.waitingFor();
     } else if (missing > 0) {
       detail = missing + " copies are not in sync";
+    } else if (inSync == 0 && leader.isFar(node)) {
+      state = "up";
+      detail = "it is given no copies while it is far away";
     } else if (inSync == 0 && leader.awaitsReplicas(node)) {
       detail = "it has yet to be given copies";
     } else {

@@ -168,6 +168,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     return placementManager.awaitsReplicas(node, state.placement());
   }
 
+  boolean isFar(NodeId node) {
+    return placementManager.isFar(node);
+  }
+
   MembershipManager membershipManager() {
     return membershipManager;
   }
@@ -236,7 +240,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       considerRivals();
       supervise();
       expirePins();
-      writeTimers.lapsed(state, gateways.heard()).forEach(this::append);
+      writeTimers.lapsed(state, gateways).forEach(this::append);
       resumptions.step();
       unapplied.forgetApplied(state);
     }

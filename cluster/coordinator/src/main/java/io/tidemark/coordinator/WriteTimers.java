@@ -1,12 +1,12 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;
-import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
@@ -51,18 +51,18 @@ final class WriteTimers {
   }
 
   /** Returns the records that abandon the transactions whose time is up. */
-  List<CommitLogRecord> lapsed(ClusterState state, List<GatewayStatus> heard) {
+  List<CommitLogRecord> lapsed(ClusterState state, GatewayLeases gateways) {
     List<Build> waiting =
         state.history().newestCatalog().builds().stream().filter(Build::awaitsWrites).toList();
     sinceNanos.keySet().retainAll(waiting.stream().map(Build::id).toList());
 
     // It may be the transaction's own write, or one that this has to wait for.
     boolean writing = state.history().latest().errors().stream().anyMatch(ViewError::isLargeWrite);
-    List<CommitLogRecord> records = orphaned(state);
+    List<CommitLogRecord> records = orphaned(state, gateways);
     for (Build build : waiting) {
       // A gateway that has restarted is heard again, but has lost the writes.
       long owner = state.requestOf(build).id().client();
-      boolean isHeard = heard.stream().anyMatch(status -> status.incarnation() == owner);
+      boolean isHeard = gateways.heard().stream().anyMatch(status -> status.incarnation() == owner);
       if (writing && isHeard) {
         sinceNanos.remove(build.id());
       }
@@ -76,14 +76,16 @@ final class WriteTimers {
   }
 
   /** Ends the backfills of transactions whose writes have died with their gateway. */
-  private List<CommitLogRecord> orphaned(ClusterState state) {
+  private List<CommitLogRecord> orphaned(ClusterState state, GatewayLeases gateways) {
     List<CommitLogRecord> records = new ArrayList<>();
     Set<Asker> building = new HashSet<>();
     for (Build build : state.history().newestCatalog().builds()) {
       if (build.transaction() != null && build.transaction().writes() && !build.mayBeWritten()) {
         Asker asker = new Asker(state.requestOf(build).id());
-        if (clock.nanos() - askedNanos.computeIfAbsent(asker, _ -> clock.nanos())
-            > ORPHANED_NANOS) {
+        long unaskedNanos = clock.nanos() - askedNanos.computeIfAbsent(asker, _ -> clock.nanos());
+        // Followers hear the gateways too, so a new leader need not wait all over again.
+        boolean mayLive = gateways.hasHeardWithin(asker.client(), ORPHANED_NANOS);
+        if (unaskedNanos > (mayLive ? ORPHANED_NANOS : PATIENCE_IN_SILENCE_NANOS)) {
           records.add(new CommitLogRecord.FinishBuild(build.id(), LATE));
         } else {
           building.add(asker);

@@ -94,6 +94,9 @@ class CatchingUpTest {
     assertThat(payments.pay(0, 10)).isTrue();
     assertThat(payments.simulation.now().minus(before)).isLessThan(Duration.ofSeconds(2));
 
+    keepPaying(payments, Duration.ofSeconds(15));
+    assertThat(payments.nodesWhere("state = 'up' AND detail LIKE '%far away'")).containsExactly(3);
+
     delay(payments, _ -> false, Duration.ZERO);
     payments.simulation.runFor(Duration.ofSeconds(30));
     assertThat(payments.nodesWhere("shards_led > 0")).contains(3);

@@ -21,9 +21,50 @@ class OrphanedTransactionTest {
 
   @Test
   void itEndsSoonAfterItsGatewayRestarts() {
+    SimulatedNode gateway = simulation.nodes().getLast();
+    backfillOn(gateway);
+
+    gateway.kill();
+    gateway.start();
+    simulation.runFor(Duration.ofSeconds(25));
+
+    assertThat(builds()).isEmpty();
+  }
+
+  @Test
+  void aNewLeaderDoesNotStartTheWaitAgain() {
+    SimulatedNode gateway = simulation.nodes().getLast();
+    backfillOn(gateway);
+
+    gateway.kill();
+    gateway.start();
+    simulation.runFor(Duration.ofSeconds(12));
+    simulation.nodes().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(13));
+
+    assertThat(builds()).isEmpty();
+  }
+
+  @Test
+  void itOutlastsAPauseOfItsGatewayAndRestartsOfTheOthers() {
+    SimulatedNode gateway = simulation.nodes().getLast();
+    backfillOn(gateway);
+
+    gateway.pause();
+    simulation.runFor(Duration.ofSeconds(8));
+    gateway.resume();
+    for (SimulatedNode node : simulation.nodes().subList(0, 2)) {
+      simulation.runFor(Duration.ofSeconds(5));
+      node.restart();
+    }
+    simulation.runFor(Duration.ofSeconds(8));
+
+    assertThat(builds()).hasSize(1);
+  }
+
+  private void backfillOn(SimulatedNode gateway) {
     IntStream.range(0, 300_000).forEach(_ -> wires.append(simulation.random(), 0));
     simulation.runFor(Duration.ofSeconds(3));
-    SimulatedNode gateway = simulation.nodes().getLast();
     Session session = cluster.sessionOn(gateway);
     CompletableFuture<Void> commit =
         session
@@ -41,12 +82,6 @@ class OrphanedTransactionTest {
     simulation.runFor(Duration.ofSeconds(25));
     assertThat(commit).isNotDone();
     assertThat(builds()).hasSize(1);
-
-    gateway.kill();
-    gateway.start();
-    simulation.runFor(Duration.ofSeconds(25));
-
-    assertThat(builds()).isEmpty();
   }
 
   private List<Build> builds() {

@@ -111,6 +111,10 @@ public final class PlacementManager {
     return index;
   }
 
+  public boolean isFar(NodeId node) {
+    return far.isFar(node);
+  }
+
   /** Returns whether a worker without replicas may yet be given some. */
   public boolean awaitsReplicas(NodeId node, Placement placement) {
     return workers.isUp(node) && !rehoming.accountsFor(node, index(placement));

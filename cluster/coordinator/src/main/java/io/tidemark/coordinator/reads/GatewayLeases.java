@@ -123,6 +123,14 @@ public final class GatewayLeases {
     return heard().stream().anyMatch(status -> status.gateway().equals(gateway));
   }
 
+  /** Returns whether one process of a gateway has been heard lately, and not been succeeded. */
+  public boolean hasHeardWithin(long incarnation, long nanos) {
+    return all()
+        .anyMatch(lease ->
+            lease.status.incarnation() == incarnation
+                && clock.nanos() - lease.renewedNanos < nanos);
+  }
+
   /** Returns whether a gateway last said that a transaction or statement of its reads an epoch. */
   public boolean isReading(NodeId gateway, long epoch) {
     return leases.getOrDefault(gateway, Collections.emptySortedMap()).values().stream()
