@@ -134,11 +134,11 @@ public final class CandidateFilter implements Operator {
     difference.emit(candidates.decoder(), output);
   }
 
-  /** Returns the sum of all that was passed on for this shard. */
-  Batch stored(ShardWriter state) {
+  /** Hands over the sum of all that was passed on for this shard. */
+  void emitStored(ShardWriter state, Consumer<Batch> output) {
     candidates.loadThreshold(state);
     candidates.loadRows();
-    return candidates.toBatch();
+    candidates.emit(output);
   }
 
   private void refill(long keep, ShardWriter state) {

@@ -30,8 +30,8 @@ public final class CandidateFunnel implements Operator {
     }
   }
 
-  /** Returns the sum of all that was passed on for this shard. */
-  Batch stored(ShardWriter state) {
-    return filter.stored(state);
+  /** Hands over the sum of all that was passed on for this shard. */
+  void emitStored(ShardWriter state, Consumer<Batch> output) {
+    filter.emitStored(state, output);
   }
 }

@@ -16,6 +16,7 @@ import io.tidemark.types.codec.RowOrder;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -214,8 +215,13 @@ final class Candidates {
   }
 
   /** Returns the candidates. Their columns last until the {@link #decoder} is used again. */
-  Batch toBatch() {
+  private Batch toBatch() {
     return rows.toBatch(decoder);
+  }
+
+  /** Hands over the candidates in bounded batches. */
+  void emit(Consumer<Batch> output) {
+    rows.emit(decoder, output);
   }
 
   WeightSums.Decoder decoder() {

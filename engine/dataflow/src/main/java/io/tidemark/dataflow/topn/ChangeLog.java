@@ -73,7 +73,7 @@ final class ChangeLog {
   }
 
   private void readHeader(ShardWriter state) {
-    read(HEADER, 1, state);
+    read(HEADER, state);
     chunks = values.isNull(0) ? 0 : (int) Varints.read(values.data, values.starts[0]);
     allowance =
         values.isNull(0)
@@ -82,18 +82,18 @@ final class ChangeLog {
   }
 
   private void sumChunks(ShardWriter state) {
-    read(0, chunks, state);
     net.clear();
-    for (int i = 0; i < chunks; i++) {
+    for (int chunk = 0; chunk < chunks; chunk++) {
+      read(chunk, state);
       WeightedStrings.addTo(
-          net, 1, values.data, values.starts[i], values.starts[i] + values.lengths[i]);
+          net, 1, values.data, values.starts[0], values.starts[0] + values.lengths[0]);
     }
   }
 
-  private void read(int first, int count, ShardWriter state) {
+  private void read(int chunk, ShardWriter state) {
     keys.clear();
     values.clear();
-    IntStream.range(first, first + count).forEach(this::addKey);
+    addKey(chunk);
     state.get(table, keys, values);
   }
 
@@ -106,7 +106,9 @@ final class ChangeLog {
     int row = 0;
     while (row < rows.size) {
       int at = values.used;
-      for (int written = 0; row < rows.size && written < CHUNK_ROWS; row++) {
+      for (int written = 0;
+          row < rows.size && written < CHUNK_ROWS && at - values.used < WeightSums.BATCH_BYTES;
+          row++) {
         long weight = weights.applyAsLong(row);
         if (weight != 0) {
           at = WeightedStrings.write(values.data, at, rows, row, weight);

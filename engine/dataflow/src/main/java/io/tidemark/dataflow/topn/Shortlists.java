@@ -17,8 +17,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,7 +133,9 @@ public final class Shortlists implements Operator {
         continue;
       }
       if (list.rows < places && list.bound.length > 0) {
-        widen(partitions.key(partition), list, list.bound, state, rank);
+        byte[] old = list.bound;
+        findBound(partitions.key(partition), list, state);
+        admit(partitions.key(partition), list, old, state, rank);
       } else if (list.rows > places + 2 * list.spare) {
         narrow(partitions.key(partition), list, state, rank);
       }
@@ -152,37 +152,17 @@ public final class Shortlists implements Operator {
    */
   public boolean refresh(
       byte[] partition, long maxBytes, ShardWriter state, Consumer<Batch> output) {
-    WeightSums changes = new WeightSums();
-    BytesVector rows = new BytesVector();
-    BytesVector counts = new BytesVector();
-    KeyRange range = KeyRange.prefixed(partition);
-    for (boolean more = true; more; ) {
-      byte[] after = rows.size == 0 ? null : rows.bytes(rows.size - 1);
-      more = state.scanPage(ranked, range, after, PAGE_ROWS, rows, counts);
-      for (int row = 0; row < rows.size; row++) {
-        changes.add(rows, row, -Counts.read(counts, row));
-      }
-    }
     Shortlist list = new Shortlist();
     list.spare = minSpare();
-    widen(
-        partition,
-        list,
-        null,
-        state,
-        batch -> {
-          BytesVector strings = format.encode(batch);
-          for (int row = 0; row < strings.size; row++) {
-            changes.add(strings, row, 1);
-          }
-        });
-    WeightSums step = new WeightSums();
-    int[] pending = inCheapestOrder(changes);
-    for (int i = 0; i < pending.length && step.strings().used < maxBytes; i++) {
-      step.add(changes.strings(), pending[i], changes.weight(pending[i]));
-    }
-    step.emit(format::decode, batch -> ranking.process(List.of(batch), state, output));
-    if (step.size() < pending.length) {
+    findBound(partition, list, state);
+    RankingRepair.Wanted wanted =
+        rows -> {
+          list.rows = 0;
+          admit(partition, list, null, state, batch -> rows.accept(format.encode(batch)));
+        };
+    RankingRepair step = new RankingRepair(ranked, partition, wanted, maxBytes, state);
+    step.changes().emit(format::decode, batch -> ranking.process(List.of(batch), state, output));
+    if (!step.isLast()) {
       return false;
     }
     BytesVector keys = new BytesVector();
@@ -191,25 +171,6 @@ public final class Shortlists implements Operator {
     write(list, values);
     state.put(table, keys, values);
     return true;
-  }
-
-  /**
-   * Orders changes so that none renumbers a row that another one takes out or has put in. Rows
-   * leave from the bottom up, and then others enter from the top down.
-   */
-  private static int[] inCheapestOrder(WeightSums changes) {
-    BytesVector strings = changes.strings();
-    List<Integer> sorted =
-        IntStream.range(0, changes.size())
-            .filter(change -> changes.weight(change) != 0)
-            .boxed()
-            .sorted((a, b) -> Slices.compare(strings, a, b))
-            .toList();
-    return Stream.concat(
-            sorted.reversed().stream().filter(change -> changes.weight(change) < 0),
-            sorted.stream().filter(change -> changes.weight(change) > 0))
-        .mapToInt(Integer::intValue)
-        .toArray();
   }
 
   private void readRanked(
@@ -221,17 +182,8 @@ public final class Shortlists implements Operator {
     }
   }
 
-  /**
-   * Reads the partition once to find the new bound, and once more for the rows up to that.
-   *
-   * @param old the bound of the rows that the ranking has, or null if it has none
-   */
-  private void widen(
-      byte[] partition,
-      Shortlist list,
-      byte @Nullable [] old,
-      ShardWriter state,
-      Consumer<Batch> rank) {
+  /** Reads the partition to find a new bound. That takes only the starts of its best rows. */
+  private void findBound(byte[] partition, Shortlist list, ShardWriter state) {
     PriorityQueue<byte[]> best = new PriorityQueue<>((a, b) -> Arrays.compareUnsigned(b, a));
     long[] size = {0};
     input.scan(
@@ -242,10 +194,10 @@ public final class Shortlists implements Operator {
           size[0] += strings.size;
           for (int row = 0; row < strings.size; row++) {
             if (best.size() < places + MAX_SPARE) {
-              best.add(strings.bytes(row));
+              best.add(format.peerPrefix(strings, row));
             } else if (Slices.compare(strings, row, best.element()) < 0) {
               best.remove();
-              best.add(strings.bytes(row));
+              best.add(format.peerPrefix(strings, row));
             }
           }
         });
@@ -257,6 +209,19 @@ public final class Shortlists implements Operator {
     if (best.size() < size[0]) {
       list.bound = boundOf(best);
     }
+  }
+
+  /**
+   * Reads the partition for the rows up to the bound, and counts them.
+   *
+   * @param old the bound of the rows that the ranking has, or null if it has none
+   */
+  private void admit(
+      byte[] partition,
+      Shortlist list,
+      byte @Nullable [] old,
+      ShardWriter state,
+      Consumer<Batch> rank) {
     input.scan(
         partition,
         state,
@@ -276,17 +241,11 @@ public final class Shortlists implements Operator {
 
   /** Any number of rows may tie with the last of these, so it is left out unless it is needed. */
   private byte[] boundOf(PriorityQueue<byte[]> worstFirst) {
-    byte[] last = peersOf(worstFirst.element());
-    while (worstFirst.size() >= places && Arrays.equals(peersOf(worstFirst.element()), last)) {
+    byte[] last = worstFirst.element();
+    while (worstFirst.size() >= places && Arrays.equals(worstFirst.element(), last)) {
       worstFirst.remove();
     }
-    return worstFirst.size() < places ? last : peersOf(worstFirst.element());
-  }
-
-  private byte[] peersOf(byte[] row) {
-    BytesVector rows = new BytesVector();
-    rows.add(row);
-    return format.peerPrefix(rows, 0);
+    return worstFirst.size() < places ? last : worstFirst.element();
   }
 
   /** Takes the last rows out of the ranking, unless they are too many for one epoch. */

@@ -61,12 +61,14 @@ final class WeightSums {
     add(from.data, from.starts[row], from.lengths[row], weight);
   }
 
-  void add(byte[] data, int start, int length, long weight) {
+  /** Returns the string's number. */
+  int add(byte[] data, int start, int length, long weight) {
     int number = strings.intern(data, start, length);
     if (number == weights.length) {
       weights = Scratch.atLeast(weights, number + 1);
     }
     weights[number] = Math.addExact(weights[number], weight);
+    return number;
   }
 
   /** Sends the rows whose weight is not zero, in bounded batches. */
