@@ -180,7 +180,8 @@ final class Engine {
             new MemoryLimits(
                 new ScratchBudget(Math.max(minScratchBytes, 1L << (10 + random.nextInt(20)))),
                 new FanOutBudget(fanOutBytes),
-                1L << (5 + random.nextInt(8))),
+                1L << (5 + random.nextInt(8)),
+                8 << 20),
             plan);
     lanes = Stream.generate(plan::newDataflow).limit(LANES).toList();
     for (Relation.View view : catalog.views().toList()) {

@@ -1,6 +1,7 @@
 package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.dataflow.graph.OperatorNode;
@@ -11,6 +12,7 @@ import io.tidemark.plan.Relation;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -217,6 +219,30 @@ class HeldOperatorsTest {
     IntStream.range(0, 30).forEach(_ -> engine.step());
     assertThat(engine.parcelBytes() - before).isLessThan(2 * 30 * 300_000);
     assertThat(engine.switchToBuilds().catchUp().read("v")).containsExactly("2,2,2", "3,1,4");
+  }
+
+  @Test
+  void anEventThatIsTooLargeToHoldFailsAsARowAndTheTotalsStay() {
+    String query =
+        IntStream.range(0, 20)
+            .mapToObj("length(max(CASE WHEN n > 1 THEN note || %d END))"::formatted)
+            .collect(Collectors.joining(" + ", "SELECT count(*), sum(6 / n), ", " l FROM e"));
+    Engine engine =
+        new Engine(SHARDS, 1)
+            .create(Sql.source("e", "n int, note text"))
+            .create("CREATE MATERIALIZED VIEW v AS " + query)
+            .insert("e", "2,a")
+            .commit();
+    blame(engine, first(engine, OperatorNode.Grouping.class));
+    // The first of these could become as large as the second, but does not.
+    String note = "x".repeat(500_000);
+    engine.insert("e", "1," + note, "6," + note, "3,b").step();
+    resumeWithoutHistory(engine);
+    assertThatThrownBy(() -> engine.read("v")).hasMessageContaining("take more than 8 MB");
+    engine.replace("CREATE OR REPLACE MATERIALIZED VIEW v WITH (on_error = 'skip') AS " + query);
+    Catalog catalog = engine.catalog();
+    assertThat(((Relation.View) catalog.get(catalog.builds().getFirst().id())).backfills()).isEmpty();
+    assertThat(engine.catchUp().switchToBuilds().catchUp().read("v")).containsExactly("3,11,50");
   }
 
   private static StageSchedule.Task first(Engine engine, Class<? extends OperatorNode> kind) {

@@ -82,7 +82,7 @@ public final class DataflowPlan {
             schedule,
             index,
             shardCount,
-            new MemoryLimits(new ScratchBudget(0), new FanOutBudget(0), 0))
+            new MemoryLimits(new ScratchBudget(0), new FanOutBudget(0), 0, 0))
         .makeAllParts(view -> catalog.get(view) instanceof Relation.View own && own.building());
   }
 

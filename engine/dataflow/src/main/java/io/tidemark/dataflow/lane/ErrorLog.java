@@ -76,6 +76,17 @@ final class ErrorLog {
     eventNames = names;
   }
 
+  /** Runs work on a batch that has only these of the events. */
+  void amongEvents(int[] rows, Runnable work) {
+    IntFunction<String> names = lane.eventNames;
+    lane.eventNames = names == null ? null : row -> names.apply(rows[row]);
+    try {
+      work.run();
+    } finally {
+      lane.eventNames = names;
+    }
+  }
+
   /** Returns a row's error with the name of its event, if the row is one. */
   SqlException blamingEvent(SqlException error, int row) {
     IntFunction<String> names = lane.eventNames;

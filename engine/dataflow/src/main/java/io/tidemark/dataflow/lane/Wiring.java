@@ -64,6 +64,10 @@ final class Wiring {
   private final ScratchPool<BlockReceiver> blockReceivers;
   private final List<ScratchPool<?>> pools;
   private final List<StageSchedule.Task> answering;
+
+  /** The routes that take a source's events to an operator which is held. */
+  private final BitSet eventsToHeld = new BitSet();
+
   private int flushes;
   private long grownBytes;
   private boolean inStage;
@@ -97,6 +101,10 @@ final class Wiring {
         new ScratchPool<>(budget, ofTasks, task -> newCombiner(task, true), Combiner::drain);
     List<Route> routes = schedule.routes();
     answering = routes.stream().map(schedule::answeringFor).toList();
+    routes.stream()
+        .filter(route -> route.edge().origin() instanceof Edge.Events)
+        .filter(route -> schedule.isHeld(route.task()))
+        .forEach(route -> eventsToHeld.set(route.number()));
     blockSenders =
         new ScratchPool<>(
             budget, ofRoutes, route -> newBlockSender(routes.get(route)), BlockSender::drain);
@@ -137,6 +145,11 @@ final class Wiring {
 
   /** Sends rows along a route. */
   void send(Route route, Batch rows) {
+    if (eventsToHeld.get(route.number())) {
+      new OversizedEvents(route.edge().pipeline(), limits.heldEventBytes())
+          .send(rows, sender(route, rows.size()), errors);
+      return;
+    }
     Batch sure =
         DoubtfulRetractions.occurOn(route)
             ? doubts.take(route.number(), rows.size()).without(rows)

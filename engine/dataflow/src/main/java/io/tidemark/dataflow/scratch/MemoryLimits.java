@@ -6,12 +6,14 @@ import java.util.function.LongSupplier;
  * What bounds the heap that the lanes of one plan use.
  *
  * @param growth covers the arrays that have grown far beyond what {@code scratch} estimates
+ * @param heldEventBytes how much one event may become on its way to an operator that is held
  * @param loadBytes about how much a building view loads from one table of one shard in an epoch
  */
 public record MemoryLimits(
     ScratchBudget scratch,
     FanOutBudget fanOut,
     long loadBytes,
+    long heldEventBytes,
     ScratchBudget growth,
     ViewAccounts accounts) {
   /** More would make an epoch last for seconds, since three copies may store each row. */
@@ -20,11 +22,12 @@ public record MemoryLimits(
   /** With less, a few dozen small joins that change together would already have to wait. */
   private static final long MIN_FAN_OUT_BYTES = 32 << 20;
 
-  public MemoryLimits(ScratchBudget scratch, FanOutBudget fanOut, long loadBytes) {
+  public MemoryLimits(ScratchBudget scratch, FanOutBudget fanOut, long loadBytes, long heldEventBytes) {
     this(
         scratch,
         fanOut,
         loadBytes,
+        heldEventBytes,
         new ScratchBudget(Runtime.getRuntime().maxMemory() / 12),
         new ViewAccounts());
   }
@@ -48,6 +51,7 @@ public record MemoryLimits(
                     MIN_FAN_OUT_BYTES,
                     FAN_OUT_BYTES_PER_CORE * Runtime.getRuntime().availableProcessors())),
             clockNanos),
-        2 << 20);
+        2 << 20,
+        heap / 16);
   }
 }
