@@ -113,7 +113,9 @@ public final class Output {
 
   public void reserve(int bytes) {
     if (bytes > data.length - size) {
-      data = Arrays.copyOf(data, Math.max(Math.addExact(size, bytes), data.length * 2));
+      // With no room to spare, the few bytes after a long value would double the buffer.
+      int needed = Math.addExact(size, Math.addExact(bytes, bytes / 64));
+      data = Arrays.copyOf(data, Math.max(needed, data.length * 2));
     }
   }
 }

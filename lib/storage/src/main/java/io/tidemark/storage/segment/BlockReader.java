@@ -1,11 +1,14 @@
 package io.tidemark.storage.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.storage.NotInMemory;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.format.Frame;
 import io.tidemark.storage.format.Input;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +69,15 @@ final class BlockReader implements RecordReader.Blocks {
     } catch (StorageFailure | UncheckedIOException e) {
       throw segment.failure(position, e);
     }
+  }
+
+  /** Lets go of the last block, and returns the way to read it again. */
+  Supplier<Input> letGo() {
+    long start = blockStart;
+    long blockEnd = position;
+    window = new byte[0];
+    windowEnd = windowStart;
+    return () -> requireNonNull(new BlockReader(segment, mayBlock).seek(start, blockEnd, 0).next());
   }
 
   private void fetch(int length) {

@@ -1,7 +1,9 @@
 package io.tidemark.storage.segment;
 
 import io.tidemark.storage.format.Input;
+import io.tidemark.storage.format.Output;
 import io.tidemark.storage.table.Key;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Walks over records that a {@link RecordWriter} wrote. It belongs to one thread. */
@@ -9,12 +11,28 @@ public final class RecordReader {
   /** Yields blocks of records, and null at the end. A block is good until the next call. */
   public interface Blocks {
     @Nullable Input next();
+
+    /** Lets go of the last block if it can be read again, and returns the way to do that. */
+    default @Nullable Supplier<Input> release() {
+      return null;
+    }
   }
+
+  /**
+   * A merge has a reader for each segment, and each may have a version of one long value. So in a
+   * longer block the last record's versions are read only when they are needed.
+   */
+  private static final int LONG_BLOCK_BYTES = 2 << 20;
 
   private final Blocks blocks;
   private final long after;
   private Input in = Input.EMPTY;
   private int versionsAt;
+
+  /** Reads the whole block, while {@link #in} has it only up to its last key. */
+  private @Nullable Supplier<Input> wholeBlock;
+
+  private int lastRecordAt;
 
   byte[] data = in.array();
   int keyAt;
@@ -35,9 +53,52 @@ public final class RecordReader {
       if (block == null) {
         return false;
       }
-      in = block;
-      data = block.array();
+      open(block);
+      if (data.length > LONG_BLOCK_BYTES) {
+        keepUpToLastKey();
+      }
     }
+    readRecord();
+    return true;
+  }
+
+  private void open(Input block) {
+    in = block;
+    data = block.array();
+    wholeBlock = null;
+  }
+
+  private void keepUpToLastKey() {
+    Supplier<Input> again = blocks.release();
+    int start = in.position();
+    if (again == null || !in.hasMore()) {
+      return;
+    }
+    while (in.hasMore()) {
+      lastRecordAt = in.position() - start;
+      readRecord();
+    }
+    Output head = new Output();
+    head.reserve(versionsAt - start);
+    System.arraycopy(data, start, head.array(), 0, versionsAt - start);
+    head.rewind(versionsAt - start);
+    open(head.number(RecordWriter.OLDER).read());
+    wholeBlock = again;
+  }
+
+  /** Goes to the record's versions, and returns where they end. */
+  private int seekVersions() {
+    if (wholeBlock != null && endsBlock()) {
+      open(wholeBlock.get());
+      in.seek(in.position() + lastRecordAt);
+      readRecord();
+    }
+    int end = in.position();
+    in.seek(versionsAt);
+    return end;
+  }
+
+  private void readRecord() {
     keyLength = in.smallNumber();
     keyAt = in.position();
     versionsAt = keyAt + keyLength;
@@ -48,7 +109,6 @@ public final class RecordReader {
       skipValue(in.smallNumber());
     }
     skipValue(length);
-    return true;
   }
 
   boolean endsBlock() {
@@ -61,8 +121,7 @@ public final class RecordReader {
 
   /** Returns the length of the value that the epoch sees, {@code DELETED}, or {@code OLDER}. */
   int find(long epoch) {
-    int end = in.position();
-    in.seek(versionsAt);
+    int end = seekVersions();
     int length = in.smallNumber();
     while (length == RecordWriter.DATED) {
       boolean isSeen = in.number() <= epoch;
@@ -79,8 +138,7 @@ public final class RecordReader {
 
   /** Returns the first epoch for which the record has a version. */
   long firstEpoch() {
-    int end = in.position();
-    in.seek(versionsAt);
+    int end = seekVersions();
     long first = Long.MAX_VALUE;
     int length = in.smallNumber();
     for (; length == RecordWriter.DATED; length = in.smallNumber()) {
@@ -92,7 +150,7 @@ public final class RecordReader {
   }
 
   void copyVersionsTo(RecordWriter writer) {
-    in.seek(versionsAt);
+    seekVersions();
     int length = in.smallNumber();
     for (; length == RecordWriter.DATED; length = in.smallNumber()) {
       copyVersion(in.number(), in.smallNumber(), writer);

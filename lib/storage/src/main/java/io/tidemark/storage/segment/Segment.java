@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,11 +125,16 @@ public final class Segment {
 
   private static RecordReader.Blocks chain(Iterator<BlockReader> readers) {
     return new RecordReader.Blocks() {
-      private RecordReader.Blocks current = () -> null;
+      private @Nullable BlockReader current;
+
+      @Override
+      public @Nullable Supplier<Input> release() {
+        return current == null ? null : current.letGo();
+      }
 
       @Override
       public @Nullable Input next() {
-        Input block = current.next();
+        Input block = current == null ? null : current.next();
         while (block == null && readers.hasNext()) {
           current = readers.next();
           block = current.next();
