@@ -30,18 +30,13 @@ filters could put work off, so an aggregate or an upsert source that made much o
 - Lists of 50 rows of 500 kB killed a node, whose checkpoint copied that one value. A top N now fails before its value passes a tenth of the heap.
 - A tester of the views' fixes found that `RESUME` of a ranking of an aggregate's groups failed after some 40 rows of 512 kB were deleted.
   They were taken back from the top down in one epoch, and each renumbered the others: 87 MB for 30 rows of 300 kB. `Shortlists.refresh` now takes
-  rows back from the bottom up, adds others from the top down, and pauses after a megabyte. Each step still reads all of the partition's ranked rows into memory.
+  rows back from the bottom up, adds others from the top down, and pauses after a megabyte.
+- [V37](bug-V37-resume-needs-the-heap-that-was-full.md), [V38](bug-V38-one-event-drops-totals.md) and [M16](bug-M16-merge-holds-every-version.md) have what was found after that.
 
 Not fixed:
 
 - A short top N of very wide rows is still suspended, though it now keeps its state (`views/wide-top-n-is-suspended.py`). It would need
   another layout for wide rows, and to change to that while it runs. That was not tried.
-- The bound is on one value. Four lists of some 20 MB each killed a node of 1 GiB in some runs, and suspended the view in others
-  (`views/several-wide-lists-kill-a-node.py`). What fills the heap then was not traced, and no fix was tried.
-- The same tester saw `RESUME` of `ORDER BY … LIMIT 1000` over groups fail in one run of four, after 20 rows of 512 kB were deleted. It held in
-  the one run since. That is other code than `Shortlists`, its cause is unknown, and it has no expected failure.
-- If what a view makes of one event is too much for the heap, it fails on its way into the held operator for good, and that loses its state
-  (`views/one-event-that-fills-the-heap-drops-totals.py`). The events themselves would have to be queued. That was not tried either.
 
 The operators of a suspended view cause no backpressure, on purpose: a held one stores its input anyway, and the sources have other readers.
 An aggregate's queue is not added up, so one epoch's changes to a group reach it whole even if they are deleted later. Its counts never fail,

@@ -73,6 +73,8 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [V33: a replacement counted other events than its view, among scattered rejections](bug-V33-added-column-in-joined-span.md)
 - [V35: a view lost its totals by moving to a source that rejects more](bug-V35-move-to-a-stricter-source.md)
 - [V36: sums of weights wrapped around](bug-V36-weights-wrap-around.md)
+- [V37: RESUME of a top N needed the heap that it had lacked](bug-V37-resume-needs-the-heap-that-was-full.md)
+- [V38: one event that filled the heap cost an operator its totals](bug-V38-one-event-drops-totals.md)
 
 ## Wrong answers from queries and sessions
 
@@ -199,6 +201,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [M13: unread sources filled the leader's heap](bug-M13-samples-of-log-ends.md)
 - [M14: tiny Avro events killed a node](bug-M14-tiny-avro-events.md)
 - [M15: ORDER BY a key with LIMIT over wide rows killed nodes](bug-M15-wide-rows-in-ordered-reads.md)
+- [M16: a merge held every version of a long value](bug-M16-merge-holds-every-version.md)
 
 ## Stalls
 

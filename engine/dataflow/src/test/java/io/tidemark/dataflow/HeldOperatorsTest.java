@@ -222,6 +222,31 @@ class HeldOperatorsTest {
   }
 
   @Test
+  void aTopNThatRunsShortTakesInNoRowsThatAreAboutToGo() {
+    String[] leaders = rows(1500, i -> i + ",a");
+    String[] wide = rows(100, i -> 2000 + i + "," + "z".repeat(100_000));
+    Engine engine =
+        new Engine(SHARDS, 1)
+            .create(Sql.source("e", "id int") + "CREATE TABLE t (id int, note text)")
+            .create(
+                """
+                CREATE MATERIALIZED VIEW v AS SELECT count(*), max(m) FROM e JOIN
+                  (SELECT id, max(note) m FROM t GROUP BY id ORDER BY id LIMIT 1000) top USING (id)
+                """)
+            .insert("e", "5000")
+            .insert("t", leaders)
+            .insert("t", wide)
+            .insert("t", "5000,b")
+            .catchUp();
+    blame(engine, first(engine, OperatorNode.Ranking.class));
+    engine.delete("t", leaders).delete("t", wide).step();
+    long before = engine.parcelBytes();
+    resumeWithoutHistory(engine);
+    assertThat(engine.parcelBytes() - before).isLessThan(1 << 20);
+    assertThat(engine.read("v")).containsExactly("1,b");
+  }
+
+  @Test
   void anEventThatIsTooLargeToHoldFailsAsARowAndTheTotalsStay() {
     String query =
         IntStream.range(0, 20)
@@ -241,7 +266,8 @@ class HeldOperatorsTest {
     assertThatThrownBy(() -> engine.read("v")).hasMessageContaining("take more than 8 MB");
     engine.replace("CREATE OR REPLACE MATERIALIZED VIEW v WITH (on_error = 'skip') AS " + query);
     Catalog catalog = engine.catalog();
-    assertThat(((Relation.View) catalog.get(catalog.builds().getFirst().id())).backfills()).isEmpty();
+    assertThat(((Relation.View) catalog.get(catalog.builds().getFirst().id())).backfills())
+        .isEmpty();
     assertThat(engine.catchUp().switchToBuilds().catchUp().read("v")).containsExactly("3,11,50");
   }
 

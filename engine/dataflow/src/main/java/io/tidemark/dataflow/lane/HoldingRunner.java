@@ -6,8 +6,13 @@ import io.tidemark.dataflow.scratch.Allowance;
 import io.tidemark.storage.ShardWriter;
 import java.util.List;
 
-/** Lets a node be held that takes the changes of its one input in any order. */
-record HoldingRunner(NodeRunner node, HeldChanges held, Allowance allowance) implements NodeRunner {
+/**
+ * Lets a node be held that takes the changes of its one input in any order.
+ *
+ * @param behind takes the held changes. Once they are all in, the node is run without any.
+ */
+record HoldingRunner(NodeRunner node, NodeRunner behind, HeldChanges held, Allowance allowance)
+    implements NodeRunner {
   @Override
   public void run(Turn turn, List<Records> inputs, ActiveRoutes activeRoutes) {
     ShardWriter state = turn.state();
@@ -19,12 +24,13 @@ record HoldingRunner(NodeRunner node, HeldChanges held, Allowance allowance) imp
     held.add(0, inputs.getFirst(), state);
     allowance.beginTurn();
     allowance.countInput(Allowance.bytesOf(inputs.getFirst().keys));
-    HeldChanges.Page page;
-    while (!turn.isHeld()
-        && turn.isLast()
-        && allowance.isLeft()
-        && (page = held.take(state)) != null) {
-      node.run(turn, List.of(page.changes()), activeRoutes);
+    while (!turn.isHeld() && turn.isLast() && allowance.isLeft()) {
+      HeldChanges.Page page = held.take(state);
+      if (page == null) {
+        node.run(turn, List.of(new Records()), activeRoutes);
+        break;
+      }
+      behind.run(turn, List.of(page.changes()), activeRoutes);
       allowance.pay(Allowance.bytesOf(page.changes().keys));
     }
     held.save(turn.timeMicros(), state);

@@ -33,6 +33,7 @@ import io.tidemark.dataflow.topn.CandidateMerge;
 import io.tidemark.dataflow.topn.ListReader;
 import io.tidemark.dataflow.topn.LongLists;
 import io.tidemark.dataflow.topn.PartitionRows;
+import io.tidemark.dataflow.topn.Refilling;
 import io.tidemark.dataflow.topn.SharedThreshold;
 import io.tidemark.dataflow.topn.Shortlists;
 import io.tidemark.dataflow.topn.TopNOperator;
@@ -190,6 +191,7 @@ record NodeRunners(
     if (task.addsUpWhileHeld()) {
       return new HoldingRunner(
           lists,
+          lists,
           new HeldChanges(ViewGraph.heldTable(node.table()), lagOf(node.table())),
           new Allowance(fanOut, task.view()));
     }
@@ -206,8 +208,12 @@ record NodeRunners(
   }
 
   private NodeRunner holding(RelationId view, OperatorNode node, Operator operator) {
+    Operator behind = operator instanceof Refilling top ? top.withoutRefills() : operator;
     return new HoldingRunner(
-        new OperatorRunner(node, operator), heldChangesOf(node), new Allowance(fanOut, view));
+        new OperatorRunner(node, operator),
+        new OperatorRunner(node, behind),
+        heldChangesOf(node),
+        new Allowance(fanOut, view));
   }
 
   private NodeRunner ranking(

@@ -22,7 +22,8 @@ public record MemoryLimits(
   /** With less, a few dozen small joins that change together would already have to wait. */
   private static final long MIN_FAN_OUT_BYTES = 32 << 20;
 
-  public MemoryLimits(ScratchBudget scratch, FanOutBudget fanOut, long loadBytes, long heldEventBytes) {
+  public MemoryLimits(
+      ScratchBudget scratch, FanOutBudget fanOut, long loadBytes, long heldEventBytes) {
     this(
         scratch,
         fanOut,

@@ -69,20 +69,24 @@ public final class CandidateFilter implements Operator {
 
   @Override
   public void process(List<Batch> inputs, ShardWriter state, Consumer<Batch> output) {
-    Batch input = inputs.getFirst();
-    if (input.size() == 0) {
-      return;
+    if (inputs.getFirst().size() > 0) {
+      process(inputs.getFirst(), true, state, output);
     }
+  }
+
+  /** Takes changes. If it may refill, an empty batch makes up for a time when it could not. */
+  void process(Batch input, boolean refills, ShardWriter state, Consumer<Batch> output) {
     int stored = candidates.loadThreshold(state);
     boolean isImposed = stored < 0;
     int spare = Math.max(minSpare, Math.abs(stored));
     int count = candidates.select(input);
-    if (count == 0) {
+    if (count == 0 && input.size() > 0) {
       return;
     }
     candidates.loadRows();
     candidates.addSelected(input, count);
-    boolean tooFew = candidates.total() < wanted && candidates.hasThreshold() && !isImposed;
+    boolean tooFew =
+        refills && candidates.total() < wanted && candidates.hasThreshold() && !isImposed;
     if (!tooFew && candidates.total() <= wanted + 2L * spare) {
       candidates.store(isImposed ? -spare : spare, state);
       forward(input, count, output);

@@ -1,18 +1,16 @@
 package io.tidemark.dataflow.topn;
 
-import io.tidemark.dataflow.Operator;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
  * Filters the candidates of several shards once more. Most of them change in every epoch, so they
  * are kept in a log, which is read only when the filter runs short.
  */
-public final class CandidateFunnel implements Operator {
+public final class CandidateFunnel implements Refilling {
   private final ChangeLog log;
   private final CandidateFilter filter;
 
@@ -23,11 +21,11 @@ public final class CandidateFunnel implements Operator {
   }
 
   @Override
-  public void process(List<Batch> inputs, ShardWriter state, Consumer<Batch> output) {
-    if (inputs.getFirst().size() > 0) {
-      log.append(inputs.getFirst(), state);
-      filter.process(inputs, state, output);
+  public void process(Batch changes, boolean refills, ShardWriter state, Consumer<Batch> output) {
+    if (changes.size() > 0) {
+      log.append(changes, state);
     }
+    filter.process(changes, refills, state, output);
   }
 
   /** Hands over the sum of all that was passed on for this shard. */

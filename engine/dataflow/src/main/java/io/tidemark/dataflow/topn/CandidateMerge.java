@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.topn;
 
-import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.plan.Rel;
@@ -9,7 +8,6 @@ import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.HeapGuard;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -18,10 +16,10 @@ import java.util.stream.IntStream;
  * memory but, as the leaders of their shards, most change in every epoch. So they go to a log and
  * through one more filter, and only the rows that pass it are sorted.
  */
-public final class CandidateMerge implements Operator {
+public final class CandidateMerge implements Refilling {
   /**
-   * The candidates count so many times against the bound on a stored value. If they could grow until
-   * the heap is full, there would be no room to delete any of them.
+   * The candidates count so many times against the bound on a stored value. If they could grow
+   * until the heap is full, there would be no room to delete any of them.
    */
   private static final int SLACK = 2;
 
@@ -39,13 +37,10 @@ public final class CandidateMerge implements Operator {
   }
 
   @Override
-  public void process(List<Batch> inputs, ShardWriter state, Consumer<Batch> output) {
-    if (inputs.getFirst().size() == 0) {
-      return;
-    }
+  public void process(Batch changes, boolean refills, ShardWriter state, Consumer<Batch> output) {
     leadingRows.clear();
     long oldBytes = tallyLeaders(state, -1);
-    funnel.process(inputs, state, _ -> {});
+    funnel.process(changes, refills, state, _ -> {});
     HeapGuard.admitStored(SLACK * oldBytes, SLACK * tallyLeaders(state, 1));
     leadingRows.emit(output);
   }

@@ -15,7 +15,6 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** A top N that wide rows have suspended must have the memory to lose them again. */
@@ -36,12 +35,12 @@ class WideListsTest {
 
   private final HeapShard state = new HeapShard();
   private long shownRows;
-  private final Consumer<Batch> output =
-      rows -> {
-        for (int row = 0; row < rows.size(); row++) {
-          shownRows += rows.weight(row);
-        }
-      };
+
+  private void show(Batch rows) {
+    for (int row = 0; row < rows.size(); row++) {
+      shownRows += rows.weight(row);
+    }
+  }
 
   private static Batch row(int id, long weight) {
     LongVector ids = new LongVector();
@@ -67,11 +66,11 @@ class WideListsTest {
   void aMergeMakesFewCopiesOfItsCandidates() {
     CandidateMerge merge = new CandidateMerge(TOP, HASHED);
     for (int id = 0; id < 60; id++) {
-      merge.process(List.of(row(id, 1)), state, output);
+      merge.process(List.of(row(id, 1)), state, this::show);
     }
     long bytes =
         grownBytes(
-            () -> new CandidateMerge(TOP, HASHED).process(List.of(row(0, -1)), state, output));
+            () -> new CandidateMerge(TOP, HASHED).process(List.of(row(0, -1)), state, this::show));
     assertThat(shownRows).isEqualTo(59);
     assertThat(bytes / (60 * ROW_BYTES)).isLessThan(12);
   }
@@ -106,7 +105,9 @@ class WideListsTest {
     for (int first : new int[] {0, 390}) {
       range[0] = first;
       do {
-        assertThat(grownBytes(() -> isDone[0] = lists.refresh(new byte[0], 1 << 20, state, output)))
+        assertThat(
+                grownBytes(
+                    () -> isDone[0] = lists.refresh(new byte[0], 1 << 20, state, this::show)))
             .isLessThan(400L * ROW_BYTES);
       } while (!isDone[0]);
       assertThat(shownRows).isEqualTo(400 - first);

@@ -85,7 +85,15 @@ class LongValuesTest {
       Map<String, String> rows = new HashMap<>();
       for (int epoch = 1; epoch <= 6; epoch++) {
         Map<String, String> changes =
-            Map.of("a" + epoch, "short", "b", epoch + LONG, "c" + epoch % 2, epoch + LONG, "d", "" + epoch);
+            Map.of(
+                "a" + epoch,
+                "short",
+                "b",
+                epoch + LONG,
+                "c" + epoch % 2,
+                epoch + LONG,
+                "d",
+                "" + epoch);
         changes.forEach((key, value) -> Rows.put(shard, Rows.PRICES, key, value));
         rows.putAll(changes);
         Stamp stamp = shard.seal(new Stamp(1, epoch)).stamp();
@@ -98,7 +106,9 @@ class LongValuesTest {
         shard.replica.state.collect(new Horizon(epoch, pins), _ -> false);
         checkpoint(store, shard, epoch < 6 ? Checkpoint.Reason.SPILL : Checkpoint.Reason.REWRITE);
         pinned.forEach((pin, seen) ->
-            assertThat(Rows.scan(shard.snapshot(pin), Rows.PRICES).equals(seen)).as("%s", pin).isTrue());
+            assertThat(Rows.scan(shard.snapshot(pin), Rows.PRICES).equals(seen))
+                .as("%s", pin)
+                .isTrue());
       }
     }
   }

@@ -1,0 +1,18 @@
+# V38: one event that filled the heap cost an operator its totals
+
+**Found by** the work on [L7](bug-L7-suspension-loses-totals.md).
+
+**How it showed.** A view's formulas made 90 MB of one event, on nodes of 1 GiB. After over 20 rollbacks its aggregate lost its state, and Kafka no longer had the history.
+
+**Cause.** A held operator stores what its route has computed. An event that is too large for that failed every epoch, and has no sender that could be held instead.
+
+**Fix.** On the way to a held operator, `OversizedEvents` tries each event alone that could become more than a sixteenth of the heap. If it does, it fails as a row, with `54000`.
+The view is suspended after four rollbacks, `RESUME` succeeds, and a replacement with `on_error = 'skip'` goes on with the old totals.
+
+**Test.** `HeldOperatorsTest.anEventThatIsTooLargeToHoldFailsAsARowAndTheTotalsStay`.
+
+**Not tried.** Queueing the event itself would let larger nodes count it later. Events are computed before they reach any shard, so there is no place for that queue.
+
+**Cost.** Such an event also fails if its operator is held for another reason, although 18 MB did pass on those nodes. A view that skips rows then goes on without it, and lists it.
+
+**What is left.** A table's row cannot be treated so, since another worker might not fail its retraction. Its operator is still built again, from the table.
