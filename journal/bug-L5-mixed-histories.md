@@ -17,12 +17,22 @@ trails as a matter of course, but its record never commits.
 **What is left.** If a majority of the coordinators and two replicas of every shard are all old, the cluster runs until a newer worker is
 heard. Those nodes have the very bytes of a cluster whose other workers have died, which must go on. Ids are kept for 256 generations.
 
-With several coordinators, a worker that has restarted knows only its head less three epochs. So disks that lack no more than that pass,
-if all workers have restarted too. The simulation shows it: 21 of 22 rows.
+**The last three commits.** A worker that had restarted knew only its head less three epochs. So disks that lacked no more than that passed,
+if all workers had restarted too. Until some worker writes something after a commit, its disk is the same as if that commit had never
+happened. So the only fix is the one for [a sole coordinator](bug-L4-sole-coordinator-old-disk.md): each worker notes each commit in its
+file, and a commit is served once two replicas of every shard have.
 
-**Tried in vain.** Until some worker writes something after a commit, its disk is the same as if that commit had never happened. So the only
-fix is the one for [a sole coordinator](bug-L4-sole-coordinator-old-disk.md). Switched on for all, it made that test pass, and the tests of old disks
-and interruptions too. I did not keep it. Every write would wait for a second round of fsyncs. By the code, a coordinator that restarts would also answer
-no gateway while one shard lacks its workers, although reads of the other shards are promised then.
+A first attempt used that rule unchanged, and was left out for its cost. It would also have kept a restarted coordinator silent while a shard
+lacks workers, although reads are promised then. The rule for several coordinators now asks only for the notes of such a shard's running
+workers, and for at least one note. A follower that hears no worker serves the floor, which never passes what the leader serves. Only the
+leader tells all gateways when a commit is released.
 
-**Cost.** One new kind of record, and one field in the placement.
+With that, `BuildsTableTest` failed: `tidemark.builds` dropped a view at its commit, a moment before queries saw it. It now goes by the
+epoch that is served.
+
+Its tests are `OldDisksTest.threeDisksThatLackOneConfirmedWriteAreNoticedAfterAllNodesHaveRestarted`, which got 1 of 2 rows before, and
+`restartedCoordinatorsServeTheLastCommitFromOneWorker`.
+
+**Cost.** One new kind of record, and one field in the placement. For each commit, every worker replaces a small file, which takes two
+fsyncs, and sends one more report. Confirmations and freshness wait for that. After `--lost-coordinators`, a surviving log that lacks a noted
+commit now stops the cluster even if all workers have restarted.

@@ -5,6 +5,7 @@ import io.tidemark.coordinator.epochs.Backpressure;
 import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.coordinator.placement.LeavingNodes;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.reads.Announcer;
 import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.ReadableEpochs;
@@ -66,7 +67,8 @@ final class ClusterReporter {
   }
 
   ClusterReport report(
-      ClusterState state, Leader leader, List<NodeId> coordinators, Set<NodeId> refused) {
+      ClusterState state, Leader leader, List<NodeId> coordinators, Announcer announcer) {
+    Set<NodeId> refused = announcer.refused();
     SortedSet<NodeId> nodes = new TreeSet<>(coordinators);
     nodes.addAll(state.placement().addresses().keySet());
     nodes.addAll(workers.known());
@@ -91,7 +93,7 @@ final class ClusterReporter {
         leader.decisions(),
         storage(state.history().newestCatalog()),
         pins(state.history()),
-        leader.meter().report());
+        leader.meter().report(announcer.servedCatalog()));
   }
 
   private List<ClusterReport.Progress> progress(Placement placement, Set<NodeId> stragglers) {

@@ -98,7 +98,7 @@ public final class Coordinator {
     ticker = new Ticker(loop, platform.clock(), this::tick);
     workers = new WorkerHeartbeats(platform.clock(), network);
     gateways = new GatewayLeases(platform.clock());
-    announcer = new Announcer(network, platform.clock(), gateways);
+    announcer = new Announcer(network, platform.clock(), gateways, () -> leader != null);
     reporter = new ClusterReporter(platform, workers, gateways);
     historyCheck = new HistoryCheck(network.self(), machine, workers, formation.workers());
     origins = new Origins(network.self(), platform.disk());
@@ -378,7 +378,7 @@ public final class Coordinator {
       Outcome report =
           new Outcome.Done(
               Codec.encode(
-                  reporter.report(state, leader, register().voters(), announcer.refused())));
+                  reporter.report(state, leader, register().voters(), announcer)));
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, report));
     } else if (leader != null
         && command instanceof Command.Pin
@@ -397,9 +397,7 @@ public final class Coordinator {
     if (obstacle().isEmpty()) {
       int voters = register().voters().size();
       announcer.announce(
-          log().era().number(),
-          state,
-          epoch -> historyCheck.isWitnessed(epoch, state.placement(), voters));
+          log().era().number(), state, epoch -> historyCheck.isWitnessed(epoch, state, voters));
     } else {
       announcer.withdraw();
     }
@@ -436,6 +434,9 @@ public final class Coordinator {
         leader.notifier().placed(before);
       } else if (record instanceof CommitLogRecord.Commit) {
         leader.notifier().committed();
+        if (announcer.isHoldingBack()) {
+          return;
+        }
       } else if (record instanceof CommitLogRecord.StopSource stop) {
         LOG.error(
             "Source {} has stopped: {}",

@@ -58,19 +58,33 @@ final class HistoryCheck {
   }
 
   /**
-   * Returns whether a commit would be missed if this node lost it, and so may be served. Beside a
-   * sole coordinator that takes the workers' disks: any that {@linkplain #suffice suffice} to vouch
-   * for a log then include one that knows of the commit.
+   * Returns whether a commit would be missed if the coordinators lost it, and so may be served. That
+   * takes notes on the workers' disks, so many that no shard can commit again without one.
+   *
+   * <p>Any workers that {@linkplain #suffice suffice} to vouch for a sole coordinator then include
+   * one with a note. Several coordinators also answer while a shard lacks workers, so for such a
+   * shard the notes of those that are up must do.
    */
-  boolean isWitnessed(long epoch, Placement placement, int voters) {
-    if (voters > 1 || placement.redundancy().replicas() == 1) {
-      return true;
+  boolean isWitnessed(long epoch, ClusterState state, int voters) {
+    Placement placement = state.placement();
+    Predicate<NodeId> hasKept = node -> knows(node, known -> known.keptEpoch() >= epoch);
+    if (voters <= 1) {
+      Predicate<NodeId> counts = hasKept.or(node -> sharesDisk(node, placement));
+      return placement.redundancy().replicas() == 1
+          || placement.shards().stream().allMatch(shard -> couldCommit(placement, shard, counts));
     }
-    Predicate<NodeId> hasKept =
-        node -> sharesDisk(node, placement) || knows(node, known -> known.keptEpoch() >= epoch);
-    return placement.shards().stream()
-        .allMatch(shard ->
-            placement.redundancy().isMetBy(shard.holders().stream().filter(hasKept).toList()));
+    // The floor never passes what the leader serves, which helps a follower that hears no worker.
+    return epoch <= state.history().floor()
+        || (placement.shards().stream()
+                .allMatch(shard ->
+                    couldCommit(placement, shard, hasKept)
+                        || shard.holders().stream().filter(workers::isUp).allMatch(hasKept))
+            && workers.known().stream().anyMatch(hasKept));
+  }
+
+  private static boolean couldCommit(
+      Placement placement, ShardPlacement shard, Predicate<NodeId> chosen) {
+    return placement.redundancy().isMetBy(shard.holders().stream().filter(chosen).toList());
   }
 
   /**
@@ -132,13 +146,8 @@ final class HistoryCheck {
     if (placement.redundancy().replicas() == 1) {
       return agreeing.size() >= Math.min(2, startingWorkers);
     }
-    return placement.shards().stream()
-        .map(ShardPlacement::holders)
-        .map(holders ->
-            holders.stream()
-                .filter(node -> sharesDisk(node, placement) || !agreeing.contains(node))
-                .toList())
-        .anyMatch(others -> !placement.redundancy().isMetBy(others));
+    Predicate<NodeId> others = node -> sharesDisk(node, placement) || !agreeing.contains(node);
+    return placement.shards().stream().anyMatch(shard -> !couldCommit(placement, shard, others));
   }
 
   /** Where commits need two machines, the nodes of one may have one disk. */

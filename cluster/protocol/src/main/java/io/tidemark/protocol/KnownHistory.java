@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation the newest that the worker has entered
  * @param generationId as in {@link Lineage#ids}
  * @param committed an epoch that had committed when its generation ended, or has by now
- * @param keptEpoch the newest commit that it would still know of after a restart, as far as a sole
- *     coordinator needs that
+ * @param keptEpoch the newest commit that it would still know of after a restart
  * @param originEpoch as in {@link Lineage#originEpoch}
  */
 public record KnownHistory(

@@ -78,15 +78,13 @@ final class HistoryKeeper {
 
   void committed(Stamp stamp) {
     known = known.committing(stamp);
-    List<NodeId> coordinators = roster.get().coordinators();
-    if (coordinators.size() == 1 && !coordinators.contains(self)) {
+    // A sole coordinator's own worker has the same disk as the log, so its note proves nothing.
+    if (!roster.get().coordinators().equals(List.of(self))) {
       keep();
     }
   }
 
-  /**
-   * Notes the newest commit on the disk, which a sole coordinator waits for before it serves it.
-   */
+  /** Notes the newest commit on the disk, which coordinators wait for before they serve it. */
   private void keep() {
     long epoch = known.committed().epoch();
     if (isKeeping || epoch <= known.keptEpoch()) {

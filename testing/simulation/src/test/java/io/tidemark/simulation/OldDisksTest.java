@@ -76,6 +76,33 @@ class OldDisksTest {
   }
 
   @Test
+  void threeDisksThatLackOneConfirmedWriteAreNoticedAfterAllNodesHaveRestarted() {
+    Payments six = new Payments(new Shape(6, 6, WorkerGroups.GROUPED_FROM, 2));
+    int[] all = IntStream.range(0, 6).toArray();
+    assertThat(six.pay(0, 1)).isTrue();
+    List<SimulatedDisk.Image> old =
+        IntStream.range(0, 3).mapToObj(n -> six.disk(n).copy()).toList();
+    assertThat(six.pay(0, 1)).isTrue();
+    Arrays.stream(all).forEach(n -> six.node(n).crash());
+    IntStream.range(0, 3).forEach(n -> six.disk(n).restore(old.get(n)));
+
+    six.start(all);
+
+    assertThat(six.count(0)).isEmpty();
+  }
+
+  @Test
+  void restartedCoordinatorsServeTheLastCommitFromOneWorker() {
+    Payments six = new Payments(new Shape(6, 6, WorkerGroups.GROUPED_FROM, 2));
+    assertThat(six.pay(0, 2)).isTrue();
+    IntStream.range(0, 6).forEach(n -> six.node(n).crash());
+
+    six.start(0, 1, 2, 5);
+
+    assertThat(six.count(0)).contains(2);
+  }
+
+  @Test
   void aSoleCoordinatorGoesOnServingWhileTheOtherWorkerIsDown() {
     assertThat(pair.pay(0, 3)).isTrue();
 

@@ -70,9 +70,8 @@ public final class BackfillMeter {
   }
 
   /** Describes each view and index that is building, or is built but not yet served. */
-  public List<ClusterReport.BuildReport> report() {
+  public List<ClusterReport.BuildReport> report(Catalog served) {
     Catalog newest = state.history().newestCatalog();
-    Catalog served = state.history().catalogOf(state.history().served());
     return Stream.concat(
             report(
                 served, view -> newest.find(view.id()).filter(now -> !now.building()).isPresent()),

@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.reads;
 
 import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.protocol.ToGateway;
@@ -13,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ public final class Announcer {
   private final Network network;
   private final EpochWitness witness;
   private final GatewayLeases gateways;
+  private final BooleanSupplier leading;
 
   /** The epochs that may not be served yet. */
   private final NavigableMap<Long, Announcement> waiting = new TreeMap<>();
@@ -37,9 +40,10 @@ public final class Announcer {
   /** The latest state, and what says which of its epochs may be served. */
   private record Offer(int era, Announcement latest, LongPredicate mayServe) {}
 
-  public Announcer(Network network, Clock clock, GatewayLeases gateways) {
+  public Announcer(Network network, Clock clock, GatewayLeases gateways, BooleanSupplier leading) {
     this.network = network;
     this.gateways = gateways;
+    this.leading = leading;
     witness = new EpochWitness(network, clock);
   }
 
@@ -51,9 +55,19 @@ public final class Announcer {
 
   /** Asks again whether the commits that are held back may be served. */
   public void reconsider() {
-    if (offer != null && !waiting.isEmpty()) {
+    if (offer != null && isHoldingBack()) {
       serve(offer);
     }
+  }
+
+  /** Returns whether a commit waits. The leader tells all gateways of it once it may be served. */
+  public boolean isHoldingBack() {
+    return !waiting.isEmpty();
+  }
+
+  /** Returns the catalog of the epoch that gateways are told of. */
+  public Catalog servedCatalog() {
+    return current == null ? Catalog.EMPTY : current.catalog();
   }
 
   /** Answers a gateway that asks before it serves an epoch. Safe from any thread. */
@@ -109,7 +123,7 @@ public final class Announcer {
       waiting.headMap(served.epoch().epoch(), true).clear();
       current = latest.withEpochOf(served);
       witness.announce(offered.era(), current);
-      if (firstHeld != null && !waiting.containsKey(firstHeld)) {
+      if (firstHeld != null && !waiting.containsKey(firstHeld) && leading.getAsBoolean()) {
         tellAll();
       }
     }
