@@ -1,5 +1,6 @@
 package io.tidemark.storage.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
@@ -10,6 +11,10 @@ import io.tidemark.storage.Rows;
 import io.tidemark.storage.Shard;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TestNode;
+import io.tidemark.storage.file.FileKind;
+import io.tidemark.storage.file.LogReader;
+import io.tidemark.storage.file.LogRecord;
+import io.tidemark.storage.file.WriteAheadLog;
 import io.tidemark.storage.shard.Checkpoint;
 import io.tidemark.storage.shard.Horizon;
 import io.tidemark.types.BytesVector;
@@ -18,7 +23,10 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -37,6 +45,7 @@ class SmallHeapTest {
     WIDE_ROWS,
     MANY_PINS,
     MANY_ROWS,
+    MANY_LOG_FILES,
     DAMAGED_LENGTH
   }
 
@@ -74,6 +83,7 @@ class SmallHeapTest {
         case WIDE_ROWS -> wideRows(platform);
         case MANY_PINS -> manyPins(platform);
         case MANY_ROWS -> manyRows(platform);
+        case MANY_LOG_FILES -> manyLogFiles(platform);
         case DAMAGED_LENGTH -> damagedLength(platform, folder);
       }
     }
@@ -145,6 +155,31 @@ class SmallHeapTest {
     loader.finish();
     try (NodeStore store = open(platform, 128 << 20)) {
       assertThat(Rows.get(store.shard(0).snapshot(stamp), Rows.PRICES, "\0abc")).isEmpty();
+    }
+  }
+
+  /** A transfer looks deltas up and a restart reads them in order, each across all files. */
+  private static void manyLogFiles(SystemPlatform platform) {
+    WriteAheadLog log = new WriteAheadLog(platform.disk(), 0);
+    log.limitFileBytes(1);
+    byte[] changes = WIDE.getBytes(UTF_8);
+    Map<Long, Stamp> logged = new TreeMap<>();
+    for (int epoch = 1; epoch <= 200; epoch++) {
+      Stamp stamp = new Stamp(1, epoch);
+      LogRecord record =
+          new LogRecord.Append(
+              1, 0, new Stamp(1, epoch - 1), stamp, new Horizon(0, new long[0]), changes);
+      logged.put(log.append(record), stamp);
+      log.write();
+    }
+    log.close();
+    assertThat(FileKind.LOG.list(platform.disk())).hasSameSizeAs(logged.keySet());
+    try (LogReader reader = log.openReader()) {
+      logged.forEach((position, stamp) ->
+          assertThat(reader.find(position, 1, stamp).changes()).isEqualTo(changes));
+      List<Long> read = new ArrayList<>();
+      reader.forEach((_, position) -> read.add(position));
+      assertThat(read).containsExactlyElementsOf(logged.keySet());
     }
   }
 
