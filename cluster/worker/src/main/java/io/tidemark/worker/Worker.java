@@ -93,6 +93,7 @@ public final class Worker {
   private long noticeNanos;
   private long incarnation;
   private boolean resting;
+  private boolean spare;
 
   private @Nullable PipelineWarmUp rehearsal;
   private boolean warm;
@@ -285,6 +286,7 @@ public final class Worker {
     boolean newGeneration = next.generation() > placement.generation();
     next.addressesSince(placement).forEach(network::introduce);
     placement = next;
+    spare = next.shards().stream().noneMatch(shard -> shard.holders().contains(network.self()));
     setResting(false);
     if (!newGeneration) {
       inGeneration(current -> current.place(next));
@@ -383,6 +385,7 @@ public final class Worker {
         keeper.fault(),
         !warm,
         placement,
+        spare,
         history.known(),
         !history.belongs(),
         durable,

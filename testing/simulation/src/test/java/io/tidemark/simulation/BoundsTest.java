@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
+import io.tidemark.protocol.NodeVerb;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -140,6 +141,23 @@ class BoundsTest {
     simulation.runFor(Duration.ofSeconds(20));
     await(session().define("CREATE TABLE pages (id bigint PRIMARY KEY, body text)"));
     await(session().write("INSERT INTO pages VALUES ($1, '')", 1));
+  }
+
+  @Test
+  void theFullDiskOfADrainedWorkerHoldsNothingBack() {
+    Payments four = new Payments(SimulatedCluster.Shape.small(4));
+    four.node(3).keepDiskReserve(1 << 20);
+    four.node(3).restart();
+    four.simulation.runFor(Duration.ofSeconds(10));
+    four.disk(3).setCapacity(four.disk(3).usedBytes());
+    four.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(four.pay(0, 1)).isFalse();
+
+    assertThat(four.administer(NodeVerb.DRAIN_NODES, 3)).isCompleted();
+    four.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(four.nodesWhere("state = 'drained'")).containsExactly(3);
+    assertThat(four.pay(0, 1)).isTrue();
   }
 
   @Test

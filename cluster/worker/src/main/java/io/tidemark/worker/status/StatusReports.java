@@ -46,13 +46,18 @@ public final class StatusReports {
   private long sequence;
   private long sentNanos;
 
-  /** What a worker knows of itself, as {@link ToCoordinator.WorkerStatus} describes it. */
+  /**
+   * What a worker knows of itself, as {@link ToCoordinator.WorkerStatus} describes it.
+   *
+   * @param isSpare whether the placement gives it no replica, so that its store limits nothing
+   */
   public record Standing(
       long incarnation,
       @Nullable Store store,
       @Nullable String fault,
       boolean cold,
       Placement placement,
+      boolean isSpare,
       @Nullable KnownHistory history,
       boolean anonymous,
       List<ToCoordinator.Holding> durable,
@@ -114,7 +119,7 @@ public final class StatusReports {
             settings.machine(),
             settings.zone(),
             now.fault(),
-            strain(now.store()),
+            strain(now.isSpare() ? null : now.store()),
             now.cold(),
             now.store() == null && now.fault() == null,
             placement.version(),
