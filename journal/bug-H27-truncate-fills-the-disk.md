@@ -16,8 +16,16 @@ truncation now waits while under a tenth of the disk is free, so the pin's relea
 **Test.** `StagedWritesTest`: `aTruncateOnItsOwnKeepsNoRowsForTakingItBack`, `aTruncateThatCannotBeTakenBackWaitsRatherThanFillTheDisk` and
 `aTruncateThatMayHaveToBeTakenBackLeavesMoreRoomThanItHasUsed`.
 
-**Left.** The wait can come too late, as a tester of the fixes showed. With an index, no key and 45% of a 300 MiB disk, the worker went
-out of service in 3 of 9 runs on busy CPUs. Where the tester followed it up, it recovered by itself with the right rows. The suspected
-cause is that the index's deletions and their checkpoint come after the look at the disk. No fix was tried.
+**The wait came too late,** as a tester of the fixes showed. With an index, no key and 45% of a 300 MiB disk, the worker went out of service
+in 3 of 9 runs on busy CPUs, and recovered by itself. The index was a wrong guess. Sampling the files showed a merge that began because it
+fitted, and then raced the log to the last byte. Writers go by the free space from before a merge, so any heavy writing could do that.
 
-**Cost.** A truncation that may be taken back is refused sooner. One that waits keeps its table locked.
+A segment now gives up while twice as much is free as was logged since it began, up to a tenth of the disk.
+`NewSegmentTest.itLeavesRoomForTheEpochsThatAreLoggedMeanwhile` shows it. Having writers see the merge instead would refuse large writes
+whenever one runs.
+
+**Left.** While the pin lasts, a spilled replica's merge is underestimated, so it is begun and given up again and again. With nothing being
+logged, each try goes to the last bytes for a moment.
+
+**Cost.** A truncation that may be taken back is refused sooner. One that waits keeps its table locked. Under load, a merge that only just
+fits is given up.

@@ -233,8 +233,9 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [H25: one large UPDATE filled every disk and stopped all commits](bug-H25-large-write-fills-disk.md)
 - [H26: old versions filled the disk for good](bug-H26-old-versions-fill-the-disk.md)
 - [H27: TRUNCATE filled the disk while it was taken back](bug-H27-truncate-fills-the-disk.md)
-- [H32: a new leader waited all over again for a dead gateway](bug-H32-new-leader-restarts-wait.md)
+- [H28: a TRUNCATE waited for ever after its pin was released](bug-H28-truncate-waits-for-ever.md)
 - [H29: a drained worker's full disk stopped the cluster](bug-H29-drained-disk-stops-cluster.md)
+- [H32: a new leader waited all over again for a dead gateway](bug-H32-new-leader-restarts-wait.md)
 
 ## Other broken promises
 

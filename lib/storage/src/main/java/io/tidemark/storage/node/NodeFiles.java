@@ -11,6 +11,7 @@ import io.tidemark.storage.memory.Budget;
 import io.tidemark.storage.segment.Segment;
 import io.tidemark.storage.segment.SegmentFile;
 import io.tidemark.storage.segment.SegmentStack;
+import io.tidemark.storage.shard.DiskRoom;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,12 @@ final class NodeFiles {
 
   /** What a DROP leaves of a replica. It may open the reserve, or the log would never be freed. */
   private static final int TINY_SEGMENT_BYTES = 4 << 10;
+
+  /** The most that a new segment leaves for the log. */
+  private static final int DISK_BYTES_PER_LOG_ROOM_BYTE = 10;
+
+  /** Commits that are so small need no room of their own, since the reserve takes them. */
+  private static final int RESERVED_BYTES_PER_QUIET_BYTE = 16;
 
   final Disk folder;
   final Manifest manifest;
@@ -62,7 +69,21 @@ final class NodeFiles {
   }
 
   NewSegment newSegment(long replacedBytes) {
-    return new NewSegment(folder, manifest, maxFileBytes(), this::hasRoomFor, replacedBytes);
+    long logStart = log.end();
+    DiskRoom room =
+        (bytes, replaced) ->
+            hasRoomFor(bytes, replaced) && leavesRoomForLog(bytes, log.end() - logStart);
+    return new NewSegment(folder, manifest, maxFileBytes(), room, replacedBytes);
+  }
+
+  /**
+   * Writers go by the free space from before a segment was begun, so they do not wait for it. It
+   * must give up first, or the epoch that finds the disk full takes the store out of service.
+   */
+  private boolean leavesRoomForLog(long segmentBytes, long loggedMeanwhile) {
+    long logRoom = Math.min(2 * loggedMeanwhile, diskBytes() / DISK_BYTES_PER_LOG_ROOM_BYTE);
+    return loggedMeanwhile <= folder.reservedBytes() / RESERVED_BYTES_PER_QUIET_BYTE
+        || segmentBytes + logRoom <= folder.freeBytes();
   }
 
   /** Opens a segment that has been written, but not yet synced. */
@@ -91,8 +112,12 @@ final class NodeFiles {
 
   /** Returns the size at which a segment goes on in another file. */
   long maxFileBytes() {
-    return NewSegment.maxFileBytes(
-        Math.max(0, fullAt - log.end()) + log.bytes() + segments.openBytes().get());
+    return NewSegment.maxFileBytes(diskBytes());
+  }
+
+  /** Returns how much of the disk the store can use. */
+  private long diskBytes() {
+    return Math.max(0, fullAt - log.end()) + log.bytes() + segments.openBytes().get();
   }
 
   /**

@@ -291,6 +291,7 @@ final class NodeStore implements Store {
       if (!replica.collectIfIdle(retention)) {
         scheduleSweep();
       }
+      replica.state.relaxEstimate();
       if (!replica.state.stack().archives().isEmpty()) {
         replica.ifUnclaimed(() -> checkpointer.dropReleasedArchives(replica));
       }

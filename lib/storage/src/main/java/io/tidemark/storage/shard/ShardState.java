@@ -287,6 +287,14 @@ public final class ShardState {
     estimateMargin = overran ? Math.min(2, 1.1 * estimateMargin) : 1;
   }
 
+  /**
+   * Forgets a little of the overruns. Their cause may be gone, such as a pin or a burst of writes,
+   * and if no other checkpoint fits, none would ever show that.
+   */
+  public void relaxEstimate() {
+    estimateMargin = Math.max(1, 0.98 * estimateMargin);
+  }
+
   /** A checkpoint has the rows of the horizon, which may be far more than the newest. */
   private long shrunkBytes() {
     Map<Table, Long> lost = new HashMap<>();
