@@ -34,5 +34,6 @@ Its tests are `OldDisksTest.threeDisksThatLackOneConfirmedWriteAreNoticedAfterAl
 `restartedCoordinatorsServeTheLastCommitFromOneWorker`.
 
 **Cost.** One new kind of record, and one field in the placement. For each commit, every worker replaces a small file, which takes two
-fsyncs, and sends one more report. Confirmations and freshness wait for that. After `--lost-coordinators`, a surviving log that lacks a noted
+fsyncs, and sends one more report. Confirmations and freshness wait for that. In the simulation, with one of three nodes down and another
+100 ms away, a write took 1.7 s instead of 1.2 s, and at 350 ms it took 10 s instead of 5.6 s. After `--lost-coordinators`, a surviving log that lacks a noted
 commit now stops the cluster even if all workers have restarted.

@@ -377,8 +377,7 @@ public final class Coordinator {
     } else if (leader != null && command instanceof Command.Report) {
       Outcome report =
           new Outcome.Done(
-              Codec.encode(
-                  reporter.report(state, leader, register().voters(), announcer)));
+              Codec.encode(reporter.report(state, leader, register().voters(), announcer)));
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, report));
     } else if (leader != null
         && command instanceof Command.Pin

@@ -58,8 +58,8 @@ final class HistoryCheck {
   }
 
   /**
-   * Returns whether a commit would be missed if the coordinators lost it, and so may be served. That
-   * takes notes on the workers' disks, so many that no shard can commit again without one.
+   * Returns whether a commit would be missed if the coordinators lost it, and so may be served.
+   * That takes notes on the workers' disks, so many that no shard can commit again without one.
    *
    * <p>Any workers that {@linkplain #suffice suffice} to vouch for a sole coordinator then include
    * one with a note. Several coordinators also answer while a shard lacks workers, so for such a

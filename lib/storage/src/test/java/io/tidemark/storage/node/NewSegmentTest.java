@@ -84,11 +84,12 @@ class NewSegmentTest {
 
   private static void overrun(NewSegment segment) {
     Disk.File file = segment.nextFile();
-    assertThatThrownBy(() -> {
-          for (int written = 0; written <= DISK_BYTES; written += 8192) {
-            file.append(ByteBuffer.allocate(8192));
-          }
-        })
+    assertThatThrownBy(
+            () -> {
+              for (int written = 0; written <= DISK_BYTES; written += 8192) {
+                file.append(ByteBuffer.allocate(8192));
+              }
+            })
         .isInstanceOf(NoRoom.class);
   }
 }
