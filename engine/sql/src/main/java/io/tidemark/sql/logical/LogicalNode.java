@@ -61,6 +61,10 @@ public sealed interface LogicalNode {
       implements LogicalNode {
     public static final long UNBOUNDED = Long.MAX_VALUE;
 
+    public boolean keepsAll() {
+      return offset == 0 && last == UNBOUNDED;
+    }
+
     public Rank with(LogicalNode newInput, List<ColumnRef> newPartition) {
       return new Rank(newInput, newPartition, order, ranking, offset, last, place);
     }

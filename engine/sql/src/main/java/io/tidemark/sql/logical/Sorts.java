@@ -1,6 +1,7 @@
 package io.tidemark.sql.logical;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -50,11 +51,27 @@ public final class Sorts {
 
   /**
    * Returns a plan that gives the same rows each time it is computed: wherever it chooses among
-   * rows that tie, their other columns decide.
+   * rows that tie, their other columns decide. A place that the outputs do not depend on is left
+   * out if its ranking keeps all rows, as for OFFSET 0, since a view cannot number all its input.
    */
-  public static LogicalNode withoutTies(LogicalNode plan) {
+  public static LogicalNode withoutAnyTies(LogicalNode plan, Set<Expr.ColumnRef> outputs) {
+    return settledExceptBy(plan, idlePlaces(plan, outputs).collect(toSet()));
+  }
+
+  private static LogicalNode settledExceptBy(LogicalNode plan, Set<Expr.ColumnRef> idle) {
     return computingLast(
-        settle(LogicalNodes.mapInputs(plan, Sorts::withoutTies), LogicalNodes::columns));
+        settle(
+            LogicalNodes.mapInputs(plan, input -> settledExceptBy(input, idle)),
+            input -> Sets.difference(LogicalNodes.columns(input), idle)));
+  }
+
+  private static Stream<Expr.ColumnRef> idlePlaces(LogicalNode plan, Set<Expr.ColumnRef> wanted) {
+    Set<Expr.ColumnRef> read = inputColumns(plan, wanted);
+    Stream<Expr.ColumnRef> below =
+        LogicalNodes.inputs(plan).stream().flatMap(input -> idlePlaces(input, read));
+    return plan instanceof LogicalNode.Rank rank && rank.keepsAll() && !read.contains(rank.place())
+        ? Stream.concat(Stream.of(rank.place()), below)
+        : below;
   }
 
   /**

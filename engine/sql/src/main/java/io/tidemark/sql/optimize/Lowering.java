@@ -157,7 +157,7 @@ final class Lowering {
 
   private static PlanLayout rank(LogicalNode.Rank rank, Set<ColumnRef> needed) {
     boolean emitsPlace = needed.contains(rank.place());
-    if (!emitsPlace && rank.offset() == 0 && rank.last() == LogicalNode.Rank.UNBOUNDED) {
+    if (!emitsPlace && rank.keepsAll()) {
       return atLeast(rank.input(), needed);
     }
     PlanLayout input =

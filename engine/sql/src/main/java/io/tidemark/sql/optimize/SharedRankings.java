@@ -60,7 +60,7 @@ final class SharedRankings {
   /** Takes the rankings that keep all rows out of a plan's top, and returns what is left. */
   private LogicalNode collect(LogicalNode node) {
     return switch (node) {
-      case LogicalNode.Rank rank when !isBounded(rank) && rank.offset() == 0 && take(rank) ->
+      case LogicalNode.Rank rank when rank.keepsAll() && take(rank) ->
           collect(rank.input());
       case LogicalNode.Extend extend
           when !readsPlace(extend.input(), Exprs.columns(extend.definitions().values())) -> {
@@ -166,7 +166,7 @@ final class SharedRankings {
     LogicalNode rows =
         others.stream().allMatch(other -> follows(other, picker))
             ? input
-            : Sorts.withoutTies(input);
+            : Sorts.withoutAnyTies(input, LogicalNodes.columns(input));
     LogicalNode node = over(rows, picker, picker.last());
     for (LogicalNode.Rank other : others) {
       if (follows(other, picker)) {

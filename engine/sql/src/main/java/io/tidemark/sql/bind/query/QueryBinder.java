@@ -120,7 +120,8 @@ public final class QueryBinder {
     boolean isShared = shared.computeIfAbsent(table, _ -> countUses(table.getParent(), name) > 1);
     return new BoundQuery(
         isShared
-            ? Sorts.withoutTies(InputOrder.numbered(query.node(), binding.ids()))
+            ? Sorts.withoutAnyTies(
+                InputOrder.numbered(query.node(), binding.ids()), Exprs.columns(query.values()))
             : query.node(),
         OutputColumn.renamed(query.outputs(), Names.of(table.nameList()), name));
   }
