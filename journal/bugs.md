@@ -149,6 +149,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [K35: a source that was begun under a fast clock missed deletes](bug-K35-begun-under-a-fast-clock.md)
 - [K36: a move to another upsert source brought deleted rows back](bug-K36-move-revives-deleted-keys.md)
 - [K37: a transaction with many first views never finished](bug-K37-many-first-views-never-finish.md)
+- [Q41: an upsert that an earlier release rejected leaves its row outdated](bug-Q41-rejections-of-earlier-releases.md)
 
 ## Clusters that cannot start or go on
 
@@ -275,6 +276,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [B32: a node that restarted at once paused commits](bug-B32-quick-restart-pauses-commits.md)
 - [B40: a far worker was shown as catching up for good](bug-B40-far-worker-catching-up.md)
 - [B33: a long user name could not log in, and a password gave an internal error](bug-B33-long-names-and-invisible-passwords.md)
+- [Q40: `OFFSET 0` in a `WITH` query that is used twice refused a view](bug-Q40-offset-zero-in-a-shared-query.md)
 
 ## Without a number
 
@@ -288,6 +290,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [An update that leaves a large array of floats alone makes it NULL](bug-sources-unchanged-float-array-is-null.md)
 - [An update beside a deleted key stopped a Debezium source](bug-sources-update-beside-deleted-key.md)
 - [A serializable transaction could write, and a skipped query was answered](bug-sql-serializable-writes.md)
+- [Two leads about prepared statements that are no bugs](bug-clients-leads-that-are-no-bugs.md)
 - [Two leads in storage that did not show](bug-storage-leads-not-shown.md)
 - [A missing manifest made a node delete all its segments](bug-storage-missing-manifest.md)
 - [A pin was granted while a full disk's store was closed](bug-storage-pin-granted-on-closed-store.md)

@@ -60,8 +60,7 @@ final class SharedRankings {
   /** Takes the rankings that keep all rows out of a plan's top, and returns what is left. */
   private LogicalNode collect(LogicalNode node) {
     return switch (node) {
-      case LogicalNode.Rank rank when rank.keepsAll() && take(rank) ->
-          collect(rank.input());
+      case LogicalNode.Rank rank when rank.keepsAll() && take(rank) -> collect(rank.input());
       case LogicalNode.Extend extend
           when !readsPlace(extend.input(), Exprs.columns(extend.definitions().values())) -> {
         definitions.putAll(extend.definitions());
