@@ -113,6 +113,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [Q31: a correlated subquery changed the rows of a LIMIT](bug-Q31-subquery-changes-a-limit.md)
 - [Q32: `SUBSCRIBE` and `COPY TO` could not read their session](bug-Q32-session-values-in-streams.md)
 - [Q33: a write that read its session committed the DDL before it](bug-Q33-session-value-commits-ddl.md)
+- [Q34: a query that was interrupted lost rows of a view](bug-Q34-interrupted-read-loses-rows.md)
 
 ## Wrong answers from sources
 

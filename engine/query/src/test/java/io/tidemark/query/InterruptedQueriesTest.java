@@ -20,7 +20,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class InterruptedQueriesTest {
   private static final String ONE = "length($1::text)";
 
-  private final Client client = new Client(Database.onHeap(3).create(RandomSql.SCHEMA));
+  /** Their formulas are computed when they are read. */
+  private static final String VIEWS =
+      """
+      CREATE MATERIALIZED VIEW totals AS SELECT a, b, sum(c) % 7 + 1 AS c FROM keyed GROUP BY a, b HAVING sum(c) + 1 > 1;
+      CREATE MATERIALIZED VIEW sizes AS SELECT a, count(*) * 2 AS n FROM keyed GROUP BY a;
+      CREATE MATERIALIZED VIEW leaders AS SELECT a, b + 1 AS b FROM (SELECT * FROM keyed ORDER BY b, a LIMIT 9) top;
+      """;
+
+  private final Client client = new Client(Database.onHeap(3).create(RandomSql.SCHEMA + VIEWS));
 
   @Test
   void randomQueriesGiveTheSameRows() {
@@ -43,6 +51,13 @@ class InterruptedQueriesTest {
         "SELECT a FROM by_a WHERE a BETWEEN ONE AND ONE + 2",
         "SELECT a FROM keyed WHERE a > ONE ORDER BY a DESC, b DESC LIMIT ONE + 8",
         "SELECT a, percentile_cont(0.5) WITHIN GROUP (ORDER BY b * INTERVAL '1 s') FROM keyed WHERE a >= ONE GROUP BY a",
+        "SELECT count(*), sum(c) FROM totals WHERE c > ONE",
+        "SELECT c FROM totals WHERE a = ONE AND b = 2",
+        "SELECT c FROM totals WHERE a IN (ONE, 2)",
+        "SELECT b, c FROM totals WHERE a = ONE ORDER BY b LIMIT 4",
+        "SELECT a, n FROM sizes WHERE a >= ONE ORDER BY a LIMIT 4",
+        "SELECT x.a, n FROM bag x JOIN sizes y ON y.a = x.a WHERE x.b = ONE",
+        "SELECT a, b FROM leaders WHERE a >= ONE",
         "VALUES (ONE), (ONE + 1), (ONE + 2)"
       })
   void soDoThoseThatComputeTheirKeysAndLimits(String sql) {

@@ -126,7 +126,9 @@ public final class AdaptiveScan implements RowSource {
         if (execution.shouldYield()) {
           return OperatorContext.YIELD;
         }
-        Batch rows = swept.decode(chunk++, shape, decoder);
+        // A view's formulas can be interrupted, and the chunk is then still to come.
+        Batch rows = swept.decode(chunk, shape, decoder);
+        chunk++;
         execution.spend(rows.size());
         if (rows.size() > 0) {
           return new Step.Rows(rows);

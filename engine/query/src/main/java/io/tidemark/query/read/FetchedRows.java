@@ -27,6 +27,8 @@ final class FetchedRows {
   /** Starts at what a LIMIT wants, and grows in case a filter drops rows. */
   private int batchRows;
 
+  private boolean undecoded;
+
   FetchedRows(OperatorContext execution, StoredLayout layout, Shape shape, List<Expr> conditions) {
     this.execution = execution;
     decoder = new FilteredDecoder(execution, layout, shape.needed(), conditions);
@@ -35,6 +37,12 @@ final class FetchedRows {
   /** Begins a run that is likely to need so many rows. */
   void open(long wantedRows) {
     batchRows = Math.clamp(wantedRows, 1, BATCH_ROWS);
+    undecoded = false;
+  }
+
+  /** Returns whether a view's formulas were interrupted, so that the rows must be decoded again. */
+  boolean areUndecoded() {
+    return undecoded;
   }
 
   int batchRows() {
@@ -58,7 +66,9 @@ final class FetchedRows {
   @Nullable Step decode() {
     execution.spend(keys.size + values.used / BYTES_PER_WORK_UNIT);
     batchRows = Math.min(2 * batchRows, BATCH_ROWS);
+    undecoded = true;
     Batch rows = decoder.decode(keys, values);
+    undecoded = false;
     return rows.size() == 0 ? null : new Step.Rows(rows);
   }
 }

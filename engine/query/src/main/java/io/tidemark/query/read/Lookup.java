@@ -79,12 +79,17 @@ public final class Lookup implements RowSource {
 
   @Override
   public Step next() {
-    while (wanted.hasMore() || !unfinished.isEmpty() || !inFlight.isEmpty()) {
+    while (rows.areUndecoded()
+        || wanted.hasMore()
+        || !unfinished.isEmpty()
+        || !inFlight.isEmpty()) {
       if (execution.shouldYield()) {
         return OperatorContext.YIELD;
       }
-      rows.clear();
-      collect();
+      if (!rows.areUndecoded()) {
+        rows.clear();
+        collect();
+      }
       if (!rows.isEmpty()) {
         Step found = rows.decode();
         if (found != null) {

@@ -106,17 +106,19 @@ public final class MergedRead implements RowSource {
     }
     if (streamCount > 0) {
       range = KeyRead.under(prefix.bytes(0), span.range());
-      rows.open(span.rows());
     }
+    rows.open(streamCount > 0 ? span.rows() : 0);
   }
 
   @Override
   public Step next() {
     while (true) {
-      rows.clear();
-      Step pause = collect();
-      if (rows.isEmpty()) {
-        return pause == null ? Step.DONE : pause;
+      if (!rows.areUndecoded()) {
+        rows.clear();
+        Step pause = collect();
+        if (rows.isEmpty()) {
+          return pause == null ? Step.DONE : pause;
+        }
       }
       Step found = rows.decode();
       if (found != null) {
