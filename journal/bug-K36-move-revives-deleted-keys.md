@@ -8,10 +8,10 @@ key's old record in the first partition. A replacement moved a view to a new sou
 **Cause.** Any two upsert sources that began at a topic's start were taken to have the same keys.
 
 **Fix.** If the topic has several partitions and the new source has met compaction, the shards go through the old source's tombstones in one
-epoch, while that source rests (`KeyComparison`, `RevivedKeys`). The replacement fails with `55000` if the new source has a row that one of
+epoch, while that source rests (`KeyComparison`, `LackingKeys`). The replacement fails with `55000` if the new source has a row that one of
 them would have removed.
 
-**Test.** `RevivedKeysTest` and `KafkaLogTest.aViewDoesNotMoveToASourceThatHasMissedADeleteInAnotherPartition`.
+**Test.** `LackingKeysTest` and `KafkaLogTest.aViewDoesNotMoveToASourceThatHasMissedADeleteInAnotherPartition`.
 
 **Not chosen.** Comparing the numbers of rows would read both tables whole, and refuse a source that rightly accepts more records.
 

@@ -151,6 +151,8 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [K36: a move to another upsert source brought deleted rows back](bug-K36-move-revives-deleted-keys.md)
 - [K37: a transaction with many first views never finished](bug-K37-many-first-views-never-finish.md)
 - [Q41: an upsert that an earlier release rejected leaves its row outdated](bug-Q41-rejections-of-earlier-releases.md)
+- [K38: a sound move stalled its source and was refused](bug-K38-levelling-met-a-new-goal.md)
+- [K39: a move lost the keys that retention had removed](bug-K39-move-loses-keys-after-retention.md)
 
 ## Clusters that cannot start or go on
 

@@ -480,9 +480,10 @@ final class Engine {
         .reduce(RejectedOffsets.NONE, RejectedOffsets::plus);
   }
 
-  boolean mayRevive(String old, String fresh) {
+  boolean mayLackKeys(String old, String fresh, boolean withRows) {
     return shards.stream()
-        .anyMatch(shard -> anyLane().mayRevive(relation(old).id(), relation(fresh).id(), shard));
+        .anyMatch(shard ->
+            anyLane().mayLackKeys(relation(old).id(), relation(fresh).id(), withRows, shard));
   }
 
   int shardCount() {

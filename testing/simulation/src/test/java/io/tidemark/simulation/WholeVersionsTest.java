@@ -196,6 +196,25 @@ class WholeVersionsTest {
   }
 
   @Test
+  void whatArrivesWhileTheyAreLevelledDoesNotHoldUpTheNewSourcesFirstView() {
+    rejectManyEventsInBoth();
+    define("DROP MATERIALIZED VIEW over_again");
+    wires.stallReaders(true);
+    append(100);
+    simulation.runFor(Duration.ofSeconds(1));
+    CompletableFuture<?> moved = session().define(MOVED);
+    simulation.runFor(Duration.ofSeconds(2));
+    append(10);
+    simulation.runFor(Duration.ofSeconds(1));
+    wires.stallReaders(false);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(moved).isCompleted();
+
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(seen()).isEqualTo(readable());
+  }
+
+  @Test
   void aMoveThatCannotBeCheckedBecauseTheOldSourceStandsStillIsRefused() {
     rejectManyEventsInBoth();
     define("ALTER SOURCE wires PAUSE");

@@ -241,7 +241,7 @@ final class Backfills {
   }
 
   /** See {@link EpochPlan.Feed#comparedWith}. */
-  List<RelationId> comparedWith(RelationId source, long epoch) {
+  List<EpochPlan.Predecessor> comparedWith(RelationId source, long epoch) {
     return handovers.comparedWith(source, epoch);
   }
 
@@ -279,9 +279,10 @@ final class Backfills {
       if (!Collections.disjoint(views, finished) || spoiltState.hasFailed(build.id())) {
         continue;
       }
-      handovers.tick(build);
+      handovers.tick(build, epoch);
       if (views.stream().allMatch(view -> isLevel(view, epoch))
-          && haveDrained(catalog, views, epoch)
+          // A handover holds sources back, so they could not reach further goals.
+          && (handovers.hasBegun(build) || haveDrained(catalog, views, epoch))
           && views.stream().noneMatch(view -> isResuming(catalog, view, epoch))
           && handovers.losesNothing(catalog, build, epoch)) {
         finished.addAll(views);

@@ -7,9 +7,9 @@ import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,9 +84,9 @@ final class Handover {
     return true;
   }
 
-  /** Begins to compare the keys of some moves that are due, unless that has begun. */
-  KeyComparison compare(List<Move> some) {
-    comparison = comparison == null ? new KeyComparison(some) : comparison;
+  /** Begins to compare the keys of the moves that are due, unless that has begun. */
+  KeyComparison compare(Supplier<KeyComparison> begin) {
+    comparison = comparison == null ? begin.get() : comparison;
     return comparison;
   }
 
@@ -95,7 +95,8 @@ final class Handover {
   }
 
   /** Ends a rest that has led to nothing, since it makes the old sources' views stale. */
-  void tick() {
+  void tick(CommittedEpoch epoch) {
+    levelling = levelling == null ? null : epoch;
     if (resting && clock.nanos() - sinceNanos > LONGEST_REST_NANOS) {
       resting = false;
       levelling = null;
@@ -111,7 +112,6 @@ final class Handover {
       return true;
     }
     if (levelling != null) {
-      levelling = epoch;
       return epoch.epoch() >= firstRestingEpoch && isLevel(epoch);
     }
     if (resting) {

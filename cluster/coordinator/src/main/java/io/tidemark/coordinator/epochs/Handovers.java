@@ -10,18 +10,19 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -33,7 +34,7 @@ final class Handovers {
   private final ClusterState state;
   private final SourceWatch watch;
   private final BiConsumer<RelationId, String> fail;
-  private final Map<RelationId, Handover> byBuild = new HashMap<>();
+  private final Map<RelationId, Handover> byBuild = new TreeMap<>();
 
   Handovers(
       Clock clock, ClusterState state, SourceWatch watch, BiConsumer<RelationId, String> fail) {
@@ -66,8 +67,8 @@ final class Handovers {
   }
 
   /** See {@link KeyComparison#plan}. */
-  List<RelationId> comparedWith(RelationId source, long epoch) {
-    return comparisons().flatMap(each -> each.plan(source, epoch).stream()).sorted().toList();
+  List<EpochPlan.Predecessor> comparedWith(RelationId source, long epoch) {
+    return comparisons().flatMap(each -> each.plan(source, epoch).stream()).toList();
   }
 
   /** Takes what the shards have found in an epoch. */
@@ -80,8 +81,12 @@ final class Handovers {
   }
 
   /** Notes that an epoch commits while a build is not yet being published. */
-  void tick(Build build) {
-    Optional.ofNullable(byBuild.get(build.id())).ifPresent(Handover::tick);
+  void tick(Build build, CommittedEpoch epoch) {
+    Optional.ofNullable(byBuild.get(build.id())).ifPresent(handover -> handover.tick(epoch));
+  }
+
+  boolean hasBegun(Build build) {
+    return byBuild.containsKey(build.id());
   }
 
   /**
@@ -91,6 +96,7 @@ final class Handovers {
   boolean losesNothing(Catalog catalog, Build build, CommittedEpoch epoch) {
     Coverage coverage = new Coverage(catalog, epoch.sources(), UnaryOperator.identity());
     Set<Move> moves = new LinkedHashSet<>();
+    Set<Move> flawed = new LinkedHashSet<>();
     Set<RelationId> knowingLess = new LinkedHashSet<>();
     Map<RelationId, RelationId> predecessors = new LinkedHashMap<>();
     for (Relation.View view : BackfillStarts.viewsOf(catalog, build)) {
@@ -101,9 +107,11 @@ final class Handovers {
         for (Move move : coverage.moves(old, view.id())) {
           moves.add(move);
           standstill(catalog, move, epoch).ifPresent(losses::add);
-          if (unknownRows(catalog, view.id(), move.to(), epoch)
-              > unknownRows(catalog, old, move.from(), epoch)) {
+          long unknown = unknownRows(catalog, view.id(), move.to(), epoch);
+          if (unknown > unknownRows(catalog, old, move.from(), epoch)) {
             knowingLess.add(view.id());
+          } else if (unknown > 0) {
+            flawed.add(move);
           }
         }
         if (!losses.isEmpty()) {
@@ -122,7 +130,9 @@ final class Handovers {
           catalog, build, knowingLess, "the new source does not know values that the old one has");
       return false;
     }
-    if (!revivesNothing(catalog, build, predecessors.keySet(), moves, epoch)) {
+    KeyComparison comparison =
+        handover.compare(() -> new KeyComparison(catalog, moves, flawed, epoch));
+    if (!lacksNoKeys(catalog, build, predecessors.keySet(), comparison)) {
       return false;
     }
     for (Map.Entry<RelationId, RelationId> view : predecessors.entrySet()) {
@@ -137,17 +147,11 @@ final class Handovers {
     return true;
   }
 
-  /** Returns whether it is known that no deleted key comes back. The build fails if one may. */
-  private boolean revivesNothing(
-      Catalog catalog, Build build, Set<RelationId> views, Set<Move> moves, CommittedEpoch epoch) {
-    List<Move> suspects =
-        moves.stream().filter(move -> KeyComparison.isNeeded(catalog, move, epoch)).toList();
-    if (suspects.isEmpty()) {
-      return true;
-    }
-    Optional<List<Move>> reviving =
-        requireNonNull(byBuild.get(build.id())).compare(suspects).reviving();
-    reviving.stream()
+  /** Returns whether it is known that no key is lost or comes back. The build fails if one may. */
+  private boolean lacksNoKeys(
+      Catalog catalog, Build build, Set<RelationId> views, KeyComparison comparison) {
+    Optional<List<Move>> lacking = comparison.lacking();
+    lacking.stream()
         .flatMap(List::stream)
         .findFirst()
         .ifPresent(move ->
@@ -155,9 +159,9 @@ final class Handovers {
                 catalog,
                 build,
                 views,
-                "source %s may have keys that source %s has deleted, since compaction has removed deletes"
+                "source %s may lack rows, values or deletes that source %s has"
                     .formatted(catalog.get(move.to()).name(), catalog.get(move.from()).name())));
-    return reviving.filter(List::isEmpty).isPresent();
+    return lacking.filter(List::isEmpty).isPresent();
   }
 
   private void refuse(Catalog catalog, Build build, Set<RelationId> views, String cause) {

@@ -118,8 +118,10 @@ final class StageRun {
         }
         for (EpochPlan.Feed feed : epoch.compared) {
           if (feed.comparedWith().stream()
-              .anyMatch(old -> dataflow.mayRevive(old, feed.source(), shard.writer()))) {
-            epoch.reviving.add(feed.source());
+              .anyMatch(old ->
+                  dataflow.mayLackKeys(
+                      old.source(), feed.source(), old.withRows(), shard.writer()))) {
+            epoch.lacking.add(feed.source());
           }
         }
         deltas.add(shard.seal(epoch.stamp()));

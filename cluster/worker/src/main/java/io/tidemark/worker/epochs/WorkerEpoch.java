@@ -42,8 +42,8 @@ final class WorkerEpoch {
    */
   volatile boolean resting;
 
-  /** See {@link EpochResult#reviving}. Lanes add to it. */
-  final Set<RelationId> reviving = new ConcurrentSkipListSet<>();
+  /** See {@link EpochResult#lacking}. Lanes add to it. */
+  final Set<RelationId> lacking = new ConcurrentSkipListSet<>();
 
   /** Lanes set it. */
   volatile boolean outOfRoom;
@@ -90,7 +90,7 @@ final class WorkerEpoch {
         outOfRoom,
         changedBytes,
         storedRejections,
-        List.copyOf(reviving),
+        List.copyOf(lacking),
         writes == null ? List.of() : writes.written());
   }
 }

@@ -126,12 +126,14 @@ public final class LocalDataflow implements Dataflow {
   }
 
   @Override
-  public boolean mayRevive(RelationId old, RelationId fresh, ShardWriter state) {
-    return RevivedKeys.mayExist(
-        (Relation.Source) catalog.get(old),
-        (Relation.Source) catalog.get(fresh),
-        state,
-        shardCount);
+  public boolean mayLackKeys(
+      RelationId old, RelationId fresh, boolean withRows, ShardWriter state) {
+    return new LackingKeys(
+            (Relation.Source) catalog.get(old),
+            (Relation.Source) catalog.get(fresh),
+            state,
+            shardCount)
+        .mayExist(withRows);
   }
 
   @Override

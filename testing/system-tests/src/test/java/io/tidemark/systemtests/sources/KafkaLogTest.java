@@ -378,7 +378,7 @@ class KafkaLogTest {
 
     assertThatThrownBy(() ->
             site.run("CREATE OR REPLACE MATERIALIZED VIEW spread_rows AS SELECT k, n FROM anew"))
-        .hasMessageContaining("anew may have keys that source spread has deleted");
+        .hasMessageContaining("anew may lack rows, values or deletes that source spread has");
   }
 
   private static void pause(String source) throws Exception {

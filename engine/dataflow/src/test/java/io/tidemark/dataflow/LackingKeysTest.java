@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** An event is its row, partition, record time, offset and whether it is a tombstone. */
-class RevivedKeysTest {
+class LackingKeysTest {
   private final Engine engine =
       new Engine(2, 1)
           .create(Sql.upsertSource("first", "id int PRIMARY KEY, n int"))
@@ -35,7 +35,26 @@ class RevivedKeysTest {
     send("first", "1,7,0,10,0,f", "1,NULL,1,50,0,t");
     send("second", event);
 
-    assertThat(engine.mayRevive("first", "second")).isEqualTo(revives);
+    assertThat(engine.mayLackKeys("first", "second", false)).isEqualTo(revives);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "x,2,7,1,50,0,f; true",
+        "x,1,7,0,10,0,f; true",
+        "NULL,1,NULL,0,10,0,t; true",
+        "NULL,1,7,1,50,0,f,\\x01,f,0; true",
+        "x,1,7,1,50,0,f; false",
+        "x,1,8,0,60,0,f; false",
+        "NULL,1,NULL,1,60,1,t; false"
+      })
+  void aRowIsLostUnlessTheOtherSourceHasItWholeOrSomethingLater(String event, boolean lost) {
+    send("first", "1,7,1,50,0,f");
+    send("second", event);
+
+    assertThat(engine.mayLackKeys("first", "second", true)).isEqualTo(lost);
   }
 
   @Test
@@ -45,10 +64,10 @@ class RevivedKeysTest {
         IntStream.range(0, 5000)
             .mapToObj(n -> n + ",NULL,1,50," + n + ",t")
             .toArray(String[]::new));
-    assertThat(engine.mayRevive("first", "second")).isFalse();
+    assertThat(engine.mayLackKeys("first", "second", false)).isFalse();
 
     send("second", "x,4321,7,0,10,0,f");
-    assertThat(engine.mayRevive("first", "second")).isTrue();
+    assertThat(engine.mayLackKeys("first", "second", false)).isTrue();
   }
 
   @Test
@@ -56,15 +75,15 @@ class RevivedKeysTest {
     send("first", "1,7,1,50,0,f", "1,NULL,1,60,1,f,NULL,t,NULL");
     send("second", "x,1,7,0,10,0,f");
 
-    assertThat(engine.mayRevive("first", "second")).isFalse();
+    assertThat(engine.mayLackKeys("first", "second", false)).isFalse();
   }
 
   @Test
   void keysOfAnotherTypeCannotBeCompared() {
     send("first", "1,7,0,10,0,f");
-    assertThat(engine.mayRevive("first", "named")).isFalse();
+    assertThat(engine.mayLackKeys("first", "named", false)).isFalse();
 
     send("first", "1,NULL,0,20,1,t");
-    assertThat(engine.mayRevive("first", "named")).isTrue();
+    assertThat(engine.mayLackKeys("first", "named", false)).isTrue();
   }
 }
