@@ -17,12 +17,15 @@ A tester of the upgrade compared 119 expressions between the releases, and found
 a column that is not named like `Europe/Berlin`, a format from a column with an offset in it, and arrays of values that are not finite.
 `OldRefusals` now has them all.
 
+At first the view also failed for a row that came after the upgrade. `SureArrivals` now counts those by the values that the route reads, in
+the shard where they pass. A retraction that matches one takes back exactly what it added, even if an older row has the same values.
+
 **Test.** `ChangedMeaningTest`.
 
-**Cost.** Those views compute a batch with retractions twice. They also fail for such a row that came after the upgrade.
+**Cost.** Those views compute each batch of a table or an operator twice, and store the values of each such row once more.
 
 **What is left.** A tester of the upgrade showed that this can cost a right view its totals: if the row's table is joined with events,
-the replacement needs their history. The check stays, since without it other views give wrong totals in silence. To tell the rows apart,
-a view would have to remember each doubtful row that it got, and 0.2.0 did not. A mere count of them can be cancelled out by an older row.
+the replacement needs their history. The check stays, since without it other views give wrong totals in silence. Nothing tells a row that came under 0.2.0
+from one of 0.1.0, since that release noted no arrivals. The pairs of a join's own condition are not noted either.
 A view that 0.2.0 replaced no longer says that its rows are from 0.1.0. It is suspended if it loses such a row, and only
 `history = 'discard'` builds it again. `doubtful-row-ends-an-old-join.py` shows both.

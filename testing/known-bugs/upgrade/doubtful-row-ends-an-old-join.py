@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A view of 0.1.0 that joins events with a table cannot be read again once it has lost a row with an infinity.
 
-later: the row comes and goes after the upgrade, so the view is right throughout. Kafka no longer has the events.
+later: the row comes under 0.2.0 and goes after the upgrade, so the view is right throughout. Kafka no longer has the events.
 skipped: 0.1.0 skips the row, and 0.2.0 replaces the view. Kafka has all events.
 
 Right: each view has its total, at the latest after its CREATE OR REPLACE.
@@ -30,9 +30,10 @@ def check(rig):
         sql.read(f"SELECT wait_for_offset('{name}_events', 0, {offset})")
     sql.query("INSERT INTO skipped_offers VALUES (2, 'infinity')")
     kafka.delete_before("later_events", 1)
-    cluster.switch_to(rig.release("0.2.0")).up().session().read(define("skipped", ", 1 AS one"))
-    sql = cluster.switch_to().up().session()
+    sql = cluster.switch_to(rig.release("0.2.0")).up().session()
+    sql.read(define("skipped", ", 1 AS one"))
     sql.read("INSERT INTO later_offers VALUES (2, 'infinity')")
+    sql = cluster.switch_to().up().session()
 
     def total(name, columns):
         sql.read(f"DELETE FROM {name}_offers WHERE item = 2")

@@ -3,12 +3,15 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.plan.Relation;
+import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.text.Zone;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +34,21 @@ class ChangedMeaningTest {
     Relation.View view = (Relation.View) engine.relation("v");
     engine.adopt(engine.catalog().updating(view.inheriting(view.plan(), 0, null)));
     engine.insert("t", "1,1,2030-01-01,1", "2,NaN,infinity,100000", "3,1,2030-01-01,1").commit();
+    forgetArrivals();
+  }
+
+  /** Earlier releases did not note which rows had come. */
+  private void forgetArrivals() {
+    for (StageSchedule.Task task : new StageSchedule(engine.catalog(), 2).tasks()) {
+      TableId table = ViewGraph.arrivalsTable(task.node().ownTable());
+      for (int shard = 0; shard < 2; shard++) {
+        BytesVector keys = new BytesVector();
+        BytesVector nulls = new BytesVector();
+        int count = engine.shard(shard).scan(table, KeyRange.ALL, null, 100, keys, new BytesVector());
+        IntStream.range(0, count).forEach(_ -> nulls.addNull());
+        engine.shard(shard).put(table, keys, nulls);
+      }
+    }
   }
 
   @ParameterizedTest
@@ -49,6 +67,22 @@ class ChangedMeaningTest {
     engine.delete("t", "3,1,2030-01-01,1").commit();
     engine.delete("t", "2,NaN,infinity,100000");
     assertNeedsReplacing(query, "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM t WHERE s::date > '2020-01-01'",
+        "SELECT count(*) FROM t a JOIN t b USING (id) WHERE a.s::date > '2020-01-01' AND b.x::numeric > 0",
+        "SELECT count(*) FROM (SELECT id, max(s) m FROM t GROUP BY id) g WHERE m::date > '2020-01-01'"
+      })
+  void suchARowThatCameLaterIsInNoDoubtAndAnswersForNoOther(String query) {
+    createInFirstLayout(query);
+    String[] later = {"4,NaN,infinity,1", "5,NaN,infinity,1"};
+    assertThat(engine.insert("t", later).commit().read("v")).containsExactly("5");
+    assertThat(engine.restart().delete("t", later).commit().read("v")).containsExactly("3");
+    engine.insert("t", "6,Infinity,INFINITY,1").commit().delete("t", "2,NaN,infinity,100000");
+    assertNeedsReplacing(query, "3");
   }
 
   @Test

@@ -65,6 +65,11 @@ public record ViewGraph(
     return new TableId(own.relation(), own.part() + 8 * PARTS, true);
   }
 
+  /** Returns the table that counts the rows which a node with this table is sure to take back. */
+  public static TableId arrivalsTable(TableId own) {
+    return new TableId(own.relation(), own.part() + 9 * PARTS, false);
+  }
+
   /** Returns the table that sums up the long lists of a top-N with this table. */
   public static TableId segmentTable(TableId own) {
     return new TableId(own.relation(), own.part() + 2 * PARTS, true);

@@ -11,6 +11,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewError;
+import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -21,8 +22,9 @@ import java.util.stream.IntStream;
 
 /**
  * Finds the retractions that a view of release 0.1.0 cannot be sure to match. That release
- * {@linkplain OldRefusals refused} some values, and had no limits on a row's cost, and nothing says
- * under which release a row came. The view then refuses reads, since its state might be wrong.
+ * {@linkplain OldRefusals refused} some values, and had no limits on a row's cost, and only
+ * {@link SureArrivals} are known to have come later. The view then refuses reads, since its state
+ * might be wrong.
  */
 final class DoubtfulRetractions {
 
@@ -32,10 +34,6 @@ final class DoubtfulRetractions {
 
   /** The given one, except that it fails as for a limit wherever the releases differ. */
   private final PipelineRunner probe;
-
-  DoubtfulRetractions(Route route, ErrorLog errors) {
-    this(route.view(), route.edge().pipeline(), errors.at(route.task()));
-  }
 
   DoubtfulRetractions(RelationId view, Pipeline pipeline, ErrorLog errors) {
     this.view = view;
@@ -65,29 +63,40 @@ final class DoubtfulRetractions {
         && own.id().value() >= Catalog.FIRST_USER_ID;
   }
 
-  /** Returns the other changes, valid until the next call. */
-  Batch without(Batch changes) {
-    BitSet doubtful = among(changes);
-    if (doubtful.isEmpty()) {
+  /** Returns the other changes of a route, valid until the next call. */
+  Batch without(Batch changes, Route route, ShardWriter state) {
+    BitSet differing = differing(changes);
+    if (differing.isEmpty()) {
       return changes;
     }
+    BitSet doubtful = reported(new SureArrivals(route).unmatched(changes, differing, state));
     int[] sure = IntStream.range(0, changes.size()).filter(row -> !doubtful.get(row)).toArray();
-    return picker.pick(changes, sure, sure.length);
+    return doubtful.isEmpty() ? changes : picker.pick(changes, sure, sure.length);
   }
 
-  /** Returns the changes that are in doubt, and fails the view if there are any. */
+  /** Returns the changes that are in doubt, whenever they came, and fails the view if any are. */
   BitSet among(Batch changes) {
-    BitSet doubtful = new BitSet(0);
     if (IntStream.range(0, changes.size()).noneMatch(row -> changes.weight(row) < 0)) {
-      return doubtful;
+      return new BitSet(0);
     }
+    BitSet doubtful = new BitSet(0);
+    differing(changes).stream().filter(row -> changes.weight(row) < 0).forEach(doubtful::set);
+    return reported(doubtful);
+  }
+
+  /** Returns the rows for which the releases may differ. */
+  private BitSet differing(Batch changes) {
+    BitSet rows = new BitSet(0);
     var _ = probe.run(changes);
     for (RowFailure failure : probe.failures()) {
-      if (changes.weight(failure.row()) < 0
-          && failure.error().state() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
-        doubtful.set(failure.row());
+      if (failure.error().state() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
+        rows.set(failure.row());
       }
     }
+    return rows;
+  }
+
+  private BitSet reported(BitSet doubtful) {
     if (!doubtful.isEmpty()) {
       errors.addCondition(
           ViewError.changedMeaning(

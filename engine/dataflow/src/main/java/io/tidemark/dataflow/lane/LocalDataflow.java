@@ -139,6 +139,7 @@ public final class LocalDataflow implements Dataflow {
   @Override
   public void tableChanged(RelationId table, Batch changes, ShardWriter state, EpochContext epoch) {
     StoredLayout layout = StoredLayout.of(catalog, table);
+    wiring.enterShard(state);
     loaderOf(layout, state, epoch).tuneIn(activeRoutes);
     activeRoutes.publish(changes, layout);
   }

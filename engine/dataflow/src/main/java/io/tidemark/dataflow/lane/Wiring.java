@@ -23,7 +23,7 @@ import io.tidemark.dataflow.scratch.ScratchPool;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.SystemRelations;
-import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
@@ -73,7 +73,7 @@ final class Wiring {
   private boolean inStage;
 
   /** The shard that the lane works on, or last worked on. */
-  private @Nullable ShardReader shard;
+  private @Nullable ShardWriter shard;
 
   Wiring(StageSchedule schedule, int shardCount, MemoryLimits limits) {
     this.limits = limits;
@@ -93,7 +93,7 @@ final class Wiring {
         new ScratchPool<>(
             budget,
             ofRoutes,
-            route -> new DoubtfulRetractions(schedule.routes().get(route), errors),
+            route -> newDoubts(schedule.routes().get(route)),
             _ -> {});
     sendingCombiners =
         new ScratchPool<>(budget, ofTasks, task -> newCombiner(task, false), Combiner::drain);
@@ -121,9 +121,14 @@ final class Wiring {
             blockReceivers);
   }
 
-  /** Notes that the lane works on a shard, and on a stage until its next flush. */
-  void enterStage(ShardReader state) {
+  /** Notes that the lane works on a shard. */
+  void enterShard(ShardWriter state) {
     shard = state;
+  }
+
+  /** Does the same, and notes that it works on a stage until its next flush. */
+  void enterStage(ShardWriter state) {
+    enterShard(state);
     if (!inStage) {
       limits.fanOut().enter();
       inStage = true;
@@ -152,7 +157,7 @@ final class Wiring {
     }
     Batch sure =
         DoubtfulRetractions.occurOn(route)
-            ? doubts.take(route.number(), rows.size()).without(rows)
+            ? doubts.take(route.number(), rows.size()).without(rows, route, requireNonNull(shard))
             : rows;
     sender(route, sure.size()).accept(sure);
   }
@@ -260,6 +265,10 @@ final class Wiring {
   private NodeRunner newRunner(StageSchedule.Task task) {
     return new NodeRunners(schedule, errors.at(task), this::reject, limits.fanOut(), shardCount)
         .of(task);
+  }
+
+  private DoubtfulRetractions newDoubts(Route route) {
+    return new DoubtfulRetractions(route.view(), route.edge().pipeline(), errors.at(route.task()));
   }
 
   private Sender newSender(int number) {
