@@ -45,6 +45,7 @@ and since the other fixes no input was found that gets it suspended for their si
 **Test.** `SuspensionTest`, `HeldOperatorsTest`, `SlowedViewsTest`, `WideRowsTest`, `ExtremesTest`, `ViewFailuresTest`, `PaceTest`, `FailingViewsTest`,
 `JoinOperatorTest.aJoinThatIsHeldInTheMiddleOfABurstGoesOn`, and the slowed and held views of `RandomViewsTest`. `HeapGuardTest` pins the bound on a stored value, but
 only a real node shows whether that is low enough. `CostlyInputTest` passes with `-Dcostly=40000` on four CPUs, where other views wait up to 4.3 s in seeds 1 to 3, and up to 6.1 s in seed 11.
+After V37 and M16, seeds 1 to 6 passed so on three CPUs. Other views waited up to 5.7 s, and seed 5 took almost seven minutes.
 Its default stays at 1,500 costly rows: beside a build on the same CPUs seed 1 waited 8 s, and the test allows 10.
 
 **Tried in vain.** Freezing the state with Kafka's offsets cannot work for an operator that reads a table, and loses the totals if the

@@ -44,7 +44,8 @@ class ChangedMeaningTest {
       for (int shard = 0; shard < 2; shard++) {
         BytesVector keys = new BytesVector();
         BytesVector nulls = new BytesVector();
-        int count = engine.shard(shard).scan(table, KeyRange.ALL, null, 100, keys, new BytesVector());
+        int count =
+            engine.shard(shard).scan(table, KeyRange.ALL, null, 100, keys, new BytesVector());
         IntStream.range(0, count).forEach(_ -> nulls.addNull());
         engine.shard(shard).put(table, keys, nulls);
       }

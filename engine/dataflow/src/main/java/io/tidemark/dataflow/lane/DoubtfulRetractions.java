@@ -22,9 +22,9 @@ import java.util.stream.IntStream;
 
 /**
  * Finds the retractions that a view of release 0.1.0 cannot be sure to match. That release
- * {@linkplain OldRefusals refused} some values, and had no limits on a row's cost, and only
- * {@link SureArrivals} are known to have come later. The view then refuses reads, since its state
- * might be wrong.
+ * {@linkplain OldRefusals refused} some values, and had no limits on a row's cost, and only {@link
+ * SureArrivals} are known to have come later. The view then refuses reads, since its state might be
+ * wrong.
  */
 final class DoubtfulRetractions {
 

@@ -41,9 +41,7 @@ final class SureArrivals {
 
   /** Counts some of the changes, and returns the retractions among them that match no arrival. */
   BitSet unmatched(Batch changes, BitSet rows, ShardWriter state) {
-    rows.stream()
-        .filter(row -> changes.weight(row) > 0)
-        .forEach(row -> count(changes, row, state));
+    rows.stream().filter(row -> changes.weight(row) > 0).forEach(row -> count(changes, row, state));
     BitSet unmatched = new BitSet(0);
     rows.stream()
         .filter(row -> changes.weight(row) < 0)

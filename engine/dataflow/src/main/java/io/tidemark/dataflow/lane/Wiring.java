@@ -91,10 +91,7 @@ final class Wiring {
     senders = new ScratchPool<>(budget, ofRoutes, this::newSender, _ -> {});
     doubts =
         new ScratchPool<>(
-            budget,
-            ofRoutes,
-            route -> newDoubts(schedule.routes().get(route)),
-            _ -> {});
+            budget, ofRoutes, route -> newDoubts(schedule.routes().get(route)), _ -> {});
     sendingCombiners =
         new ScratchPool<>(budget, ofTasks, task -> newCombiner(task, false), Combiner::drain);
     directCombiners =
