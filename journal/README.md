@@ -153,6 +153,7 @@ The [bugs](bugs.md) have a short page each.
 | [The fault checker](fault-checker.md) | A black-box checker records what clients see under faults, and holds that against each promise. |
 | [Model checking](model-checking.md) | Spin searches several small models, each also with its guards turned off. |
 | [SQL oracles](sql-oracles.md) | Random views and sqllogictest run on real nodes beside PostgreSQL. |
+| [Where the manual promised less](weaker-promises.md) | Each of eleven caveats of release 0.2.0 is gone, cannot go, or is a known issue, but for one missed goal of speed. |
 | [Restoring the tests](restoring-the-tests.md) | Four weakened tests have their sizes and loads back, except for one hop and one share of a fast path. |
 | [Fuzzing the parsers](fuzzing.md) | A difference from a reference counts as a finding, and not only a crash. |
 | [Reading the specifications](reading-the-specifications.md) | The code was read against Kafka, MicroRaft and PostgreSQL, and the page lists each mismatch. |

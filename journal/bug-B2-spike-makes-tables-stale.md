@@ -13,11 +13,22 @@ A tester found that this let busy transactions, which do not queue, starve all o
 paying the debt, all that waits in it starts.
 
 **Test.** `AdmissionTest.theBudgetAlsoCoversWhatTheLoopSpendsOnSockets` and `workThatDoesNotQueueCannotStarveWhatDoes`. What is left has the script
-`queries/spike-of-queries-makes-tables-stale.py`, which wraps the benchmark below. That script has not yet been run to its end.
+`queries/spike-of-queries-makes-tables-stale.py`, which wraps the benchmark below. That script needs over 12 CPUs to itself, and has not yet been run to its end.
 
 **Tried in vain.** A gateway hears that ingest is behind only with a commit, and believes it for a second. Queries that starve the lanes hold that commit
-up too. A change that lets the lag count on while a commit is overdue was written, but its six runs were cut off after four minutes, before
-they gave a figure. It was left out, and is the next thing to measure.
+up too. A change that lets the lag count on once a commit is 0.5 s overdue was measured at a sixth of the size, three times in turn. One node had two CPUs of a very busy machine,
+and the clients a third. Kafka's producer starved on that one, so the events came from the generator.
+
+    bin/tidemark bench overload spike --rate 250000 --connections 800 --keys 3000000 --nodes 1 --engine-cores 2 --generator --samples 0 --warmup 50
+
+| | Worst lag, s | Answered a second, of 50,000 | p99 of the answered, s |
+| --- | --- | --- | --- |
+| 14a1b067 | 4.89, 1.24, 1.15 | 36,207; 37,187; 36,283 | 18.2, 16.7, 17.7 |
+| With that change | 0.82, 0.90, 0.83 | 38,443; 36,348; 39,009 | 14.4, 17.7, 14.2 |
+
+It gains about 0.3 s here. The one run that missed 2 s had commits 1.4 to 1.9 s apart in the spike's first six seconds, while it answered only half as many queries
+as later. So queries seem to have been yielding already, and three runs do not show that the change prevents such a miss. It was left out, also because a commit is overdue after any
+node's failure too. Queries would then be held to a third of the CPUs, or wait for a strained worker, just when reads are promised to go on. It does nothing for the wait.
 
 **What is left.** The lag no longer drifts, but still passes 2 s. Queries yield only once ingest is behind, and what then delays it was not
 profiled. The excess waits in the clients and is not refused, for the reasons in [admission.md](admission.md).

@@ -23,5 +23,9 @@ whenever it read a column that the stored copy lacks. And a tester found that a 
 for a row of a table or a group that `WHERE` excludes. Carrying the error as a value would avoid both, but a view that skips would then
 drop the whole outer row for one bad event, where today it drops only that pair.
 
+A second look, on paper, found no rule without such a price. To carry errors as values only in views that do not skip would make switching `on_error = 'skip'` on need history.
+To filter only for outer rows from tables brings the tester's find back for those. The filter would be free if a replacement could load the events that the subquery's join has
+stored, but [joins cannot be loaded from](keeping-state.md#what-went-wrong-or-nearly).
+
 **Cost.** The conditions are computed twice. One is not used if it reads the time, another subquery, or a column of rows that a `LIMIT` or a ranking
 has chosen among ties. To change a `CASE` that guards such a subquery needs history.

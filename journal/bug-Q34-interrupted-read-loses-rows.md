@@ -12,7 +12,8 @@ counted those rows as delivered. None of the views in H5's test had such a formu
 **Fix.** All three keep their stored rows until these have been decoded. Workers were not affected, since they read an interrupted page again from its start.
 The other operators were read for the same mistake, and 2,500 random queries over views with formulas were interrupted at each of their first 40 checks. Neither showed another.
 
-**Test.** Six of the queries that `InterruptedQueriesTest` now has over `totals` and `sizes` fail without the fix.
+**Test.** Six of the queries that `InterruptedQueriesTest` now has over `totals` and `sizes` fail without the fix. Three copies of the tester's script that shared three CPUs got
+173 empty answers in 7,642 before it, and none in 7,598 after.
 
 **Wrong guesses.** The first reports had replacements and other DDL beside them, which pointed at the shared results and at the directory of tables.
 

@@ -279,6 +279,8 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [B32: a node that restarted at once paused commits](bug-B32-quick-restart-pauses-commits.md)
 - [B40: a far worker was shown as catching up for good](bug-B40-far-worker-catching-up.md)
 - [B33: a long user name could not log in, and a password gave an internal error](bug-B33-long-names-and-invisible-passwords.md)
+- [B34: a large write or a burst keeps its relations from being read](bug-B34-large-change-cannot-be-read.md)
+- [B35: commits use up a full disk's reserve](bug-B35-commits-use-up-the-reserve.md)
 - [Q40: `OFFSET 0` in a `WITH` query that is used twice refused a view](bug-Q40-offset-zero-in-a-shared-query.md)
 
 ## Without a number
