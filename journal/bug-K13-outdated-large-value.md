@@ -32,4 +32,6 @@ A record whose key is nowhere readable cannot mark any row. A first read fetches
 
 **What is left.** Compaction goes by a key's bytes, and a tester of these fixes showed that it keeps an old record whose key was written
 differently. No row lends a value to a record among the gaps, where a key has two records only for that reason. After the last gap, such a record
-looks like any other update. Telling them apart needs the bytes of each row's key, which are not stored.
+looks like any other update. Telling them apart needs the bytes of each row's key, which are not stored. Letting no row lend a value up to the end of the
+first read was tried. It does end the wrong answer. But a sound insert and update then lost their large value too, because compaction had removed an
+unrelated key's record. That would hit the newest updates of every compacted topic, so it was not kept.

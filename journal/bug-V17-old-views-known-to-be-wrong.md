@@ -33,5 +33,9 @@ with their last purchase. Without Kafka's history their rows could then only be 
 came from one `WITH` query. Even knowing that would not do, since such a view is right as long as no rows tie. The check was removed,
 and `twoDifferentRankingsOfTheFirstReleaseGoOn` keeps it out.
 
+If the topic is empty, nothing says which intervals came from durations. Taking them all for such was tried, and does stop the wrong view. It also failed
+a right view of intervals that had come as strings, whose replacement was then refused for want of history. It would do so after any restart
+that finds a quiet topic empty, so it was not kept.
+
 **Cost.** The replacement of a view that read durations needs their history. Nothing says under which release an upsert source got a row,
 so its column fails for all rows.

@@ -24,8 +24,11 @@ levelling the sources refused a sound move under load.
 
 **Cost.** A checksum cannot show that one set lies within another. So a move is refused if the new source accepts some of a joined span's
 rejections but not all, or rejects any event where an earlier release kept only a number. It is also refused if the sources do not meet within 5 s.
+A tester of this fix showed that compaction of some rejected records is enough, and that the levelling had [a bug of its own](bug-K38-levelling-met-a-new-goal.md).
 Plans have a new field, `Feed.ends`.
 
 **What is left.** A move to an upsert source is also refused for a rejected record that a later one has overwritten. The coordinators
 know only offsets, not keys, and a rejected record of a key without a row leaves no trace in the tables. The check stays, since the key would
-otherwise be missing in silence. To lift it, a source would have to store such keys until their next record.
+otherwise be missing in silence. To lift it, a source would have to store such keys until their next record. The
+[comparison of rows](bug-K39-move-loses-keys-after-retention.md) cannot take the check's place. A record whose key the new source cannot read leaves the key's
+earlier row whole, and rows do not store their offsets.
