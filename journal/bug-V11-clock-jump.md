@@ -12,7 +12,8 @@ reached. A sole coordinator goes by a majority of all nodes that call it, if the
 guard, and nor has one whose majority jumps.
 
 A tester of the core then restarted a sole coordinator with its clock ahead. Its first epoch opened before the other nodes' next call, so it
-went by its own clock. Workers' heartbeats, without which no epoch opens, now carry the time too.
+went by its own clock. Workers' heartbeats, without which no epoch opens, now carry the time too. A tester of that fix paused the coordinator
+for 15 s instead, after which it had dropped the others' clocks as too old. Workers' last readings now count whenever fewer than two other nodes are heard.
 
 **Test.** `ClockTest`.
 

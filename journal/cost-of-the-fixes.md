@@ -32,6 +32,19 @@ A later series had commit 34ad157b:
 Again all answers were right. This time the host was short of CPU in two of the release's runs, so the better medians are no gain.
 Beside the release's quiet run, the new build takes between 1% less and 3% more CPU time, and its freshness is 11 to 86 ms worse.
 
+Commit 073561df also has [every worker note each commit](bug-L5-mixed-histories.md) before it is served:
+
+| Run | Build | CPU seconds per million events | Freshness, p99 | Queries, p99 | CPUs' wait for the host |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.2.0 | 3.43 | 305 ms | 5.38 ms | 1 s |
+| 2 | 073561df | 3.82 | 375 ms | 5.56 ms | 7 s |
+| 3 | 0.2.0 | 3.76 | 464 ms | 7.68 ms | 61 s |
+| 4 | 073561df | 3.33 | 283 ms | 5.08 ms | 1 s |
+| 5 | 0.2.0 | 3.42 | 259 ms | 5.25 ms | 1 s |
+| 6 | 073561df | 3.50 | 352 ms | 4.99 ms | 0 s |
+
+All answers were right. The medians differ by 2% more CPU time, 47 ms worse freshness and 0.3 ms better latency, and each lies within or below the release's range.
+
 Recovery ran in the same way, with two kills in each run:
 
 ```sh

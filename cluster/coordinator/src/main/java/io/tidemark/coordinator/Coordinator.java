@@ -314,7 +314,7 @@ public final class Coordinator {
       }
       return;
     }
-    register().noteClock(worker, status.wallMillis());
+    register().noteWorkersClock(worker, status.wallMillis());
     if (status.history() != null) {
       announcer.admit(worker);
     }

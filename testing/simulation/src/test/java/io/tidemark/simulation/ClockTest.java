@@ -7,6 +7,7 @@ import io.tidemark.fakes.Simulation;
 import io.tidemark.router.Snapshot;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,6 +48,41 @@ class ClockTest {
     node.start();
     simulation.runFor(Duration.ofSeconds(8));
     assertThat(aheadOfSimulation()).isCloseTo(before, Duration.ofSeconds(10));
+  }
+
+  @Test
+  void soDoesASoleCoordinatorThatWakesWithItsClockAhead() {
+    start(1);
+    simulation.runFor(Duration.ofSeconds(20));
+    Duration before = aheadOfSimulation();
+    SimulatedNode node = simulation.nodes().getFirst();
+
+    // What the others send meanwhile must not be waiting for it.
+    simulation.network().dropIf(_ -> true);
+    node.pause();
+    simulation.runFor(Duration.ofSeconds(15));
+    node.jumpWallClock(Duration.ofHours(1));
+    node.resume();
+    simulation.network().heal();
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(aheadOfSimulation()).isCloseTo(before, Duration.ofSeconds(10));
+  }
+
+  @Test
+  void aWorkerThatIsDownStillHelpsToOutvoteASoleCoordinator() {
+    start(1);
+    simulation.runFor(Duration.ofSeconds(3));
+    Duration before = aheadOfSimulation();
+    simulation.nodes().getLast().kill();
+    simulation.runFor(Duration.ofSeconds(20));
+
+    simulation.nodes().getFirst().jumpWallClock(Duration.ofHours(1));
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(aheadOfSimulation()).isCloseTo(before, Duration.ofSeconds(10));
+
+    simulation.nodes().get(1).jumpWallClock(Duration.ofHours(1));
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(aheadOfSimulation()).isCloseTo(before.plusHours(1), Duration.ofSeconds(10));
   }
 
   private void start(int coordinators) {

@@ -15,9 +15,11 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -50,6 +52,7 @@ public final class NodeRegistry {
   private final SortedSet<NodeId> stopping = new TreeSet<>();
   private final Map<NodeId, Heard<CoordinatorStatus>> coordinators = new HashMap<>();
   private final Map<NodeId, Heard<Long>> clocks = new HashMap<>();
+  private final Set<NodeId> workers = new HashSet<>();
   private int publishedEra;
   private long soughtNanos;
   private long soughtVotersNanos;
@@ -85,7 +88,12 @@ public final class NodeRegistry {
   }
 
   /** Workers report theirs too, since an epoch may open before their nodes have called. */
-  public void noteClock(NodeId node, long wallMillis) {
+  public void noteWorkersClock(NodeId worker, long wallMillis) {
+    workers.add(worker);
+    noteClock(worker, wallMillis);
+  }
+
+  private void noteClock(NodeId node, long wallMillis) {
     clocks.put(node, new Heard<>(wallMillis, clock.nanos()));
   }
 
@@ -115,12 +123,27 @@ public final class NodeRegistry {
         .toList();
   }
 
+  /**
+   * If fewer than two are heard, as after a pause, workers' last readings make up the number. Those
+   * cannot hold the time back for good, since such a cluster commits only with a second live
+   * worker.
+   */
   private List<Long> clocksOfNodes() {
-    clocks.values().removeIf(last -> within(last, PRESENT_NANOS) == null);
-    return clocks.entrySet().stream()
-        .filter(node -> !node.getKey().equals(network.self()))
-        .map(node -> node.getValue().message + millisSince(node.getValue()))
+    List<Heard<Long>> newestFirst =
+        clocks.entrySet().stream()
+            .filter(node -> !node.getKey().equals(network.self()))
+            .filter(node -> isPresent(node.getValue()) || workers.contains(node.getKey()))
+            .map(Map.Entry::getValue)
+            .sorted(Comparator.comparingLong(last -> -last.atNanos))
+            .toList();
+    return newestFirst.stream()
+        .limit(Math.max(2, newestFirst.stream().filter(this::isPresent).count()))
+        .map(last -> last.message + millisSince(last))
         .toList();
+  }
+
+  private boolean isPresent(Heard<?> heard) {
+    return within(heard, PRESENT_NANOS) != null;
   }
 
   private long millisSince(Heard<?> heard) {
@@ -144,15 +167,15 @@ public final class NodeRegistry {
    * Now and then calls the workers that do not call. One that has lost its disk knows only the
    * coordinators that it was started with, and those may all be gone.
    */
-  void seek(Map<NodeId, String> workers) {
+  void seek(Map<NodeId, String> addresses) {
     if (log.era().number() > 1 && clock.nanos() - soughtNanos > SEEK_NANOS) {
       soughtNanos = clock.nanos();
-      workers.forEach((node, address) -> {
+      addresses.forEach((node, address) -> {
         if (!hasHeardOf(node)) {
           network.introduce(node, address);
         }
       });
-      callSilent(workers.keySet());
+      callSilent(addresses.keySet());
     }
   }
 
