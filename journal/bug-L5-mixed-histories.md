@@ -24,7 +24,7 @@ file, and a commit is served once two replicas of every shard have.
 
 A first attempt used that rule unchanged, and was left out for its cost. It would also have kept a restarted coordinator silent while a shard
 lacks workers, although reads are promised then. The rule for several coordinators now asks only for the notes of such a shard's running
-workers, and for at least one note. A follower that hears no worker serves the floor, which never passes what the leader serves. Only the
+workers, and for at least one note. A follower that hears no worker goes by [what the leader serves](bug-H31-followers-serve-the-floor.md). Only the
 leader tells all gateways when a commit is released.
 
 With that, `BuildsTableTest` failed: `tidemark.builds` dropped a view at its commit, a moment before queries saw it. It now goes by the

@@ -240,6 +240,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [H28: a TRUNCATE waited for ever after its pin was released](bug-H28-truncate-waits-for-ever.md)
 - [H29: a drained worker's full disk stopped the cluster](bug-H29-drained-disk-stops-cluster.md)
 - [H30: a far leader keeps the lead, and the tables trail](bug-H30-far-leader.md)
+- [H31: followers that heard no worker served old epochs](bug-H31-followers-serve-the-floor.md)
 - [H32: a new leader waited all over again for a dead gateway](bug-H32-new-leader-restarts-wait.md)
 
 ## Other broken promises

@@ -248,7 +248,8 @@ public final class Coordinator {
         run.isPresent() ? run.getAsLong() : null,
         workers.up().size(),
         isFormed() ? null : origins.own(),
-        platform.clock().wallMillis());
+        platform.clock().wallMillis(),
+        announcer.servedEpoch());
   }
 
   private void receive(NodeId from, ToCoordinator message) {
@@ -280,6 +281,10 @@ public final class Coordinator {
       case ToCoordinator.CoordinatorStatus status -> {
         reporter.accept(from, status);
         register().accept(from, status);
+        if (log().isCaughtUp() && log().leader().equals(Optional.of(from))) {
+          historyCheck.leaderServes(status.servedEpoch());
+          announcer.reconsider();
+        }
         if (!isFormed()) {
           origins.accept(from, status.origin());
           reviewLead();

@@ -23,6 +23,7 @@ final class HistoryCheck {
   private final WorkerHeartbeats workers;
   private final int startingWorkers;
   private boolean vouchedFor;
+  private long servedByLeader;
 
   /** Takes the number of workers that this node's options say the cluster has. */
   HistoryCheck(NodeId self, String machine, WorkerHeartbeats workers, int startingWorkers) {
@@ -34,6 +35,11 @@ final class HistoryCheck {
 
   boolean isVouchedFor() {
     return vouchedFor;
+  }
+
+  /** Takes the leader's word for an epoch, since a follower may not hear the workers itself. */
+  void leaderServes(long epoch) {
+    servedByLeader = epoch;
   }
 
   /** Returns why this state must be neither served nor extended, or an empty string. */
@@ -73,8 +79,8 @@ final class HistoryCheck {
       return placement.redundancy().replicas() == 1
           || placement.shards().stream().allMatch(shard -> couldCommit(placement, shard, counts));
     }
-    // The floor never passes what the leader serves, which helps a follower that hears no worker.
-    return epoch <= state.history().floor()
+    // The floor never passes what a leader has served.
+    return epoch <= Math.max(servedByLeader, state.history().floor())
         || (placement.shards().stream()
                 .allMatch(shard ->
                     couldCommit(placement, shard, hasKept)

@@ -171,13 +171,15 @@ public sealed interface ToCoordinator {
    * @param readyRun names its process, if that could take a seat among the next coordinators
    * @param origin the backup that it was started from, until the cluster has been formed
    * @param wallMillis its time of day
+   * @param servedEpoch the newest that it tells gateways of, or 0
    */
   record CoordinatorStatus(
       String waitingFor,
       @Nullable Long readyRun,
       int workersUp,
       @Nullable RestorePoint origin,
-      long wallMillis)
+      long wallMillis,
+      long servedEpoch)
       implements ToCoordinator {}
 
   /** Asks a node that is no coordinator in this era to get ready for the next, and to report. */

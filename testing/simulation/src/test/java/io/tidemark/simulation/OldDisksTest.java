@@ -6,6 +6,7 @@ import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.protocol.NodeVerb;
 import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.simulation.SimulatedCluster.Shape;
+import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -100,6 +101,30 @@ class OldDisksTest {
     six.start(0, 1, 2, 5);
 
     assertThat(six.count(0)).contains(2);
+  }
+
+  @Test
+  void followersThatHearNoWorkerServeWhatTheLeaderServes() {
+    Payments six = new Payments(new Shape(6, 6, WorkerGroups.GROUPED_FROM, 2));
+    int leading = six.nodesWhere("is_leader")[0];
+    int gateway = (leading + 1) % 3;
+    NodeId leader = six.node(leading).id();
+    NodeId cutOff = six.node(gateway).id();
+    List<NodeId> workers = IntStream.range(3, 6).mapToObj(n -> six.node(n).id()).toList();
+    six.simulation
+        .network()
+        .dropIf(sent ->
+            switch (sent.channel()) {
+              case COORDINATOR -> workers.contains(sent.from()) && !sent.to().equals(leader);
+              case GATEWAY, CONFIRMED -> sent.from().equals(leader) && sent.to().equals(cutOff);
+              default -> false;
+            });
+    six.simulation.runFor(Duration.ofSeconds(6));
+
+    Duration before = six.simulation.now();
+    assertThat(six.pay(gateway, 5)).isTrue();
+
+    assertThat(six.simulation.now().minus(before)).isLessThan(Duration.ofSeconds(5));
   }
 
   @Test

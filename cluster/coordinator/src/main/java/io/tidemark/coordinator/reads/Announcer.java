@@ -65,6 +65,11 @@ public final class Announcer {
     return !waiting.isEmpty();
   }
 
+  /** Returns the epoch that gateways are told of, or 0. */
+  public long servedEpoch() {
+    return current == null ? 0 : current.epoch().epoch();
+  }
+
   /** Returns the catalog of the epoch that gateways are told of. */
   public Catalog servedCatalog() {
     return current == null ? Catalog.EMPTY : current.catalog();
