@@ -10,6 +10,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [L3: a transaction's DROP or RENAME hit another table](bug-L3-ddl-by-name.md)
 - [L4: a sole coordinator with an old disk turned epochs back](bug-L4-sole-coordinator-old-disk.md)
 - [L5: coordinators with old disks mixed two histories](bug-L5-mixed-histories.md)
+- [L31: a note that could not be saved counted as kept](bug-L31-failed-note.md)
 - [L6: `--lost-coordinators` applied at every start](bug-L6-stale-lost-coordinators.md)
 - [L7: suspending a view threw its totals away](bug-L7-suspension-loses-totals.md)
 - [L8: a transfer that met a flipped bit cost the sender its sound rows](bug-L8-transfer-from-damaged-segment.md)

@@ -1,0 +1,10 @@
+# L31: a note that could not be saved counted as kept
+
+**Found by** a tester of the fixes, as a hole in the fix for [L5](bug-L5-mixed-histories.md).
+
+**How it showed.** Three nodes ran out of inodes, so their logs grew but no file could be created. An `INSERT` was confirmed. With old logs
+on the coordinators and all nodes restarted, it was lost unnoticed. Each failed note also logged a stack trace.
+
+**Cause.** `NoteFile.save` logs a failure and returns, and `HistoryKeeper` reports the commit as kept all the same.
+
+**Not fixed.** A change that counts only saved notes passed its own test, but came too late for the simulation's runs with full disks.
