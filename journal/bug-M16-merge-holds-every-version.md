@@ -10,6 +10,7 @@ for each segment. Their outputs held 51 MB, since the few bytes after a long val
 **Fix.** In a block of over 2 MB, a merge's `RecordReader` keeps only what comes before the last record's versions, and reads those again if they are needed.
 `Output` leaves a little room after a long value.
 
-**Test.** `LongValuesTest`. The store's random histories also passed with every block treated as long.
+**Test.** `LongValuesTest`. The store's random histories also passed with every block treated as long. A real node then lived in all of 18 tries,
+which proves little at the old rate.
 
 **Cost.** Merges and scans of the disk read a long value twice if they take it. A record still has all the versions that pins need.

@@ -11,8 +11,12 @@ The view is suspended after four rollbacks, `RESUME` succeeds, and a replacement
 
 **Test.** `HeldOperatorsTest.anEventThatIsTooLargeToHoldFailsAsARowAndTheTotalsStay`.
 
+**Tried in vain.** At first an event also failed if its trial found the heap full. A tester of the fixes filled the heap through clients, and a view skipped
+sound events of 6 MB. Only the measured size counts now. That correction has no test in Java, since it takes a full heap.
+
 **Not tried.** Queueing the event itself would let larger nodes count it later. Events are computed before they reach any shard, so there is no place for that queue.
 
 **Cost.** Such an event also fails if its operator is held for another reason, although 18 MB did pass on those nodes. A view that skips rows then goes on without it, and lists it.
 
 **What is left.** A table's row cannot be treated so, since another worker might not fail its retraction. Its operator is still built again, from the table.
+So is one whose event finds the heap full of others' data in each of 20 more epochs.

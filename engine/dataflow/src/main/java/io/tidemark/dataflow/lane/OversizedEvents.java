@@ -6,10 +6,10 @@ import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.dataflow.pipeline.RowPicker;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.HeapGuard;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -47,15 +47,17 @@ final class OversizedEvents {
     }
   }
 
-  /** The cost is only the worst case, so the event is tried alone. */
+  /**
+   * The cost is only the worst case, so the event is tried alone, one value at a time. A heap that
+   * is full even for that says nothing about the event, and fails the epoch.
+   */
   private boolean isOversized(Batch event) {
-    try {
-      Batch made = new PipelineRunner(pipeline).run(event);
-      return made.size() > 0
-          && stringBytes(made, 0, IntStream.range(0, made.columns().length)) > maxBytes;
-    } catch (HeapGuard.Exhausted _) {
-      return true;
+    long bytes = 0;
+    for (int output = 0; output < pipeline.outputs().size() && bytes <= maxBytes; output++) {
+      Batch made = new PipelineRunner(pipeline.select(List.of(output))).run(event);
+      bytes += made.size() == 0 ? 0 : stringBytes(made, 0, IntStream.of(0));
     }
+    return bytes > maxBytes;
   }
 
   private SqlException error() {
