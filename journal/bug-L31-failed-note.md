@@ -7,4 +7,8 @@ on the coordinators and all nodes restarted, it was lost unnoticed. Each failed 
 
 **Cause.** `NoteFile.save` logs a failure and returns, and `HistoryKeeper` reports the commit as kept all the same.
 
-**Not fixed.** A change that counts only saved notes passed its own test, but came too late for the simulation's runs with full disks.
+**Fix.** Only a saved note counts. The worker tries again at the next notice, and logs only the first failure in a row.
+
+**Test.** `HistoryKeeperTest.aNoteCountsOnlyOnceItIsOnTheDisk`.
+
+**Cost.** While two replicas of a shard can save no note, no new commit is served or confirmed.

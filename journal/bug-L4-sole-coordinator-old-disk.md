@@ -24,8 +24,7 @@ every shard, enough of them have.
 hold is no way out either: the offsets are only in the lost record.
 
 **What is left.** A node whose disk and options both predate the growth serves until another node reaches it. No fix is possible: it has the
-very bytes and options of a cluster of one node that was never grown, and hears from nobody. A worker that cannot write its note goes on
-without it.
+very bytes and options of a cluster of one node that was never grown, and hears from nobody.
 
 **Cost.** A sole coordinator that restarts serves nothing until the other workers are back, if only with empty folders. Any other waits for
 one worker. With one coordinator and several workers, each commit is served one small file's fsync later.

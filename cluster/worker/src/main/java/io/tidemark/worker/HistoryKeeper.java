@@ -14,15 +14,19 @@ import io.tidemark.storage.Shard;
 import io.tidemark.storage.Store;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps what a worker knows of the cluster's history, so that coordinators with old disks can be
  * told from those that are up to date. It belongs to the control loop.
  */
 final class HistoryKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryKeeper.class);
   private static final int FORMAT = 1;
 
   private final NoteFile<Saved> file;
@@ -35,6 +39,9 @@ final class HistoryKeeper {
   private boolean hasReadStore;
   private boolean isKeeping;
   private volatile boolean placed;
+
+  /** Whether the last save failed. It belongs to the loop aside. */
+  private boolean isFailing;
 
   /** The newest generation that the worker has entered, and a commit that it has heard of. */
   @Stored("generation-file")
@@ -92,13 +99,18 @@ final class HistoryKeeper {
     }
     isKeeping = true;
     save();
-    aside.execute(() ->
-        control.execute(() -> {
-          isKeeping = false;
+    aside.execute(() -> {
+      boolean isSaved = !isFailing;
+      control.execute(() -> {
+        isKeeping = false;
+        // After a failure, the leader's next notice is the time to try again.
+        if (isSaved) {
           known = known.keeping(epoch);
           onKept.run();
           keep();
-        }));
+        }
+      });
+    });
   }
 
   /**
@@ -132,6 +144,16 @@ final class HistoryKeeper {
             known.generationId(),
             known.committed(),
             known.originEpoch());
-    aside.execute(() -> file.save(saved));
+    aside.execute(() -> {
+      try {
+        file.write(saved);
+        isFailing = false;
+      } catch (UncheckedIOException e) {
+        if (!isFailing) {
+          LOG.warn("Commits cannot be noted on this disk, so others must vouch for them", e);
+        }
+        isFailing = true;
+      }
+    });
   }
 }

@@ -38,16 +38,22 @@ public record NoteFile<T>(Disk disk, String name, Class<T> type, int format) {
     }
   }
 
-  /** The file is compressed for the sake of gzip's checksum. */
   public void save(T contents) {
-    ByteArrayOutputStream file = new ByteArrayOutputStream();
     try {
-      try (OutputStream out = new GZIPOutputStream(file)) {
-        out.write(Codec.encode(contents));
-      }
-      disk.replace(name, file.toByteArray());
-    } catch (UncheckedIOException | IOException e) {
+      write(contents);
+    } catch (UncheckedIOException e) {
       LOG.warn("The file \"{}\" cannot be saved", name, e);
     }
+  }
+
+  /** As {@link #save}, but throws. The file is compressed for the sake of gzip's checksum. */
+  public void write(T contents) {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(file)) {
+      out.write(Codec.encode(contents));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    disk.replace(name, file.toByteArray());
   }
 }
