@@ -20,7 +20,7 @@ truncation now waits while under a tenth of the disk is free, so the pin's relea
 in 3 of 9 runs on busy CPUs, and recovered by itself. The index was a wrong guess. Sampling the files showed a merge that began because it
 fitted, and then raced the log to the last byte. Writers go by the free space from before a merge, so any heavy writing could do that.
 
-A segment now gives up while twice as much is free as was logged since it began, up to a tenth of the disk.
+A segment now gives up unless it leaves room for twice what was logged since it began, up to a tenth of the disk.
 `NewSegmentTest.itLeavesRoomForTheEpochsThatAreLoggedMeanwhile` shows it. Having writers see the merge instead would refuse large writes
 whenever one runs. On real processes, 2 of 8 runs took the worker out of service before, and none of 16 after.
 

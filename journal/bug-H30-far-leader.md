@@ -11,3 +11,5 @@ late, so none stands out.
 **Not fixed.** No attempt was made in code. The leader could step down when most workers are much later than its own. But it sees the same
 when all nodes are far from each other, or when the others are overloaded, and there the lead would go round for nothing. Telling those
 apart takes the followers' round trips to each other, which nobody measures.
+
+**Test.** The expected failure `faults/far-leader-makes-tables-stale.py`.

@@ -1,6 +1,6 @@
 # K24: an unknown large value left a whole row stale
 
-**Found by** the fixer of [K13](bug-K13-outdated-large-value.md), whose fix had caused it.
+**Found by** the work on [K13](bug-K13-outdated-large-value.md), whose fix had caused it.
 
 **How it showed.** After compaction had overtaken a Debezium source, each update of a key that left its description out was
 rejected. The stock stayed as it was, and queries answered with it.

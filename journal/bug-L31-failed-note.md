@@ -5,7 +5,7 @@
 **How it showed.** Three nodes ran out of inodes, so their logs grew but no file could be created. An `INSERT` was confirmed. With old logs
 on the coordinators and all nodes restarted, it was lost unnoticed. Each failed note also logged a stack trace.
 
-**Cause.** `NoteFile.save` logs a failure and returns, and `HistoryKeeper` reports the commit as kept all the same.
+**Cause.** `NoteFile.save` logged a failure and returned, and `HistoryKeeper` reported the commit as kept all the same.
 
 **Fix.** Only a saved note counts. The worker tries again at the next notice, and logs only the first failure in a row.
 

@@ -15,7 +15,7 @@ rewrites them when a cluster grows, a log of the first era waits if `--coordinat
 second if `--workers` is higher.
 
 A restarted worker knew only its head less three epochs, so a disk that lacked only the last three commits still passed once all nodes had
-restarted. Now the workers of a sole coordinator note each commit in a file, and `Announcer` tells gateways of an epoch only when, for
+restarted. Now the workers note each commit in a file, and `Announcer` tells gateways of an epoch only when, for
 every shard, enough of them have.
 
 **Test.** `OldDisksTest`, and `RestartRuleTest.aSoleVoterWithAnOldDiskWaitsForTheVotersThatItsOptionsName`.
@@ -27,4 +27,4 @@ hold is no way out either: the offsets are only in the lost record.
 very bytes and options of a cluster of one node that was never grown, and hears from nobody.
 
 **Cost.** A sole coordinator that restarts serves nothing until the other workers are back, if only with empty folders. Any other waits for
-one worker. With one coordinator and several workers, each commit is served one small file's fsync later.
+one worker. With several workers, each commit is served only after a small file has been replaced, which takes two fsyncs.

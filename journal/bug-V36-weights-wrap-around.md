@@ -1,6 +1,6 @@
 # V36: sums of weights wrapped around
 
-**Found by** the fixer of the views, from reading the code after [a count had wrapped](bug-views-count-wraps.md). A tester of the views showed it on a real node.
+**Found by** reading the code after [a count had wrapped](bug-views-count-wraps.md). A tester of the views showed it on a real node.
 
 **How it showed.** A `UNION ALL` of joins had one row 2⁶⁴ times. A view took that for none, with no error: the row was missing from it, from
 its top N and from an `IN`, and `count(DISTINCT)` was 0. A query's sums were NULL, its `rank()` began again at 1, and its `count` failed

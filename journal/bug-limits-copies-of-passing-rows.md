@@ -1,6 +1,6 @@
 # The copies that operators and functions make ended nodes
 
-**Found by** the fixer of M6, who tried about 150 statements of its kind on nodes of 1 GiB.
+**Found by** the work on M6, which tried about 150 statements of its kind on nodes of 1 GiB.
 
 **How it showed.** Each of these ended a node: a `UNION ALL` of 60 reads of a value of 8 MB; 40 nested subqueries over 1,500 columns;
 `json_build_array` of one long value 90 times; `to_char` with a format of 8 million characters; `parse_ident` of as many parts; a cast of

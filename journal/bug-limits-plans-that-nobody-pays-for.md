@@ -1,6 +1,6 @@
 # Cached texts, portals and subscriptions kept plans that nobody was charged for
 
-**Found by** the fixer of M6, from a lead of the work on M8.
+**Found by** the work on M6, from a lead of the work on M8.
 
 **How it showed.** A node of 1 GiB died of 520 different queries of 8 kB, of 600 suspended portals over a table of 1,500 columns, of 100
 portals whose long statements had been closed, and of 400 subscriptions to that table.

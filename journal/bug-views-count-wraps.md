@@ -1,6 +1,6 @@
 # A count over several joins wrapped around
 
-**Found by** the fixer of L7, from reading the code.
+**Found by** reading the code, in the work on L7.
 
 **How it showed.** `count(*)` over a `UNION ALL` of ten joins with 10¹⁸ rows each was -8446744073709551616.
 

@@ -1,7 +1,7 @@
 # Bugs
 
 Each page says how a bug was found, its cause and its fix, what was tried in vain, and what is left. The open ones are the
-[known issues](../README.md#known-issues).
+[known issues](../README.md#known-issues). The testers and reviews that the pages name were models.
 
 ## Lost data
 
@@ -151,9 +151,9 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [K35: a source that was begun under a fast clock missed deletes](bug-K35-begun-under-a-fast-clock.md)
 - [K36: a move to another upsert source brought deleted rows back](bug-K36-move-revives-deleted-keys.md)
 - [K37: a transaction with many first views never finished](bug-K37-many-first-views-never-finish.md)
-- [Q41: an upsert that an earlier release rejected leaves its row outdated](bug-Q41-rejections-of-earlier-releases.md)
 - [K38: a sound move stalled its source and was refused](bug-K38-levelling-met-a-new-goal.md)
 - [K39: a move lost the keys that retention had removed](bug-K39-move-loses-keys-after-retention.md)
+- [Q41: an upsert that an earlier release rejected leaves its row outdated](bug-Q41-rejections-of-earlier-releases.md)
 
 ## Clusters that cannot start or go on
 
@@ -279,10 +279,10 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [B29: a view that started late could not be replaced while its source rejected events](bug-B29-late-view-cannot-be-replaced.md)
 - [B30: a source that was created again inherited its namesake's rejections](bug-B30-recreated-source-refuses-backfills.md)
 - [B32: a node that restarted at once paused commits](bug-B32-quick-restart-pauses-commits.md)
-- [B40: a far worker was shown as catching up for good](bug-B40-far-worker-catching-up.md)
 - [B33: a long user name could not log in, and a password gave an internal error](bug-B33-long-names-and-invisible-passwords.md)
 - [B34: a large write or a burst keeps its relations from being read](bug-B34-large-change-cannot-be-read.md)
 - [B35: commits use up a full disk's reserve](bug-B35-commits-use-up-the-reserve.md)
+- [B40: a far worker was shown as catching up for good](bug-B40-far-worker-catching-up.md)
 - [Q40: `OFFSET 0` in a `WITH` query that is used twice refused a view](bug-Q40-offset-zero-in-a-shared-query.md)
 
 ## Without a number
