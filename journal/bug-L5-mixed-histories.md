@@ -35,5 +35,6 @@ Its tests are `OldDisksTest.threeDisksThatLackOneConfirmedWriteAreNoticedAfterAl
 
 **Cost.** One new kind of record, and one field in the placement. For each commit, every worker replaces a small file, which takes two
 fsyncs, and sends one more report. Confirmations and freshness wait for that. In the simulation, with one of three nodes down and another
-100 ms away, a write took 1.7 s instead of 1.2 s, and at 350 ms it took 10 s instead of 5.6 s. After `--lost-coordinators`, a surviving log that lacks a noted
+100 ms away, a write took 1.7 s instead of 1.2 s, and at 350 ms it took 10 s instead of 5.6 s. A tester slowed each fsync of real nodes, once for each build. At 200 ms a write took 1.2 s instead of 0.6 s,
+and at 300 ms reads trailed by 2.3 s instead of 1.2 s. [The main job](cost-of-the-fixes.md) shows no clear cost. After `--lost-coordinators`, a surviving log that lacks a noted
 commit now stops the cluster even if all workers have restarted.

@@ -11,6 +11,6 @@ for each segment. Their outputs held 51 MB, since the few bytes after a long val
 `Output` leaves a little room after a long value.
 
 **Test.** `LongValuesTest`. The store's random histories also passed with every block treated as long. A real node then lived in all of 18 tries,
-which proves little at the old rate.
+which proves little at the old rate. So its script stays among the expected failures of L7.
 
 **Cost.** Merges and scans of the disk read a long value twice if they take it. A record still has all the versions that pins need.

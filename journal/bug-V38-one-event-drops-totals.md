@@ -20,3 +20,5 @@ sound events of 6 MB. Only the measured size counts now. That correction has no 
 
 **What is left.** A table's row cannot be treated so, since another worker might not fail its retraction. Its operator is still built again, from the table.
 So is one whose event finds the heap full of others' data in each of 20 more epochs.
+Either then needs the history of the events that it had counted, so this is a known issue. The expected failure
+`views/one-row-that-fills-the-heap-drops-totals.py` shows the first kind, and `RESUME` gets `55000`. The second kind has no script here.

@@ -243,6 +243,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [H30: a far leader keeps the lead, and the tables trail](bug-H30-far-leader.md)
 - [H31: followers that heard no worker served old epochs](bug-H31-followers-serve-the-floor.md)
 - [H32: a new leader waited all over again for a dead gateway](bug-H32-new-leader-restarts-wait.md)
+- [H33: with one node down and another far away, writes take many round trips](bug-H33-far-worker-beside-a-dead-one.md)
 
 ## Other broken promises
 
@@ -284,6 +285,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [B35: commits use up a full disk's reserve](bug-B35-commits-use-up-the-reserve.md)
 - [B40: a far worker was shown as catching up for good](bug-B40-far-worker-catching-up.md)
 - [Q40: `OFFSET 0` in a `WITH` query that is used twice refused a view](bug-Q40-offset-zero-in-a-shared-query.md)
+- [Q35: `current_setting` fails in a branch that is never taken](bug-Q35-setting-in-a-branch-never-taken.md)
 
 ## Without a number
 

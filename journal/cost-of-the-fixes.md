@@ -57,7 +57,9 @@ bin/tidemark bench failover --fault KILL --rate 100000 --keys 1000000 --warmup 1
 | 514f74fe | 634, 904; 503, 635; 638, 625 |
 | 0.2.0, again | 593, 745; 522, 671; 550, 844 |
 | 583ff7eb | 579, 618; 519, 615; 555, 939 |
+| 0.2.0, a third time | 571, 539; 535, 602; 493, 582 |
+| 86ce8168 | 783, 961; 528, 591; 457, 685 |
 
-By the median, that is about 70 ms more in the first pair of rows, and 35 ms less in the second. [A spike of queries](bug-B2-spike-makes-tables-stale.md) has its own runs.
+By the median, that is about 70 ms more in the first pair of rows, 35 ms less in the second, and 80 ms more in the third. [A spike of queries](bug-B2-spike-makes-tables-stale.md) has its own runs.
 
 Later commits, writes, replacements, restarts and the first read of a compacted topic were not measured. Each [bug's page](bugs.md) names the cost that is known from its design.

@@ -350,10 +350,6 @@ class KafkaLogTest {
     } while (Integer.parseInt(ends[0]) < seconds);
   }
 
-  /**
-   * Returns once no worker fetches any more, however slow it is. A table's row commits only after
-   * all workers have run an epoch that knows the table, and so the pause.
-   */
   @Test
   void aViewDoesNotMoveToASourceThatHasMissedADeleteInAnotherPartition() throws Exception {
     readTwoKeys("spread", 3_600_000);
@@ -381,6 +377,10 @@ class KafkaLogTest {
         .hasMessageContaining("anew may lack rows, values or deletes that source spread has");
   }
 
+  /**
+   * Returns once no worker fetches any more, however slow it is. A table's row commits only after
+   * all workers have run an epoch that knows the table, and so the pause.
+   */
   private static void pause(String source) throws Exception {
     site.run("ALTER SOURCE %s PAUSE".formatted(source));
     site.run("CREATE TABLE after_%s (n int)".formatted(source));
