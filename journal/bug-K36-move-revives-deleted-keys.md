@@ -18,3 +18,7 @@ them would have removed.
 **Cost.** The search holds up one epoch. A move with 3 million deleted keys took 2.4 s in all, on three nodes that shared three cores. Such a move is refused
 if there are over about 4 million deleted keys, or if there are any and the key's type changes, other than among integers or among strings.
 A new view of the new source still has the old row, since Kafka's log says nothing else.
+
+**What is left.** A tester of this fix found two ways round it, and no attempt was made on either. Both are a known issue with an expected failure, and their causes come from reading.
+`LackingKeys` compares the keys' kinds by position and not their names, so a key of `(item, shop)` passes for one of `(shop, item)`. And 0.2.0 did not
+record whether a source had met compaction, which is taken for a no. Comparing names, and comparing whenever the topic compacts, would be the things to try.

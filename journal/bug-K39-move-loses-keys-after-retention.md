@@ -17,3 +17,7 @@ unknown values were compared. So the rows are also compared if the moved view ha
 
 **Cost.** Such a move is refused if the old source has over about 4 million keys, or a gigabyte. A row that already has one unknown value is not
 checked for further ones, except by those numbers.
+
+**What is left.** A tester of this fix created the second source before retention struck, and left it unread. Its origins then say 0, although its first read
+begins later, so no rows are compared and the total again falls to 10. The cause comes from reading, and no attempt was made. It is a known issue with an
+expected failure. Going by where the first read began would be the thing to try.

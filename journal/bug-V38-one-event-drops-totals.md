@@ -22,3 +22,6 @@ sound events of 6 MB. Only the measured size counts now. That correction has no 
 So is one whose event finds the heap full of others' data in each of 20 more epochs.
 Either then needs the history of the events that it had counted, so this is a known issue. The expected failure
 `views/one-row-that-fills-the-heap-drops-totals.py` shows the first kind, and `RESUME` gets `55000`. The second kind has no script here.
+
+A tester of the correction showed a third kind, `views/one-large-value-drops-totals.py`: if a single formula needs more than the heap, the trial itself fails, and
+nothing is measured. The first version had covered that, but skipped sound events with no error, which is worse. Giving the trial an account of its own was not tried.
