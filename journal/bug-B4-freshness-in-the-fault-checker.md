@@ -2,11 +2,12 @@
 
 **Found by** the fault checker.
 
-**How it showed.** Most of [its runs](../docs/testing.md#results) had reads that trailed by over 2 s, soon after the load began or during a change of nodes.
+**How it showed.** Most of [its runs](fault-checker.md#the-runs-on-a341f000) had reads that trailed by over 2 s, soon after the load began or during a change of nodes.
 
 **Cause.** Not established. Those runs have large writes, so [B3](bug-B3-large-write-makes-views-stale.md) may be a part of it.
 
 **Tried in vain.** With B3's fix, one run at 3,000 events a second with a `drain` still trailed by 10 s and more. Its nodes, broker and clients shared four
-CPUs, which were 94 to 99% busy while it was stale. So that run cannot tell a wrong wait from a lack of CPUs. The runs on eight cores were not repeated.
+CPUs, which were 94 to 99% busy while it was stale. So that run cannot tell a wrong wait from a lack of CPUs. Two of the runs on eight cores were [repeated](../docs/testing.md#results).
+One kept every limit, and the other was stale during a planned `replace`.
 
 **Test.** The expected failure `faults/tables-trail-on-full-processors.py` repeats that run.

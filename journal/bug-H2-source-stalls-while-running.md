@@ -12,3 +12,6 @@ others give up what they hold back.
 
 **Test.** `FetchingTest.aReaderThatIsHeldBackGivesItsMemoryToOneThatFindsNone`. The quota was checked with its reproduction only.
  The large Avro record of this row has its own page.
+
+**What is left.** The reproduction's 2.5 MB at 100 kB/s once took 58 s. With the later fixes to first reads, which fetch a partition with gaps twice, they took 93 and 96 s,
+and missed the script's 100 s in two other runs. That this is the cause was not proven. It is a known issue.

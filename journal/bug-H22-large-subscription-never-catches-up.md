@@ -19,3 +19,6 @@ that its epoch sees, so for an old epoch each page walked through all of memory.
 changes only time, and was checked on real processes.
 
 **Cost.** Such a replica keeps an undo log of up to an eighth of its rows' memory while an epoch is held.
+
+**What is left.** On a busy machine the reproduction failed in two of three runs on 86ce8168 and 2d39999b, and in one of one on 21cc2202. The stream was over 25 s behind,
+or ended with `57P03`. Other streams went on. The cause was not traced, and it is a known issue.

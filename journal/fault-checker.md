@@ -227,8 +227,54 @@ while a node was down, were restored into clusters of one node. All 18 tables of
 
 ## The runs on a341f000
 
-[Testing](../docs/testing.md) has their results. Its two mixed runs are the commands of seeds 9002 and 9005 above, run again after the fixes. These are
-the others, in its order:
+No answer was wrong and no confirmed write was lost, but every run missed a time limit. Each ran once with `--changes`, on AMD EPYC virtual machines.
+
+| Run | Cluster | Events a second | Faults | Events | Requests | Checks |
+| --- | --- | --- | --- | --- | --- | --- |
+| Failures | 3 nodes on 8 cores | 20,000 | 20 | 8.4 million | 211,107 | 1.9 million |
+| Changes of nodes | 3 nodes on 8 cores | 5,000 | 12 | 2.0 million | 224,643 | 1.8 million |
+| High rate | 3 nodes of 1 GB on 8 cores | 500,000 | 6 | 68.3 million | 62,807 | 0.5 million |
+| Lulls | 5 nodes in groups on 8 cores | 3,000 | 10 | 0.5 million | 71,580 | 0.6 million |
+| Mixed failures | 3 nodes on 8 cores | 3,000 | 10 | 0.6 million | 88,326 | 0.7 million |
+| Mixed changes | 3 nodes of 1 GB on 8 cores | 3,000 | 12 | 1.4 million | 218,396 | 1.7 million |
+| Separate machines | 4 machines with 2 cores, TLS | 10,000 | 8 | 5.2 million | 264,600 | 2.4 million |
+| Overload | 3 nodes of 1 GB on 2 cores | 300,000 | 1 | 25.5 million | 26,346 | 0.2 million |
+
+Each of the [30 kinds of fault](../docs/testing.md#the-faults) occurred at least once:
+
+| Faults | Count |
+| --- | --- |
+| SIGKILL of one node or of all | 15 |
+| SIGSTOP | 5 |
+| Links that are cut, one-way, flapping or slow | 13 |
+| Wiped, old or damaged disks | 10 |
+| Clock jumps | 3 |
+| SIGKILL of Kafka | 1 |
+| `two-at-once` and `forgetful-majority` | 5 |
+| Planned restarts and changes of nodes | 12 |
+| Changes of nodes during a failure | 7 |
+| On separate machines: power loss of one or of all | 3 |
+| On separate machines: partitions, one of them one-way | 3 |
+| On separate machines: a slow disk, packet loss | 2 |
+
+These are all the misses. A stale read is one that trailed by 2 s or more while the cluster counted as healthy.
+
+| Run | What was missed |
+| --- | --- |
+| Failures | 3 s after the broker's restart, 9 reads were stale by up to 2.1 s, and `max_staleness` refused 3. |
+| Changes of nodes | During a `drain`, 57 reads were stale by up to 2.4 s. |
+| High rate | 10 s after the load began, 91 reads were stale by up to 3.1 s, and `max_staleness` refused 8. |
+| Lulls | One gateway gave no fresh answer within 30 s of `kill-all`. A lull had begun before the tables were fresh, and the next fault killed that gateway during it. |
+| Mixed failures | 10 s after the load began, 75 reads were stale by up to 3.1 s, and `max_staleness` refused 7. |
+| Mixed changes | 10 s after the load began, 138 reads were stale by up to 3.6 s, and `max_staleness` refused 10. During a `replace` and a `set-coordinators`, 49 were stale by up to 2.4 s. |
+| Separate machines | 1,490 of 33,414 reads were stale, by up to 6.7 s just after a node's return and by up to 2.9 s otherwise. The spells that were examined overlapped large writes and backfills, but the cause is not established. `max_staleness` refused 175 reads, and one subscription was silent for 3.3 s. |
+| Overload | The load is meant to be more than the cluster can take. Tables trailed by up to 122 s and never caught up, so the run ended after its first fault and failed the checks of recovery. `max_staleness` refused reads, subscriptions fell silent 7 times, and large writes, backfills and DDL outlasted the clients' 60 s. So did eight calls that waited for a large write, five of them to `pin_epoch()`. |
+
+After all nodes were killed or lost power, commits resumed within 16 s of the restart. The tables were fresh within 22 s of it on one
+machine, and within 30 s on four.
+
+The two mixed runs are the commands of seeds 9002 and 9005 above, run again after the fixes. These are
+the others, in the table's order:
 
     check local --changes --seed 9101 --rate 20000 --keys 5000 --memory 4g --faults 20 \
       --kinds kill,kill-leader,kill-all,kill-for-long,pause,pause-leader,isolate,isolate-leader,mute,deafen,cut-link,flap,slow-network,wipe-disk,old-disk,damage-file,restart-broker,two-at-once,forgetful-majority
@@ -249,6 +295,16 @@ wait for one to. Seed 9104 may be such a case: the cluster called itself healthy
 
 The last long run of the simulation was on 9246a55, before it had faults of membership. Seeds 0 to 10,009 all passed, with 153,255
 faults, 3.6 million epochs read in full and 1.3 million confirmed inserts.
+
+## The runs on 2d39999b
+
+[Testing](../docs/testing.md#results) has their results. The two mixed runs are again the commands of seeds 9002 and 9005. The others are:
+
+    check local --kinds kill-leader,isolate-leader,pause,old-disk,kill-all --faults 5 --seed 1 --rate 4000 --keys 2000
+
+That one first ran as `FaultsUnderLoadTest`, on cores that the simulation kept full, and failed. The three runs on cores of their own were made to learn whether load was the cause.
+
+On 86ffcd39, `ClusterSimulationTest` passed with `-DfirstSeed=20000 -Dseeds=1000`: 1,625 runs with 29,814 faults.
 
 ## Wrong guesses
 
