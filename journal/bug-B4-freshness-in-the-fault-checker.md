@@ -11,3 +11,7 @@ CPUs, which were 94 to 99% busy while it was stale. So that run cannot tell a wr
 One kept every limit, and the other was stale during a planned `replace`.
 
 **Test.** The expected failure `faults/tables-trail-on-full-processors.py` repeats that run.
+
+**A second checker.** A tester that had written no fix recorded 91,878 requests on 2d39999b under 30 faults, with CPUs that were 82% busy on average. No answer was wrong
+and nothing confirmed was lost. 52 probes were up to 2.6 s stale in the first 10 s, and 14 just over 2 s during a join and a drain. After one one-way cut no epoch came
+for 2.6 s, where 1.6 s are promised. That was seen once, and its cause is unknown.
