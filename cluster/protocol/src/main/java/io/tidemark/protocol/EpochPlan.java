@@ -1,10 +1,10 @@
 package io.tidemark.protocol;
 
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Caution;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededDeletes;
 import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.ThrottledViews;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.List;
@@ -26,11 +26,11 @@ public record EpochPlan(
     boolean isReserveLow,
     List<Feed> feeds,
     List<Load> loads,
-    Caution caution) {
+    ThrottledViews caution) {
   /** Makes a plan for warming up, which writes nothing to a disk. */
   public EpochPlan(
       Stamp stamp, @Nullable Catalog catalog, int eventBudget, List<Feed> feeds, List<Load> loads) {
-    this(stamp, catalog, eventBudget, 1, false, feeds, loads, Caution.NONE);
+    this(stamp, catalog, eventBudget, 1, false, feeds, loads, ThrottledViews.NONE);
   }
 
   /** Returns this plan for an epoch that will never close, so that readers stay where they are. */

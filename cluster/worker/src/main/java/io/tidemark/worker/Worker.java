@@ -29,10 +29,10 @@ import io.tidemark.storage.node.Stores;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
+import io.tidemark.worker.context.EpochBudgetShare;
 import io.tidemark.worker.context.GenerationScope;
 import io.tidemark.worker.context.Lane;
 import io.tidemark.worker.context.Overruns;
-import io.tidemark.worker.context.Pace;
 import io.tidemark.worker.context.WorkerContext;
 import io.tidemark.worker.epochs.PipelineWarmUp;
 import io.tidemark.worker.exchange.DataMessage;
@@ -117,7 +117,7 @@ public final class Worker {
     history = new HistoryKeeper(platform, control, settings.roster(), reports::changed);
     SharedSources workerSources = new SharedSources(connectors, platform.clock(), settings.lanes());
     Overruns overruns = new Overruns(platform.clock());
-    Pace pace = new Pace();
+    EpochBudgetShare pace = new EpochBudgetShare();
     lanes =
         IntStream.range(0, settings.lanes())
             .mapToObj(i ->

@@ -1,8 +1,8 @@
 package io.tidemark.dataflow;
 
 import io.tidemark.dataflow.pipeline.RowCost;
-import io.tidemark.plan.Caution;
 import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
@@ -90,9 +90,9 @@ public interface Dataflow {
    * @param number tells whether a shard's last run was in the epoch before; 0 if that is not known
    * @param timeMicros the epoch's timestamp, which never falls
    */
-  record EpochContext(long number, long timeMicros, Backfill backfill, Caution caution) {
+  record EpochContext(long number, long timeMicros, Backfill backfill, ThrottledViews caution) {
     public EpochContext(long number, long timeMicros, Backfill backfill) {
-      this(number, timeMicros, backfill, Caution.NONE);
+      this(number, timeMicros, backfill, ThrottledViews.NONE);
     }
 
     public EpochContext(long timeMicros, Backfill backfill) {

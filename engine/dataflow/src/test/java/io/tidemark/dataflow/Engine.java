@@ -13,10 +13,10 @@ import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
-import io.tidemark.plan.Caution;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewErrors;
@@ -85,7 +85,7 @@ final class Engine {
   private long nextOffset;
   private long timeMicros;
   private long parcelBytes;
-  private Caution caution = Caution.NONE;
+  private ThrottledViews caution = ThrottledViews.NONE;
 
   Engine(int shardCount, long seed) {
     random = new Random(seed);
@@ -107,7 +107,8 @@ final class Engine {
 
   /** Slows these relations, and no others. */
   Engine slow(String... names) {
-    caution = Caution.NONE.slowing(Arrays.stream(names).map(name -> relation(name).id()).toList());
+    caution =
+        ThrottledViews.NONE.slowing(Arrays.stream(names).map(name -> relation(name).id()).toList());
     return this;
   }
 

@@ -178,7 +178,7 @@ class HeldOperatorsTest {
             .commit();
     blame(engine, first(engine, OperatorNode.Ranking.class));
     engine.insert("t", early).insert("t", late).step();
-    blame(engine, first(engine, OperatorNode.Sifting.class));
+    blame(engine, first(engine, OperatorNode.PartialTopN.class));
     engine.delete("t", early).delete("t", late).step();
     engine.replace("ALTER MATERIALIZED VIEW v RESUME");
     long before = engine.parcelBytes();

@@ -21,14 +21,14 @@ public record KeptState(
     List<Kept> kept,
     List<RelationId> spared,
     List<ViewError> skipped,
-    List<Proviso> provisos,
+    List<ReuseCondition> provisos,
     int shardCount) {
   /**
    * Says that no row fails at an operator of the predecessor.
    *
    * @param onlyConfined whether rows may fail that leave no trace in the operator's state
    */
-  public record Proviso(int earlierOperator, boolean onlyConfined) {
+  public record ReuseCondition(int earlierOperator, boolean onlyConfined) {
     /** Takes an error of the predecessor. */
     public boolean isBrokenBy(ViewError error) {
       return error.isOfRows()

@@ -54,7 +54,7 @@ final class Backfills {
 
   private final BuildSources buildSources;
   private final Handovers handovers;
-  private final SpoiltState spoiltState;
+  private final ReuseGuard spoiltState;
 
   /** One view's way through history. */
   private static final class Course {
@@ -76,7 +76,7 @@ final class Backfills {
     this.log = log;
     buildSources = new BuildSources(clock, state, watch);
     handovers = new Handovers(clock, state, watch, this::fail);
-    spoiltState = new SpoiltState(log);
+    spoiltState = new ReuseGuard(log);
   }
 
   /** Starts the views that can start, and returns the shards that each loads in the next epoch. */
@@ -245,7 +245,7 @@ final class Backfills {
     return handovers.comparedWith(source, epoch);
   }
 
-  /** See {@link SpoiltState#whyRollBack}. */
+  /** See {@link ReuseGuard#whyRollBack}. */
   Optional<String> whyRollBack(Catalog catalog, CommittedEpoch epoch, List<RelationId> written) {
     return spoiltState.whyRollBack(catalog, epoch.errors(), written);
   }

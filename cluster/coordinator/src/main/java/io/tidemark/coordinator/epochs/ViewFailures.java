@@ -2,8 +2,8 @@ package io.tidemark.coordinator.epochs;
 
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Caution;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.types.HeapGuard;
@@ -97,9 +97,9 @@ public final class ViewFailures {
   }
 
   /** Returns the next epoch's caution, given the errors of the last that has committed. */
-  Caution caution(
+  ThrottledViews caution(
       Catalog catalog, List<ViewError> errors, Predicate<RelationId> isStopped, long nowNanos) {
-    Caution resuming = Caution.NONE.resumingInTurn(catalog, errors);
+    ThrottledViews resuming = ThrottledViews.NONE.resumingInTurn(catalog, errors);
     if (slowed.isEmpty()) {
       return resuming;
     }
@@ -107,7 +107,7 @@ public final class ViewFailures {
     slowed.replaceAll((id, nanos) -> isBehind(catalog.get(id), errors, catalog) ? nowNanos : nanos);
     slowed.values().removeIf(nanos -> nowNanos - nanos > REMEMBERED_NANOS);
     stoppedSources.retainAll(slowed.keySet());
-    return new Caution(
+    return new ThrottledViews(
         List.copyOf(slowed.keySet()),
         stoppedSources.stream().filter(isStopped).sorted().toList(),
         resuming.waiting());

@@ -19,7 +19,7 @@ final class LeadMoves {
   private final LeavingNodes leavers;
   private final ReliableWorkers trust;
   private final Weights weights;
-  private final FarWorkers far;
+  private final HighLatencyWorkers far;
 
   /** The inputs for which the last search found nothing to move. */
   private List<Object> levelFor = List.of();
@@ -29,7 +29,7 @@ final class LeadMoves {
       LeavingNodes leavers,
       ReliableWorkers trust,
       Weights weights,
-      FarWorkers far) {
+      HighLatencyWorkers far) {
     this.far = far;
     this.workers = workers;
     this.leavers = leavers;

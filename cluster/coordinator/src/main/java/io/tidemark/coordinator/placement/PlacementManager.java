@@ -45,8 +45,8 @@ public final class PlacementManager {
   private final Weights weights;
   private final LeadMoves leads;
   private final Reassignment rehoming;
-  private final Latecomers latecomers;
-  private final FarWorkers far;
+  private final CatchingUpReplicas latecomers;
+  private final HighLatencyWorkers far;
 
   /** The life of each node in sync that this generation's deltas have gone to. */
   private final Map<NodeId, Long> relied = new HashMap<>();
@@ -83,15 +83,15 @@ public final class PlacementManager {
     this.leavers = leavers;
     trust = new ReliableWorkers(clock, workers, leavers);
     weights = new Weights(placement.members());
-    far = new FarWorkers(clock, workers);
+    far = new HighLatencyWorkers(clock, workers);
     leads = new LeadMoves(workers, leavers, trust, weights, far);
     rehoming = new Reassignment(clock, workers, leavers, trust, far);
-    latecomers = new Latecomers(clock, workers, trust);
+    latecomers = new CatchingUpReplicas(clock, workers, trust);
     grownNanos = clock.nanos();
     reviewedNanos = grownNanos;
   }
 
-  public Latecomers latecomers() {
+  public CatchingUpReplicas latecomers() {
     return latecomers;
   }
 

@@ -23,7 +23,7 @@ final class Reassignment {
   private final WorkerHeartbeats workers;
   private final LeavingNodes leavers;
   private final ReliableWorkers trust;
-  private final FarWorkers far;
+  private final HighLatencyWorkers far;
   private final Map<NodeId, Long> downSinceNanos = new HashMap<>();
   private SortedMap<NodeId, ReplicaPlacer.Site> sites = new TreeMap<>();
   private final Set<NodeId> known = new HashSet<>();
@@ -42,7 +42,7 @@ final class Reassignment {
       WorkerHeartbeats workers,
       LeavingNodes leavers,
       ReliableWorkers trust,
-      FarWorkers far) {
+      HighLatencyWorkers far) {
     this.far = far;
     this.clock = clock;
     this.workers = workers;

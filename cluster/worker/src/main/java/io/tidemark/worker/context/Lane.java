@@ -4,4 +4,5 @@ import io.tidemark.runtime.Loop;
 import io.tidemark.worker.sources.SharedSources;
 
 /** One of the threads that run the dataflow, with what all of them share. */
-public record Lane(Loop loop, SharedSources workerSources, Overruns overruns, Pace pace) {}
+public record Lane(
+    Loop loop, SharedSources workerSources, Overruns overruns, EpochBudgetShare pace) {}

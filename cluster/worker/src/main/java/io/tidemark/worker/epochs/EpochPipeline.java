@@ -15,8 +15,8 @@ import io.tidemark.query.ShardRequests;
 import io.tidemark.storage.Delta;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
+import io.tidemark.worker.context.EpochBudgetShare;
 import io.tidemark.worker.context.GenerationScope;
-import io.tidemark.worker.context.Pace;
 import io.tidemark.worker.context.WorkerContext;
 import io.tidemark.worker.exchange.DataMessage;
 import io.tidemark.worker.exchange.Exchange;
@@ -331,7 +331,7 @@ public final class EpochPipeline {
     }
   }
 
-  private Pace pace() {
+  private EpochBudgetShare pace() {
     return context.lanes().getFirst().pace();
   }
 

@@ -286,7 +286,7 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
   private static boolean failsOnlyIn(List<SortKey> order, List<Expr> columns, List<Expr> shared) {
     return order.stream()
         .map(key -> columns.get(key.column()))
-        .allMatch(value -> shared.contains(value) || !Leniency.canFail(value));
+        .allMatch(value -> shared.contains(value) || !ReuseErrorMasking.canFail(value));
   }
 
   /** Returns the keys of an order without those that repeat the partition or another key. */

@@ -5,7 +5,7 @@ import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.EventNotes;
 import io.tidemark.plan.KeptState;
-import io.tidemark.plan.KeptState.Proviso;
+import io.tidemark.plan.KeptState.ReuseCondition;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.SkippedRows;
@@ -27,16 +27,16 @@ record KeptFailures(
    *
    * @param failsAlike whether the same rows fail on their way to the view's node, in the same way
    */
-  List<Proviso> provisos(Relation.View view, int node, boolean failsAlike) {
-    List<Proviso> provisos = new ArrayList<>();
+  List<ReuseCondition> provisos(Relation.View view, int node, boolean failsAlike) {
+    List<ReuseCondition> provisos = new ArrayList<>();
     if (!failsAlike || !readsAlike(view, node)) {
-      provisos.add(new Proviso(node, false));
+      provisos.add(new ReuseCondition(node, false));
     }
     // Such a group counts its failed rows among the others.
     if (SkippedRows.areKept(view) != SkippedRows.areKept(old)
         && oldNodes.get(node) instanceof OperatorNode.Grouping grouping
         && grouping.spec().retractable()) {
-      provisos.add(new Proviso(node, true));
+      provisos.add(new ReuseCondition(node, true));
     }
     // The node has never got what the view is going to see in a failed group below it.
     if (FailedGroups.in(view) != FailedGroups.in(old)) {
@@ -44,7 +44,7 @@ record KeptFailures(
           .forEach(edge -> {
             if (edge.origin() instanceof Edge.Upstream(int below)
                 && oldNodes.get(below) instanceof OperatorNode.Grouping) {
-              provisos.add(new Proviso(below, true));
+              provisos.add(new ReuseCondition(below, true));
             }
           });
     }
@@ -61,7 +61,7 @@ record KeptFailures(
   }
 
   /** Release 0.1.0 did not count the rows that it skipped or stored under a key. */
-  boolean holds(Proviso proviso) {
+  boolean holds(ReuseCondition proviso) {
     int node = proviso.earlierOperator();
     boolean mayBeUncounted =
         old.layoutVersion() == 0
@@ -73,16 +73,16 @@ record KeptFailures(
   }
 
   boolean hasFailed(int node) {
-    return errors.stream().anyMatch(new Proviso(node, false)::isBrokenBy);
+    return errors.stream().anyMatch(new ReuseCondition(node, false)::isBrokenBy);
   }
 
   /**
    * Returns whether it is better to build a node again: a row that fails might end the build, or be
    * missing from the list of skipped rows.
    */
-  boolean isRisky(Relation.View view, int node, List<Proviso> provisos) {
+  boolean isRisky(Relation.View view, int node, List<ReuseCondition> provisos) {
     return Stream.concat(
-            provisos.stream().map(Proviso::earlierOperator),
+            provisos.stream().map(ReuseCondition::earlierOperator),
             Stream.of(node).filter(_ -> SkippedRows.areKept(view) && retracts(node)))
         .anyMatch(each -> canFail(each) || hasFailed(each));
   }
@@ -103,11 +103,11 @@ record KeptFailures(
 
   private boolean canFail(int node) {
     return (oldNodes.get(node) instanceof OperatorNode.Joining joining
-            && Stream.ofNullable(joining.join().condition()).anyMatch(Leniency::canFail))
+            && Stream.ofNullable(joining.join().condition()).anyMatch(ReuseErrorMasking::canFail))
         || edgesOf(node)
             .map(Edge::pipeline)
             .flatMap(Pipeline::expressions)
-            .anyMatch(Leniency::canFail)
+            .anyMatch(ReuseErrorMasking::canFail)
         || edgesOf(node).map(Edge::origin).anyMatch(this::hasFailedRows);
   }
 
@@ -118,7 +118,7 @@ record KeptFailures(
       case Edge.Stored(var id) ->
           catalog.get(id) instanceof Relation.View input
               && !SkippedRows.areKept(input)
-              && (Rels.expressions(input.plan()).stream().anyMatch(Leniency::canFail)
+              && (Rels.expressions(input.plan()).stream().anyMatch(ReuseErrorMasking::canFail)
                   || input.reads().stream().map(Edge.Stored::new).anyMatch(this::hasFailedRows));
       default -> false;
     };

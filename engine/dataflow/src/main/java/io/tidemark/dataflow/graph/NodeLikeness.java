@@ -32,7 +32,7 @@ record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> ea
     WorkLimit.current().check();
     // Lists that find their losers in an aggregate are compiled as such only once they are kept.
     if (fresh instanceof OperatorNode.Ranking ranking
-        && old instanceof OperatorNode.Listing lists
+        && old instanceof OperatorNode.SmallTopN lists
         && !lists.forgetsLosers()
         && lists.reserveKey().isEmpty()) {
       return alike(ranking.input(), lists.input(), false)
@@ -94,7 +94,7 @@ record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> ea
               .allMatch(i -> alike(first.get(i), second.get(i), strictly));
     }
     if (fresh instanceof Expr expr && old instanceof Expr oldExpr && strictly) {
-      return Leniency.covers(expr, oldExpr);
+      return ReuseErrorMasking.covers(expr, oldExpr);
     }
     if (!fresh.getClass().equals(old.getClass())) {
       return false;
@@ -175,8 +175,9 @@ record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> ea
     return fresh.steps().size() == old.steps().size()
         && IntStream.range(0, fresh.steps().size())
             .allMatch(i ->
-                Leniency.cover(fresh.steps().get(i).conditions(), old.steps().get(i).conditions())
-                    && Leniency.cover(
+                ReuseErrorMasking.cover(
+                        fresh.steps().get(i).conditions(), old.steps().get(i).conditions())
+                    && ReuseErrorMasking.cover(
                         fresh.steps().get(i).outputs(), old.steps().get(i).outputs()));
   }
 }

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An operator with state. Its tables belong to its view and are told apart by their parts. */
 public sealed interface OperatorNode {
+  /** Returns what {@code EXPLAIN} and the system tables call this kind of operator. */
+  default String displayName() {
+    return getClass().getSimpleName();
+  }
+
   List<NodeInput> inputs();
 
   /** Returns whether the node may have work in a shard for which no rows came. */
@@ -90,13 +95,23 @@ public sealed interface OperatorNode {
   record Unnesting(NodeInput input, Rel.Unnest unnest, TableId table) implements Unary {}
 
   /** Lets through the rows of each shard that have a chance in a top-N over all shards. */
-  record Sifting(NodeInput input, Rel.TopN topN, TableId table) implements Top {}
+  record PartialTopN(NodeInput input, Rel.TopN topN, TableId table) implements Top {
+    @Override
+    public String displayName() {
+      return "Sifting";
+    }
+  }
 
-  /** Picks, from what a {@link Sifting} lets through, one threshold for all its shards. */
+  /** Picks, from what a {@link PartialTopN} lets through, one threshold for all its shards. */
   record Thresholding(NodeInput input, Rel.TopN topN, TableId table) implements Unary {}
 
   /** Takes that threshold to a sifting's table, and corrects what the sifting has let through. */
-  record Resifting(NodeInput input, Sifting sifting) implements Unary {
+  record TopNRefill(NodeInput input, PartialTopN sifting) implements Unary {
+    @Override
+    public String displayName() {
+      return "Resifting";
+    }
+
     @Override
     public TableId table() {
       return sifting.table();
@@ -118,9 +133,14 @@ public sealed interface OperatorNode {
    *
    * @param input has all columns as its key, in the order of the ranking
    */
-  record Listing(
+  record SmallTopN(
       NodeInput input, Rel.TopN topN, TableId table, TableId reserve, boolean forgetsLosers)
       implements Top {
+    @Override
+    public String displayName() {
+      return "Listing";
+    }
+
     public boolean appends() {
       return !input.traits().retractable();
     }

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 final class PlanFitter {
   private static final int MAX_COMBINED_JOINS = 4;
 
-  private final Disarming disarming;
+  private final ReusePruning disarming;
   private final boolean guards;
   private boolean hidesRows;
 
@@ -28,7 +28,7 @@ final class PlanFitter {
    */
   record Fit(Rel plan, boolean hidesRows) {}
 
-  private PlanFitter(Disarming disarming, boolean guards) {
+  private PlanFitter(ReusePruning disarming, boolean guards) {
     this.disarming = disarming;
     this.guards = guards;
   }
@@ -40,10 +40,10 @@ final class PlanFitter {
    * @param stored the plans whose rows the old version stores apart from any operator's state
    */
   static List<Fit> fits(
-      Rel plan, Rel oldPlan, List<Rel> stored, Disarming disarming, boolean mustGuard) {
+      Rel plan, Rel oldPlan, List<Rel> stored, ReusePruning disarming, boolean mustGuard) {
     List<Rel> known = new ArrayList<>();
-    collect(Leniency.withoutGuards(oldPlan), known);
-    List<Rel> rows = stored.stream().map(Leniency::withoutGuards).toList();
+    collect(ReuseErrorMasking.withoutGuards(oldPlan), known);
+    List<Rel> rows = stored.stream().map(ReuseErrorMasking::withoutGuards).toList();
     List<Fit> fits = new ArrayList<>(List.of(new Fit(plan, false)));
     // A guard can keep the compiler from knowing a condition, and so from making the same operator.
     for (boolean guards : mustGuard ? List.of(true) : List.of(true, false)) {
@@ -60,7 +60,7 @@ final class PlanFitter {
   /**
    * A version that read more than its query would outlive such a relation, or fail for its rows.
    */
-  private static List<Fit> readingOnlyNamed(List<Fit> fits, Disarming disarming) {
+  private static List<Fit> readingOnlyNamed(List<Fit> fits, ReusePruning disarming) {
     return fits.stream()
         .distinct()
         .filter(fit -> disarming.named().containsAll(Rels.scanned(fit.plan)))
@@ -68,9 +68,9 @@ final class PlanFitter {
   }
 
   /** Returns the forms of a plan that keep only the left of two aggregates that were merged. */
-  static List<Fit> withLeftSides(Rel plan, Rel oldPlan, Disarming disarming) {
+  static List<Fit> withLeftSides(Rel plan, Rel oldPlan, ReusePruning disarming) {
     List<Rel> known = new ArrayList<>();
-    collect(Leniency.withoutGuards(oldPlan), known);
+    collect(ReuseErrorMasking.withoutGuards(oldPlan), known);
     List<Fit> fits = new ArrayList<>();
     for (List<Rel.Join> severed :
         choicesOf(
@@ -165,6 +165,7 @@ final class PlanFitter {
     hidesRows |= !found.conditions().isEmpty();
     return disarming.of(
         old,
-        new Disarming.Use(found.columnsRead(), guards ? found.conditions() : List.of(), confined));
+        new ReusePruning.Use(
+            found.columnsRead(), guards ? found.conditions() : List.of(), confined));
   }
 }

@@ -47,24 +47,24 @@ final class RankingCompiler {
     boolean sifted =
         input.edges().size() == 1
             && input.edges().getFirst().origin() instanceof Edge.Upstream(int node)
-            && nodes.get(node) instanceof OperatorNode.Sifting;
+            && nodes.get(node) instanceof OperatorNode.PartialTopN;
     Traits traits = input.traits();
     if (sifted
-        && nodes.getLast() instanceof OperatorNode.Sifting sifting
+        && nodes.getLast() instanceof OperatorNode.PartialTopN sifting
         && sifting.input().placement() instanceof Distribution.Unmoved) {
       input = withSharedThreshold(input, sifting);
     }
     boolean forgetsLosers = !traits.retractable() || climbs(topN, input.edges());
     OperatorNode node =
         ListedTopN.suits(topN) && (forgetsLosers || kept.isPresent() || traits.uniqueKey() != null)
-            ? new OperatorNode.Listing(
+            ? new OperatorNode.SmallTopN(
                 new NodeInput(input.edges(), input.placement(), TopNOperator.totalOrder(topN)),
                 topN,
                 compiler.newTable(false),
                 compiler.newTable(true),
                 forgetsLosers)
             : new OperatorNode.Ranking(input, topN, compiler.newTable(!sifted), forgetsLosers);
-    if (node instanceof OperatorNode.Listing listing && tables.heldRows(nodes.size())) {
+    if (node instanceof OperatorNode.SmallTopN listing && tables.heldRows(nodes.size())) {
       node = compiler.asTable(listing, nodes.size());
     }
     boolean onePerPartition = topN.ranking() == Rel.Ranking.ROW_NUMBER && topN.limit() == 1;
@@ -105,7 +105,7 @@ final class RankingCompiler {
   }
 
   /** Adds to a sifting's rows the corrections that follow from a threshold for all shards. */
-  private NodeInput withSharedThreshold(NodeInput sifted, OperatorNode.Sifting sifting) {
+  private NodeInput withSharedThreshold(NodeInput sifted, OperatorNode.PartialTopN sifting) {
     Edge threshold =
         compiler.add(
             new OperatorNode.Thresholding(sifted, sifting.topN(), sifting.table()),
@@ -113,7 +113,7 @@ final class RankingCompiler {
             new Traits(Distribution.singleton(), null, true));
     Edge corrections =
         compiler.add(
-            new OperatorNode.Resifting(
+            new OperatorNode.TopNRefill(
                 new NodeInput(List.of(threshold), new Distribution.Everywhere()), sifting),
             sifted.types(),
             new Traits(new Distribution.Scattered(), null, true));
@@ -147,7 +147,7 @@ final class RankingCompiler {
     List<Edge> sifted =
         List.of(
             compiler.add(
-                new OperatorNode.Sifting(input, topN, compiler.newTable(false)),
+                new OperatorNode.PartialTopN(input, topN, compiler.newTable(false)),
                 input.types(),
                 traits));
     if (shardCount <= MAX_UNFUNNELLED_SHARDS) {
@@ -157,7 +157,7 @@ final class RankingCompiler {
         new NodeInput(sifted, new Distribution.Funnelled((int) Math.sqrt(shardCount)));
     return List.of(
         compiler.add(
-            new OperatorNode.Sifting(funnelled, topN, compiler.newTable(false)),
+            new OperatorNode.PartialTopN(funnelled, topN, compiler.newTable(false)),
             input.types(),
             traits));
   }

@@ -15,12 +15,12 @@ import java.util.stream.Stream;
  *
  * @param merged the old plan's joins, without the formulas of their sides
  */
-record RightSides(List<Rel.Join> merged, Disarming disarming) {
+record RightSides(List<Rel.Join> merged, ReusePruning disarming) {
   /** Offers nothing for a view that is not suspended, unless it already has such a side. */
   static Optional<PlanFitter.Fit> fit(
-      Rel plan, Rel oldPlan, boolean suspended, Disarming disarming) {
+      Rel plan, Rel oldPlan, boolean suspended, ReusePruning disarming) {
     List<Rel.Join> merged =
-        mergedIn(Leniency.withoutGuards(oldPlan))
+        mergedIn(ReuseErrorMasking.withoutGuards(oldPlan))
             .filter(join -> suspended || AggregateJoinRewrite.hasSeveredLeft(join))
             .map(AggregateJoinRewrite::withBareLeft)
             .map(AggregateJoinRewrite::withBareRight)
@@ -59,6 +59,6 @@ record RightSides(List<Rel.Join> merged, Disarming disarming) {
   /** Nothing may be left over that could fail for a row or a column that the query drops. */
   private static boolean failsAlike(Derivation found, Rel old) {
     return (found.conditions().isEmpty() && found.columnsRead().cardinality() == old.types().size())
-        || Rels.expressions(old).stream().noneMatch(Leniency::canFail);
+        || Rels.expressions(old).stream().noneMatch(ReuseErrorMasking::canFail);
   }
 }

@@ -50,7 +50,7 @@ public final class StageSchedule {
     public ViewFailure.Culprit culprit() {
       int answering = index;
       while (graph.nodes().get(answering) instanceof OperatorNode.Thresholding
-          || graph.nodes().get(answering) instanceof OperatorNode.Resifting) {
+          || graph.nodes().get(answering) instanceof OperatorNode.TopNRefill) {
         answering--;
       }
       return new ViewFailure.Culprit(view(), answering + 1, isOfAUser());
@@ -65,7 +65,7 @@ public final class StageSchedule {
       return isOfAUser()
           && !holdsItsOwnInput()
           && !(node() instanceof OperatorNode.Thresholding)
-          && !(node() instanceof OperatorNode.Resifting);
+          && !(node() instanceof OperatorNode.TopNRefill);
     }
 
     /**
@@ -75,7 +75,7 @@ public final class StageSchedule {
      */
     public boolean holdsItsOwnInput() {
       return switch (node()) {
-        case OperatorNode.Joining _, OperatorNode.Sifting _ -> true;
+        case OperatorNode.Joining _, OperatorNode.PartialTopN _ -> true;
         case OperatorNode.Ranking ranking when !ranking.table().ordered() -> true;
         case OperatorNode.Top _ -> findsItsRowsInGroups();
         default -> false;
@@ -87,7 +87,7 @@ public final class StageSchedule {
      * may have failed on the size of all their rows, which a later deletion can mend.
      */
     public boolean addsUpWhileHeld() {
-      return node() instanceof OperatorNode.Listing lists && !lists.forgetsLosers() && canQueue();
+      return node() instanceof OperatorNode.SmallTopN lists && !lists.forgetsLosers() && canQueue();
     }
 
     /** Returns whether an aggregate of the view keeps a ranking's input in order for it. */

@@ -6,7 +6,7 @@ import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
 import io.tidemark.plan.KeptState;
-import io.tidemark.plan.KeptState.Proviso;
+import io.tidemark.plan.KeptState.ReuseCondition;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
@@ -172,7 +172,7 @@ public final class StateReuse {
         || (SkippedRows.areKept(old) && !skips)) {
       return view;
     }
-    Disarming disarming = new Disarming(view.reads(), this::retracts);
+    ReusePruning disarming = new ReusePruning(view.reads(), this::retracts);
     Relation.View best = view;
     long leastReplays = Long.MAX_VALUE;
     Set<PlanFitter.Fit> fits =
@@ -309,7 +309,7 @@ public final class StateReuse {
     }
   }
 
-  private List<Proviso> provisos(
+  private List<ReuseCondition> provisos(
       Relation.View view, OperatorNode fresh, int oldNode, NodeLikeness likeness) {
     return failures.provisos(
         view,
@@ -320,7 +320,7 @@ public final class StateReuse {
   /**
    * Returns false if rows have failed at an old node that would not fail, or not so, in the view.
    */
-  private boolean isSound(Relation.View view, int node, List<Proviso> provisos) {
+  private boolean isSound(Relation.View view, int node, List<ReuseCondition> provisos) {
     if (!provisos.stream().allMatch(failures::holds)) {
       return false;
     }
@@ -331,7 +331,7 @@ public final class StateReuse {
 
   static boolean canBeLoaded(OperatorNode node) {
     return node instanceof OperatorNode.Grouping
-        || node instanceof OperatorNode.Listing
+        || node instanceof OperatorNode.SmallTopN
         || holdsOnlyRows(node);
   }
 
@@ -355,7 +355,7 @@ public final class StateReuse {
     Set<Edge.Origin> read =
         edgesOfNewNodes(compiler.nodes(), kept).map(Edge::origin).collect(Collectors.toSet());
     NodeLikeness likeness = new NodeLikeness(catalog, graphs, kept);
-    List<Proviso> provisos =
+    List<ReuseCondition> provisos =
         kept.entrySet().stream()
             .flatMap(pair ->
                 provisos(view, compiler.asWritten(pair.getKey()), pair.getValue(), likeness)
@@ -388,7 +388,7 @@ public final class StateReuse {
       Map<Integer, Integer> kept,
       List<RelationId> spared,
       List<ViewError> skipped,
-      List<Proviso> provisos) {
+      List<ReuseCondition> provisos) {
     List<KeptState.Kept> nodes = new ArrayList<>();
     kept.forEach((node, oldNode) ->
         nodes.add(

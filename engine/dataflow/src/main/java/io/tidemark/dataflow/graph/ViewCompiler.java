@@ -102,7 +102,7 @@ final class ViewCompiler {
     // A stored view takes back each row as it got it, and layout 0 does not know if any has failed.
     boolean guards = view.layoutVersion() > 0 && !view.isOfEarlierRelease();
     List<Edge> rows =
-        edges(guards ? FilterGuards.apply(view.plan(), Leniency::canFail) : view.plan());
+        edges(guards ? FilterGuards.apply(view.plan(), ReuseErrorMasking::canFail) : view.plan());
     if (view.isIndex()) {
       return stored(new NodeInput(rows, ShardKeys.ofIndex(view, rows.getFirst()), view.indexKey()));
     }
@@ -115,7 +115,7 @@ final class ViewCompiler {
     }
     if (rows.size() == 1
         && rows.getFirst().origin() instanceof Edge.Upstream
-        && nodes.getLast() instanceof OperatorNode.Listing listing
+        && nodes.getLast() instanceof OperatorNode.SmallTopN listing
         && showsItsLists(listing, rows.getFirst().pipeline())) {
       return storedIn(listing, rows.getFirst());
     }
@@ -146,20 +146,20 @@ final class ViewCompiler {
         grouping.firstSidePart());
   }
 
-  private static boolean showsItsLists(OperatorNode.Listing listing, Pipeline output) {
+  private static boolean showsItsLists(OperatorNode.SmallTopN listing, Pipeline output) {
     List<Integer> partition = listing.topN().partition();
     return output.onlyCopies() && output.copiesOf(partition).size() == partition.size();
   }
 
   /** Makes the lists of a top-N the view's table. */
-  private ViewGraph storedIn(OperatorNode.Listing listing, Edge output) {
+  private ViewGraph storedIn(OperatorNode.SmallTopN listing, Edge output) {
     int last = nodes.size() - 1;
     nodes.set(last, tables.areKept(last) ? listing : asTable(listing, last));
     return new ViewGraph(view, List.copyOf(nodes), output.pipeline(), output.traits());
   }
 
-  OperatorNode.Listing asTable(OperatorNode.Listing listing, int position) {
-    return new OperatorNode.Listing(
+  OperatorNode.SmallTopN asTable(OperatorNode.SmallTopN listing, int position) {
+    return new OperatorNode.SmallTopN(
         listing.input(),
         listing.topN(),
         tables.rowsOf(position, false),
@@ -378,7 +378,7 @@ final class ViewCompiler {
   private Edge joining(Rel.Join join) {
     List<Edge> left = edges(join.left());
     List<Edge> right = edges(join.right());
-    TimeBand band = view.layoutVersion() > 0 ? TimeBand.of(join).orElse(null) : null;
+    IntervalJoin band = view.layoutVersion() > 0 ? IntervalJoin.of(join).orElse(null) : null;
     if (band == null
         || hasOneRowPerKey(new NodeInput(left, new Distribution.ByColumns(join.leftKeys())))
         || hasOneRowPerKey(new NodeInput(right, new Distribution.ByColumns(join.rightKeys())))) {

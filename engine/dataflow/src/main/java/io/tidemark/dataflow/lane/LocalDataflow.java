@@ -374,8 +374,7 @@ public final class LocalDataflow implements Dataflow {
         ? ""
         : "%s of %s"
             .formatted(
-                task.node().getClass().getSimpleName().toLowerCase(Locale.ROOT),
-                task.graph().relation().name());
+                task.node().displayName().toLowerCase(Locale.ROOT), task.graph().relation().name());
   }
 
   @Override

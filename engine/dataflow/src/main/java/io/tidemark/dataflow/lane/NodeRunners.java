@@ -83,14 +83,15 @@ record NodeRunners(
               task.graph().relation().addedValues(),
               SkippedRows.viewOf(task.view()).isPresent());
       case OperatorNode.Joining node -> join(task.view(), node);
-      case OperatorNode.Sifting node -> sifting(task, node);
+      case OperatorNode.PartialTopN node -> sifting(task, node);
       case OperatorNode.Thresholding node ->
           new OperatorRunner(
               node,
               new SharedThreshold(node.topN(), node.table(), !task.graph().relation().building()));
-      case OperatorNode.Resifting node ->
+      case OperatorNode.TopNRefill node ->
           withFilter(task, node.sifting(), filter -> new OperatorRunner(node, filter::obey));
-      case OperatorNode.Listing node -> overKeptRows(task, node, kept -> listing(task, node, kept));
+      case OperatorNode.SmallTopN node ->
+          overKeptRows(task, node, kept -> listing(task, node, kept));
       case OperatorNode.Ranking node ->
           node.hasLostRows()
               ? refusal(node)
@@ -116,7 +117,7 @@ record NodeRunners(
               ExprTrees.allColumns(types.size()),
               FailedGroups.in(task.graph().relation())));
     }
-    if (!task.isStored() && task.node() instanceof OperatorNode.Listing node) {
+    if (!task.isStored() && task.node() instanceof OperatorNode.SmallTopN node) {
       return new StoredRows(node.table(), new ListReader(node.topN(), node.table())::read);
     }
     if (!task.isStored() && task.node() instanceof OperatorNode.Unary kept) {
@@ -140,7 +141,7 @@ record NodeRunners(
       case OperatorNode.Joining join -> Backlog.exists(join.backlog(), state);
       case OperatorNode.Bounding bounding ->
           Lag.exists(ViewGraph.lagTable(bounding.tables().rows()), state);
-      case OperatorNode.Listing lists ->
+      case OperatorNode.SmallTopN lists ->
           task.addsUpWhileHeld() && Lag.exists(ViewGraph.lagTable(lists.table()), state);
       case OperatorNode.Ranking _, OperatorNode.Expanding _, OperatorNode.Unnesting _ ->
           Lag.exists(ViewGraph.lagTable(((OperatorNode.Unary) node).table()), state);
@@ -186,8 +187,8 @@ record NodeRunners(
   }
 
   private NodeRunner listing(
-      StageSchedule.Task task, OperatorNode.Listing node, @Nullable PartitionRows kept) {
-    ListingRunner lists = new ListingRunner(task, node, kept);
+      StageSchedule.Task task, OperatorNode.SmallTopN node, @Nullable PartitionRows kept) {
+    SmallTopNRunner lists = new SmallTopNRunner(task, node, kept);
     if (task.addsUpWhileHeld()) {
       return new HoldingRunner(
           lists,
@@ -368,7 +369,7 @@ record NodeRunners(
     throw new SqlException(error.state(), error.message());
   }
 
-  private NodeRunner sifting(StageSchedule.Task task, OperatorNode.Sifting node) {
+  private NodeRunner sifting(StageSchedule.Task task, OperatorNode.PartialTopN node) {
     RelationId view = task.view();
     return switch (node.input().placement()) {
       case Distribution.Funnelled _ ->
@@ -391,7 +392,7 @@ record NodeRunners(
 
   private NodeRunner withFilter(
       StageSchedule.Task task,
-      OperatorNode.Sifting node,
+      OperatorNode.PartialTopN node,
       Function<CandidateFilter, NodeRunner> runner) {
     Function<CandidateFilter.Rescan, NodeRunner> over =
         rescan -> runner.apply(new CandidateFilter(node.topN(), node.table(), rescan));

@@ -51,7 +51,7 @@ final class PartialUpdates {
    * @param record one row of what is to be stored, or null if the stored record stays
    */
   record Outcome(
-      Vector @Nullable [] record, @Nullable Flaw flaw, boolean isDeleted, Doubts doubts) {}
+      Vector @Nullable [] record, @Nullable Flaw flaw, boolean isDeleted, UnknownColumns doubts) {}
 
   /** A row of the batch, with the key's greatest time in its partition up to there. */
   private record Step(int row, long millis, long partition) {
@@ -91,7 +91,7 @@ final class PartialUpdates {
       state.millis = field(stored, Upserts.TIME_MILLIS, key);
     }
     if (hasRow && !tombstones.isNull(key)) {
-      state.doubts = new Doubts(tombstones.bytes(key));
+      state.doubts = new UnknownColumns(tombstones.bytes(key));
       source.primaryKey().forEach(state.doubts.outdated::clear);
     }
     if (flaw != null) {
@@ -142,7 +142,7 @@ final class PartialUpdates {
 
     private long owner = -1;
     private long millis = Long.MIN_VALUE;
-    private Doubts doubts = new Doubts();
+    private UnknownColumns doubts = new UnknownColumns();
 
     KeyState(Batch batch, Vector[] stored, int key, boolean hasRow) {
       this.batch = batch;
@@ -170,7 +170,7 @@ final class PartialUpdates {
         doubts.borrowed.clear();
       } else {
         // A key that stays in its partition may have been in another one in between.
-        Doubts.Lender lender = new Doubts.Lender(owner, millis);
+        UnknownColumns.Lender lender = new UnknownColumns.Lender(owner, millis);
         leftOut.stream().forEach(column -> doubts.borrowed.putIfAbsent(column, lender));
       }
       doubts.borrowed.keySet().removeIf(given::get);
@@ -209,7 +209,7 @@ final class PartialUpdates {
           return lender;
         }
         (hasValues && !leftOut.get(column) ? given : lost).set(column);
-        return new Doubts.Lender(step.partition, Math.max(lender.millis(), step.millis));
+        return new UnknownColumns.Lender(step.partition, Math.max(lender.millis(), step.millis));
       });
       if (!given.isEmpty()) {
         give(step.row, given);

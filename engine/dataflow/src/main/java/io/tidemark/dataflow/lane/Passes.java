@@ -49,8 +49,8 @@ final class Passes {
             Math.max(
                 passesByCount, inputs.stream().mapToLong(Records::bytes).sum() / BYTES_PER_PASS);
     if (passes < 2
-        || node instanceof OperatorNode.Sifting
-        || node instanceof OperatorNode.Resifting
+        || node instanceof OperatorNode.PartialTopN
+        || node instanceof OperatorNode.TopNRefill
         || node instanceof OperatorNode.Thresholding) {
       pass.accept(inputs, true);
       return;

@@ -46,7 +46,7 @@ final class RowSender extends Sender {
     this.indexesUpserts = indexesUpserts;
     this.shard = shard;
     screen =
-        route.direct() && route.task().node() instanceof OperatorNode.Sifting sifting
+        route.direct() && route.task().node() instanceof OperatorNode.PartialTopN sifting
             ? new CandidateScreen(sifting.topN(), sifting.table())
             : null;
     added =

@@ -31,7 +31,7 @@ import java.util.function.Consumer;
  * its greatest record time, or among equals to the highest, and there the last offset wins. The
  * result does not depend on how the partitions' records interleave, provided that the partition and
  * that time are remembered: they are stored behind each row, and for a deleted key in a table of
- * tombstones. For a key with a row, that table holds its {@link Doubts}, if it has any.
+ * tombstones. For a key with a row, that table holds its {@link UnknownColumns}, if it has any.
  */
 final class UpsertRunner implements NodeRunner {
   /** Stands for a key's stored record where a row of the batch is expected. */

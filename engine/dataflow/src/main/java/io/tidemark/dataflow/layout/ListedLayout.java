@@ -14,7 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /** A view whose table is its top-N's state: a list of rows under each partition's key. */
-record ListedLayout(Relation relation, OperatorNode.Listing listing, Pipeline output)
+record ListedLayout(Relation relation, OperatorNode.SmallTopN listing, Pipeline output)
     implements StoredLayout {
   @Override
   public TableId table() {

@@ -47,7 +47,7 @@ public sealed interface StoredLayout
               table,
               input.placement().shardColumns(),
               input.placement().shardColumns().size());
-      case OperatorNode.Listing listing ->
+      case OperatorNode.SmallTopN listing ->
           new ListedLayout(graph.relation(), listing, graph.output());
       case OperatorNode.Appending appending ->
           new ChunkedLayout(graph.relation(), appending.table(), appending.input().placement());

@@ -39,7 +39,7 @@ public final class ViewExplanation {
   }
 
   private static String nameOf(ViewGraph graph, int node) {
-    return "%s #%d".formatted(graph.nodes().get(node).getClass().getSimpleName(), node + 1);
+    return "%s #%d".formatted(graph.nodes().get(node).displayName(), node + 1);
   }
 
   private static String originOf(Route route, Catalog catalog) {

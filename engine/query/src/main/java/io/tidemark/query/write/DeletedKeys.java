@@ -35,7 +35,7 @@ record DeletedKeys(RelationId table, BytesVector keys) {
         executor,
         run -> {
           Relation.Table table = TableChange.tableIn(catalog, delete.table());
-          RowEdit edit = new RowEdit(delete, table, context, Pace.unhurried());
+          RowEdit edit = new RowEdit(delete, table, context, EvaluationSlices.unhurried());
           PreparedQuery matching =
               new PlannedQuery(edit.matching(), catalog, QueryMemory.OF_PROCESS);
           StoredLayout layout = StoredLayout.of(table);
@@ -43,7 +43,9 @@ record DeletedKeys(RelationId table, BytesVector keys) {
           return run.drain(matching, context, rows -> gather(layout.keysOf(rows), found))
               .thenApply(_ ->
                   new DeletedKeys(table.id(), sorted(found))
-                      .writeTo(Terms.of(table, context.epoch()).begin(RequestKind.DELETE_KEYS))
+                      .writeTo(
+                          WritePreconditions.of(table, context.epoch())
+                              .begin(RequestKind.DELETE_KEYS))
                       .toBytes());
         });
   }

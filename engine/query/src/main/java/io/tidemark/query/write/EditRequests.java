@@ -26,7 +26,7 @@ public final class EditRequests {
   private final Upload upload;
   private final WriteBudget budget;
   private final TableChange found;
-  private final Terms terms;
+  private final WritePreconditions terms;
   private int slot;
 
   private EditRequests(
@@ -38,15 +38,16 @@ public final class EditRequests {
     this.write = write;
 
     this.upload = upload;
-    edit = new RowEdit(write, table, context, Pace.unhurried());
-    terms = Terms.of(table, context.epoch());
+    edit = new RowEdit(write, table, context, EvaluationSlices.unhurried());
+    terms = WritePreconditions.of(table, context.epoch());
     budget = new WriteBudget(bytes -> memory.accept(bytes + upload.unsentBytes()));
     found = new TableChange(table, budget);
   }
 
   /** Returns the request that runs the statement on the latest state. */
   static byte[] direct(Statement.Write write, Catalog catalog, QueryContext context) {
-    Terms terms = Terms.of(TableChange.tableIn(catalog, write.table()), context.epoch());
+    WritePreconditions terms =
+        WritePreconditions.of(TableChange.tableIn(catalog, write.table()), context.epoch());
     return terms
         .begin(RequestKind.RUN_STATEMENT)
         .writeBytes(Codec.encode(write))

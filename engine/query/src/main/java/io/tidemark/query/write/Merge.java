@@ -36,7 +36,7 @@ final class Merge {
 
   private final Relation.Table table;
   private final UnaryOperator<BytesVector> stored;
-  private final Pace pace;
+  private final EvaluationSlices pace;
   private final long maxBytes;
   private final WriteBudget budget = new WriteBudget();
   private final StoredLayout layout;
@@ -59,7 +59,11 @@ final class Merge {
    * @param stored returns the stored values of some keys
    * @param maxBytes it takes no more rows once it holds so much
    */
-  Merge(Relation.Table table, UnaryOperator<BytesVector> stored, Pace pace, long maxBytes) {
+  Merge(
+      Relation.Table table,
+      UnaryOperator<BytesVector> stored,
+      EvaluationSlices pace,
+      long maxBytes) {
     this.table = table;
     this.stored = stored;
     this.pace = pace;

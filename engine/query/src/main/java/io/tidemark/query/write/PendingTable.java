@@ -120,10 +120,10 @@ final class PendingTable {
    * @param id the one that the table has at the commit
    * @param givenUp whether the transaction's DDL relies on all of its rows
    */
-  Terms.Term term(RelationId id, TablesRead reads, boolean givenUp) {
+  WritePreconditions.Term term(RelationId id, TablesRead reads, boolean givenUp) {
     TablesRead.Reading reading = reads.all().get(table.id());
     long sinceEpoch = reading == null ? seenEpoch : Math.min(seenEpoch, reading.epoch());
-    return new Terms.Term(
+    return new WritePreconditions.Term(
         id,
         committedName,
         sinceEpoch,
@@ -172,7 +172,7 @@ final class PendingTable {
       Statement.Write write, Catalog catalog, QueryContext context, StatementRun run) {
     requireAllRows();
     seenEpoch = context.epoch();
-    RowEdit edit = new RowEdit(write, table, context, Pace.unhurried());
+    RowEdit edit = new RowEdit(write, table, context, EvaluationSlices.unhurried());
     // The old forms of the transaction's own rows are not sent, so they are not counted.
     TableChange ofOwn =
         new TableChange(table, new RowLog(table, new WriteBudget()), new RowLog(table, budget));
@@ -245,7 +245,11 @@ final class PendingTable {
     }
     return read.thenApply(_ -> {
       Merge merge =
-          new Merge(table, keys -> visibleValues(keys, seen), Pace.unhurried(), Long.MAX_VALUE);
+          new Merge(
+              table,
+              keys -> visibleValues(keys, seen),
+              EvaluationSlices.unhurried(),
+              Long.MAX_VALUE);
       var _ = merge.apply(statements, 0, oneStatement);
       budget.index(-seen.rowCount());
       statements.forEach(statement -> statement.rows().discard());

@@ -33,7 +33,7 @@ public final class PendingWrites implements Transaction {
   private final TablesRead reads;
 
   /** The tables that the transaction has read, and that its DDL then gives up. */
-  private final SortedMap<RelationId, Terms.Term> givenUp = new TreeMap<>();
+  private final SortedMap<RelationId, WritePreconditions.Term> givenUp = new TreeMap<>();
 
   public PendingWrites(LongConsumer memory, Upload upload, TablesRead reads) {
     this.reads = reads;
@@ -134,7 +134,8 @@ public final class PendingWrites implements Transaction {
           // A table that was read under its new name has been set aside, to be dropped later.
           if (table != null
               && (defined.find(id).isEmpty() || !reading.name().equals(table.name()))) {
-            givenUp.put(id, new Terms.Term(id, table.name(), reading.epoch(), false, true));
+            givenUp.put(
+                id, new WritePreconditions.Term(id, table.name(), reading.epoch(), false, true));
           }
         });
   }
@@ -172,9 +173,9 @@ public final class PendingWrites implements Transaction {
 
   @Override
   public byte[] request() {
-    SortedMap<RelationId, Terms.Term> byTable = new TreeMap<>(givenUp);
+    SortedMap<RelationId, WritePreconditions.Term> byTable = new TreeMap<>(givenUp);
     tables.forEach((id, table) -> byTable.put(id, table.term(id, reads, givenUp.containsKey(id))));
-    Terms terms = new Terms(List.copyOf(byTable.values()));
+    WritePreconditions terms = new WritePreconditions(List.copyOf(byTable.values()));
     if (!upload.isEmpty()) {
       Map<Integer, RelationId> bySlot = new TreeMap<>();
       tables.forEach((id, table) -> bySlot.put(table.slot().orElseThrow(), id));

@@ -38,7 +38,8 @@ public final class Reservation {
   public record Holder(Relation.Table table, long token) {
     /** Returns the request that waits as a write would, and then reserves the table. */
     public byte[] reserve() {
-      return sign(Terms.of(table, Long.MAX_VALUE).begin(RequestKind.RESERVE).toBytes());
+      return sign(
+          WritePreconditions.of(table, Long.MAX_VALUE).begin(RequestKind.RESERVE).toBytes());
     }
 
     public byte[] renewal() {

@@ -25,7 +25,7 @@ import java.util.function.Function;
 record Resolver(
     WriteTarget target,
     WriteAdmission admission,
-    Terms terms,
+    WritePreconditions terms,
     Function<RelationId, Relation.Table> tables) {
   /** A statement that makes more of the rows that it finds does not run within one epoch. */
   private static final int MAX_EDITED_BYTES = 4 << 20;
@@ -66,7 +66,7 @@ record Resolver(
   Part partOf(TableWrites writes, long mergedRows) {
     TableChange change = writes.change();
     Relation.Table table = change.table();
-    Terms.Term term = terms.of(table.id());
+    WritePreconditions.Term term = terms.of(table.id());
     WriteHistory history = new WriteHistory(target, table.id());
     Constraints constraints = new Constraints(table);
     Resolved plain = new Resolved(change, writes.vacatedKeys());
@@ -87,7 +87,7 @@ record Resolver(
         new Merge(
             table,
             keys -> constraints.get(target.shard(), keys),
-            new Pace(admission::elapsedNanos, STATEMENT_TIME),
+            new EvaluationSlices(admission::elapsedNanos, STATEMENT_TIME),
             MAX_EDITED_BYTES);
     long merged =
         merge.apply(
@@ -117,7 +117,7 @@ record Resolver(
             write,
             tables.apply(write.table()),
             bindings.contextOn(new OneShard(shard)),
-            new Pace(admission::elapsedNanos, STATEMENT_TIME));
+            new EvaluationSlices(admission::elapsedNanos, STATEMENT_TIME));
     TableChange change = new TableChange(edit.table(), editBudget());
     edit.applyTo(shard, change);
     return new Resolved(change, edit.takeVacatedKeys());

@@ -36,7 +36,7 @@ final class RowEdit {
   private final QueryContext context;
   private final RowTest test;
   private final @Nullable Formula newRow;
-  private final Pace pace;
+  private final EvaluationSlices pace;
   private final StoredLayout layout;
   private final RowBuffer run;
   private final RowBuffer matches;
@@ -49,7 +49,8 @@ final class RowEdit {
   private final boolean setsKey;
   private LongStream.Builder vacatedKeys = LongStream.builder();
 
-  RowEdit(Statement.Write write, Relation.Table table, QueryContext context, Pace pace) {
+  RowEdit(
+      Statement.Write write, Relation.Table table, QueryContext context, EvaluationSlices pace) {
     List<Expr> expressions = expressionsOf(write);
     OperatorContext execution = new OperatorContext(QueryMemory.OF_PROCESS.unshared());
     execution.begin(context);
@@ -134,7 +135,7 @@ final class RowEdit {
   }
 
   private int edit(Batch rows, int first, TableChange change, BooleanSupplier hasRoom) {
-    Pace.Run some =
+    EvaluationSlices.Run some =
         (from, to) -> {
           Batch input = copy(rows, from, to, run);
           int count = test.select(input);

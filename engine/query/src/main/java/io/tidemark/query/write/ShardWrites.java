@@ -72,7 +72,7 @@ public final class ShardWrites {
         yield mayStoreRows(in);
       }
       case ON_TERMS -> {
-        var _ = Terms.readFrom(in);
+        var _ = WritePreconditions.readFrom(in);
         yield mayStoreRows(in);
       }
       case CHANGE_ROWS, RUN_STATEMENT, STAGE -> true;
@@ -83,7 +83,7 @@ public final class ShardWrites {
   private WriteResult run(WireReader in, int bytes, @Nullable RelationId build, long holder) {
     return switch (RequestKind.read(in)) {
       case AS_HOLDER -> run(in, bytes, build, in.readLong());
-      case ON_TERMS -> commit(Terms.readFrom(in), in, build, holder);
+      case ON_TERMS -> commit(WritePreconditions.readFrom(in), in, build, holder);
       case EXTEND_RESERVATION -> Reservation.extend(target, holder, in);
       case PIN_WAITS -> WaitingPins.note(target);
       case STAGE -> staged.stage(in, bytes);
@@ -94,7 +94,8 @@ public final class ShardWrites {
   }
 
   /** All requests that change rows pass through here. */
-  private WriteResult commit(Terms terms, WireReader in, @Nullable RelationId build, long holder) {
+  private WriteResult commit(
+      WritePreconditions terms, WireReader in, @Nullable RelationId build, long holder) {
     RequestKind kind = RequestKind.read(in);
     List<Reservation> reservations =
         terms.all().stream().map(term -> new Reservation(target, term.table())).toList();
@@ -153,7 +154,7 @@ public final class ShardWrites {
   private WriteResult apply(
       Supplier<List<Resolved>> resolver,
       Supplier<WriteResult> ifTooLong,
-      Terms terms,
+      WritePreconditions terms,
       @Nullable RelationId build) {
     List<Resolved> resolved;
     try {

@@ -41,7 +41,7 @@ final class StagedWrite {
   /** The id of each slot's table, or {@link #PASSED_OVER}. */
   int[] tables = {};
 
-  Terms terms = Terms.NONE;
+  WritePreconditions terms = WritePreconditions.NONE;
 
   /** Has the transaction's DDL, if there is any. */
   @Nullable RelationId build;
@@ -106,7 +106,7 @@ final class StagedWrite {
     long first = in.readLong();
     StagedWrite write = new StagedWrite(first == WITH_TERMS ? in.readLong() : first);
     if (first == WITH_TERMS) {
-      write.terms = Terms.readFrom(in);
+      write.terms = WritePreconditions.readFrom(in);
       write.mergedRows = in.readLong();
       write.firstFreeDiskShare = Double.longBitsToDouble(in.readLong());
     }

@@ -63,7 +63,7 @@ final class StagedWrites {
     return WriteResult.done(write.number);
   }
 
-  WriteResult commit(WireReader in, Terms terms, @Nullable RelationId build) {
+  WriteResult commit(WireReader in, WritePreconditions terms, @Nullable RelationId build) {
     StagedWrite write = staging(in.readLong());
     write.tables = in.readInts();
     write.touchedMicros = target.timeMicros();
@@ -81,7 +81,8 @@ final class StagedWrites {
   }
 
   /** Begins to apply changes that have been checked, but may not fit this epoch. */
-  WriteResult applyChecked(List<Resolved> changes, Terms terms, @Nullable RelationId build) {
+  WriteResult applyChecked(
+      List<Resolved> changes, WritePreconditions terms, @Nullable RelationId build) {
     if (givesWay(build)) {
       return WriteResult.LOCKED;
     }
@@ -93,7 +94,8 @@ final class StagedWrites {
   }
 
   /** Begins a request that truncates or merges more rows than one epoch can. */
-  WriteResult applyUnchecked(List<TableWrites> tables, Terms terms, @Nullable RelationId build) {
+  WriteResult applyUnchecked(
+      List<TableWrites> tables, WritePreconditions terms, @Nullable RelationId build) {
     if (givesWay(build)) {
       return WriteResult.LOCKED;
     }
@@ -113,7 +115,7 @@ final class StagedWrites {
   }
 
   /** Begins to remove rows for good. Nothing can fail once they are known to be unchanged. */
-  WriteResult deleteKeys(DeletedKeys deleted, Terms terms) {
+  WriteResult deleteKeys(DeletedKeys deleted, WritePreconditions terms) {
     Relation.Table table = TableChange.tableIn(target.catalog(), deleted.table());
     WriteHistory history = new WriteHistory(target, table.id());
     WrittenKeys keys = WrittenKeys.vacating(deleted.keys());
@@ -204,7 +206,8 @@ final class StagedWrites {
     write.pieces = Math.max(write.pieces, index + 1);
   }
 
-  private WriteResult begin(StagedWrite write, Terms terms, @Nullable RelationId build) {
+  private WriteResult begin(
+      StagedWrite write, WritePreconditions terms, @Nullable RelationId build) {
     write.terms = terms;
     write.phase = Phase.APPLYING;
     write.build = build;

@@ -108,7 +108,7 @@ public final class Upload {
   }
 
   /** Returns the request that commits the pieces of some slots, once {@link #finish} is done. */
-  synchronized byte[] commit(Map<Integer, RelationId> tablesBySlot, Terms terms) {
+  synchronized byte[] commit(Map<Integer, RelationId> tablesBySlot, WritePreconditions terms) {
     int[] tables = new int[slots];
     Arrays.fill(tables, StagedWrite.PASSED_OVER);
     tablesBySlot.forEach((slot, table) -> tables[slot] = table.value());

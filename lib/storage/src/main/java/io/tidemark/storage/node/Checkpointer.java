@@ -4,10 +4,10 @@ import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.NoRoom;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.file.Base;
+import io.tidemark.storage.segment.PartialRewrite;
 import io.tidemark.storage.segment.Segment;
 import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.storage.segment.SegmentWriter;
-import io.tidemark.storage.segment.Sieve;
 import io.tidemark.storage.shard.Checkpoint;
 import io.tidemark.storage.shard.DiskRoom;
 import java.util.ArrayList;
@@ -82,7 +82,7 @@ final class Checkpointer {
   }
 
   /** Rewrites some files of a replica that the caller has claimed, and tells whether it could. */
-  boolean sift(StoredReplica replica, Sieve sieve) {
+  boolean sift(StoredReplica replica, PartialRewrite sieve) {
     List<NewSegment> created = new ArrayList<>();
     try {
       Segment written = create(sieve::writeTo, sieve.fileBytes(), created);

@@ -29,7 +29,7 @@ final class StoredReplica {
   final int shard;
   final long id;
   final ShardState state;
-  final Sifter sifter;
+  final InPlaceCompactor sifter;
 
   /** Set when its files are damaged or bloated, so that a checkpoint replaces them all. */
   volatile boolean needsRewrite;
@@ -62,7 +62,7 @@ final class StoredReplica {
     this.neededFrom = base.logPosition();
     this.state = state;
     this.files = files;
-    this.sifter = new Sifter(this, state, files);
+    this.sifter = new InPlaceCompactor(this, state, files);
   }
 
   /** Runs a checkpoint, an eviction or a load, unless another is running. */

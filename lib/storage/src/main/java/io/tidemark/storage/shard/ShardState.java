@@ -30,9 +30,9 @@ public final class ShardState {
   final GarbageCollector collector;
   private final PinWait pinWait;
   private TableDirectory directory = new TableDirectory();
-  private final Amortiser measuring;
-  private final Amortiser dropping;
-  private final Amortiser repacking;
+  private final TableSweepSchedule measuring;
+  private final TableSweepSchedule dropping;
+  private final TableSweepSchedule repacking;
   private volatile Size size = Size.NONE;
   private volatile double estimateMargin = 1;
   private long collections;
@@ -48,9 +48,9 @@ public final class ShardState {
     chain = new EpochChain(pinsAndHorizon);
     tables = new Tables(shard, budget.memory, chain.horizon().mark);
     open = new OpenEpoch(tables);
-    measuring = new Amortiser(tables);
-    dropping = new Amortiser(tables);
-    repacking = new Amortiser(tables);
+    measuring = new TableSweepSchedule(tables);
+    dropping = new TableSweepSchedule(tables);
+    repacking = new TableSweepSchedule(tables);
     collector = new GarbageCollector(tables, chain);
     pinWait = new PinWait(tables, chain, budget);
     spiller = new Spiller(this, budget);

@@ -1,9 +1,9 @@
 package io.tidemark.storage.shard;
 
 import io.tidemark.storage.memory.Budget;
+import io.tidemark.storage.segment.PartialRewrite;
 import io.tidemark.storage.segment.Segment;
 import io.tidemark.storage.segment.SegmentStack;
-import io.tidemark.storage.segment.Sieve;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +96,7 @@ public final class Spiller {
    *
    * @throws EpochGone if the shard has been closed
    */
-  public SegmentStack install(Sieve sieve, Segment written) {
+  public SegmentStack install(PartialRewrite sieve, Segment written) {
     synchronized (tables) {
       tables.endRead(tables.beginRead(state.head()));
       tables.replaceStack(sieve.stackWith(written));

@@ -8,7 +8,7 @@ import java.time.Duration;
  * last for seconds although no view overruns, and every write waits for a few epochs. The control
  * loop changes it, and any thread may read it.
  */
-public final class Pace {
+public final class EpochBudgetShare {
   /** Longer than the epochs that are sized by their number of events. */
   private static final long AIM_NANOS = Duration.ofMillis(600).toNanos();
 

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * What must still hold when a transaction's writes reach the shard, since its statements were bound
  * and run at an earlier epoch. Every request that commits starts with them.
  */
-record Terms(List<Term> all) {
-  static final Terms NONE = new Terms(List.of());
+record WritePreconditions(List<Term> all) {
+  static final WritePreconditions NONE = new WritePreconditions(List.of());
 
   /**
    * The terms for one table.
@@ -42,8 +42,8 @@ record Terms(List<Term> all) {
   }
 
   /** Returns the terms of an UPDATE or DELETE that is a transaction of its own. */
-  static Terms of(Relation.Table table, long sinceEpoch) {
-    return new Terms(List.of(Term.of(table.id(), table.name(), sinceEpoch)));
+  static WritePreconditions of(Relation.Table table, long sinceEpoch) {
+    return new WritePreconditions(List.of(Term.of(table.id(), table.name(), sinceEpoch)));
   }
 
   /** A large write that an earlier release has begun has no terms. */
@@ -61,7 +61,7 @@ record Terms(List<Term> all) {
     return kind.writeTo(out);
   }
 
-  static Terms readFrom(WireReader in) {
+  static WritePreconditions readFrom(WireReader in) {
     List<Term> terms = new ArrayList<>();
     for (int count = in.readInt(); count > 0; count--) {
       RelationId table = new RelationId(in.readInt());
@@ -74,7 +74,7 @@ record Terms(List<Term> all) {
               in.readBoolean(),
               in.readBoolean()));
     }
-    return new Terms(terms);
+    return new WritePreconditions(terms);
   }
 
   void writeTo(WireWriter out) {

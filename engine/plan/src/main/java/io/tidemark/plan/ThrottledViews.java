@@ -15,18 +15,18 @@ import java.util.stream.Stream;
  * @param halted the upsert sources that have failed even so, and leave their input waiting
  * @param waiting for views that are being resumed, the held operators whose turn has not come
  */
-public record Caution(
+public record ThrottledViews(
     List<RelationId> slowed,
     List<RelationId> halted,
     SortedMap<RelationId, List<Integer>> waiting) {
-  public static final Caution NONE =
-      new Caution(List.of(), List.of(), Collections.emptySortedMap());
+  public static final ThrottledViews NONE =
+      new ThrottledViews(List.of(), List.of(), Collections.emptySortedMap());
 
   /**
    * Returns the same with the operators waiting that come after a held one which is still behind.
    * That one may yet delete the rows on which they have failed.
    */
-  public Caution resumingInTurn(Catalog catalog, List<ViewError> errors) {
+  public ThrottledViews resumingInTurn(Catalog catalog, List<ViewError> errors) {
     SortedMap<RelationId, List<Integer>> later = new TreeMap<>();
     catalog
         .heldOperators()
@@ -38,7 +38,7 @@ public record Caution(
                 .min()
                 .ifPresent(first ->
                     later.put(view, held.stream().filter(operator -> operator > first).toList())));
-    return new Caution(slowed, halted, later);
+    return new ThrottledViews(slowed, halted, later);
   }
 
   private static boolean delaysABuild(ViewError error, Catalog catalog) {
@@ -54,8 +54,8 @@ public record Caution(
   }
 
   /** Returns the same with some more views slowed. */
-  public Caution slowing(Collection<RelationId> views) {
-    return new Caution(
+  public ThrottledViews slowing(Collection<RelationId> views) {
+    return new ThrottledViews(
         Stream.concat(slowed.stream(), views.stream()).distinct().toList(), halted, waiting);
   }
 }

@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a short top-N for each partition, whose lists may be its view's table. */
-final class ListingRunner implements NodeRunner {
+final class SmallTopNRunner implements NodeRunner {
   private interface Lists {
     void process(Records input, ShardWriter state, @Nullable Consumer<Batch> output);
   }
@@ -34,7 +34,8 @@ final class ListingRunner implements NodeRunner {
   private final StageSchedule.Task task;
   private final Map<Integer, BiConsumer<Batch, ActiveRoutes>> publishers = new HashMap<>();
 
-  ListingRunner(StageSchedule.Task task, OperatorNode.Listing node, @Nullable PartitionRows kept) {
+  SmallTopNRunner(
+      StageSchedule.Task task, OperatorNode.SmallTopN node, @Nullable PartitionRows kept) {
     Losers losers =
         kept != null
             ? Losers.in(kept, node.topN())
@@ -55,7 +56,7 @@ final class ListingRunner implements NodeRunner {
       StoredLayout layout = StoredLayout.of(task.graph());
       return (rows, activeRoutes) -> activeRoutes.publish(columns.run(rows), layout);
     }
-    Rel.TopN topN = ((OperatorNode.Listing) task.node()).topN();
+    Rel.TopN topN = ((OperatorNode.SmallTopN) task.node()).topN();
     List<SqlType> types = topN.types();
     return (rows, activeRoutes) ->
         activeRoutes.publish(

@@ -16,7 +16,7 @@ import java.util.TreeMap;
  * back for long enough to be left out, but each commit waits for them, and several times over if
  * they lead. The measure is how long a worker takes to report that it knows of a commit.
  */
-final class FarWorkers {
+final class HighLatencyWorkers {
   private static final int COMMITS_REMEMBERED = 256;
 
   /** A late worker must get this much faster than the limit, or one near that would come and go. */
@@ -34,7 +34,7 @@ final class FarWorkers {
   /** When the first and the last of a worker's late reports in a row came. */
   private record Late(long firstNanos, long lastNanos) {}
 
-  FarWorkers(Clock clock, WorkerHeartbeats workers) {
+  HighLatencyWorkers(Clock clock, WorkerHeartbeats workers) {
     this.clock = clock;
     this.workers = workers;
   }

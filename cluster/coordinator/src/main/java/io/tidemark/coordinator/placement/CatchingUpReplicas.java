@@ -14,7 +14,7 @@ import java.util.TreeMap;
  * that is far away or has a slow disk would therefore stay out for as long as epochs follow each
  * other.
  */
-public final class Latecomers {
+public final class CatchingUpReplicas {
   private final Clock clock;
   private final WorkerHeartbeats workers;
   private final ReliableWorkers trust;
@@ -30,7 +30,7 @@ public final class Latecomers {
   private final SortedMap<NodeId, BitSet> awaited = new TreeMap<>();
   private long deadlineNanos;
 
-  Latecomers(Clock clock, WorkerHeartbeats workers, ReliableWorkers trust) {
+  CatchingUpReplicas(Clock clock, WorkerHeartbeats workers, ReliableWorkers trust) {
     this.clock = clock;
     this.workers = workers;
     this.trust = trust;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>They are neighbours in one segment, or all the files of two neighbouring segments. The newest
  * segment says which tables and epochs there are, and is never among them.
  */
-public final class Sieve {
+public final class PartialRewrite {
   /** Files that would shrink by less than this share stay as they are. */
   private static final double LEAST_GAIN = 0.02;
 
@@ -32,7 +32,7 @@ public final class Sieve {
 
   private final List<SegmentFile> files;
 
-  private Sieve(SegmentStack stack, int from, List<Segment> sources) {
+  private PartialRewrite(SegmentStack stack, int from, List<Segment> sources) {
     this.stack = stack;
     this.from = from;
     this.to = from + sources.size();
@@ -44,7 +44,7 @@ public final class Sieve {
    * Takes the first of some files, with as many of its neighbours as stay within a size. The oldest
    * segments go first, since deletions can go only after what they hide.
    */
-  public static @Nullable Sieve ofFiles(SegmentStack stack, Set<Long> ids, long maxBytes) {
+  public static @Nullable PartialRewrite ofFiles(SegmentStack stack, Set<Long> ids, long maxBytes) {
     for (int at = stack.segments().size() - 1; at > 0; at--) {
       List<SegmentFile> run = new ArrayList<>();
       long bytes = 0;
@@ -58,19 +58,19 @@ public final class Sieve {
         }
       }
       if (!run.isEmpty() && !stack.isArchive(stack.segments().get(at))) {
-        return new Sieve(stack, at, List.of(new Segment(run)));
+        return new PartialRewrite(stack, at, List.of(new Segment(run)));
       }
     }
     return null;
   }
 
   /** Takes two neighbouring segments that have shrunk to a size, or there would be ever more. */
-  public static @Nullable Sieve ofSmallSegments(SegmentStack stack, long maxBytes) {
+  public static @Nullable PartialRewrite ofSmallSegments(SegmentStack stack, long maxBytes) {
     for (int at = stack.segments().size() - 2; at > 0; at--) {
       List<Segment> pair = stack.segments().subList(at, at + 2);
       if (pair.stream().mapToLong(Segment::fileBytes).sum() <= maxBytes
           && pair.stream().noneMatch(stack::isArchive)) {
-        return new Sieve(stack, at, pair);
+        return new PartialRewrite(stack, at, pair);
       }
     }
     return null;

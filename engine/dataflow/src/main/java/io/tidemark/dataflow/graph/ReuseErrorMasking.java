@@ -15,10 +15,10 @@ import java.util.stream.IntStream;
  * Lets an expression of a kept operator give NULL where it would fail a row for nothing. For all
  * other rows it gives what it gave before, so the operator's state still fits.
  */
-final class Leniency {
+final class ReuseErrorMasking {
   private static final Expr FALSE = new Expr.Literal("f", SqlType.BOOLEAN);
 
-  private Leniency() {}
+  private ReuseErrorMasking() {}
 
   /** Returns an expression that fails no row. */
   static Expr caught(Expr expr) {
@@ -35,7 +35,7 @@ final class Leniency {
       // The compiler knows such expressions by their form.
       return expr.mapChildren(child -> guarded(child, conditions));
     }
-    List<Expr> drops = conditions.stream().map(Leniency::surelyDrops).toList();
+    List<Expr> drops = conditions.stream().map(ReuseErrorMasking::surelyDrops).toList();
     Expr dropped =
         drops.size() == 1 ? drops.getFirst() : new Expr.Call("or", drops, SqlType.BOOLEAN);
     return FilterGuards.lenientIf(dropped, expr);
@@ -47,19 +47,19 @@ final class Leniency {
   }
 
   static Rel withoutGuards(Rel plan) {
-    return Rels.map(plan, id -> id, Leniency::withoutGuards);
+    return Rels.map(plan, id -> id, ReuseErrorMasking::withoutGuards);
   }
 
   private static Expr withoutGuards(Expr expr) {
     return isGuarded(expr)
         ? withoutGuards(((Expr.Case) expr).otherwise())
-        : expr.mapChildren(Leniency::withoutGuards);
+        : expr.mapChildren(ReuseErrorMasking::withoutGuards);
   }
 
   static boolean canFail(Expr expr) {
     return !isCaught(expr)
         && (!EagerAggregation.isTotal(expr.mapChildren(child -> ExprTrees.nullOf(child.type())))
-            || expr.children().stream().anyMatch(Leniency::canFail));
+            || expr.children().stream().anyMatch(ReuseErrorMasking::canFail));
   }
 
   /** Returns whether an expression gives the same as an old one, for all rows that passed that. */

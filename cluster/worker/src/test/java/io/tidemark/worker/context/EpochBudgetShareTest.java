@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-class PaceTest {
-  private final Pace pace = new Pace();
+class EpochBudgetShareTest {
+  private final EpochBudgetShare pace = new EpochBudgetShare();
 
   private double shareAfter(long millis, long changedBytes) {
     pace.observe(Duration.ofMillis(millis).toNanos(), changedBytes);

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  *
  * @param minMicros the least by which the right time follows the left
  */
-record TimeBand(Rel.Join join, int leftTime, int rightTime, long minMicros, long maxMicros) {
+record IntervalJoin(Rel.Join join, int leftTime, int rightTime, long minMicros, long maxMicros) {
   /** Longer periods make fewer copies of the right rows, but more pairs that do not match. */
   private static final int WIDTHS_PER_PERIOD = 4;
 
@@ -43,7 +43,7 @@ record TimeBand(Rel.Join join, int leftTime, int rightTime, long minMicros, long
     }
   }
 
-  static Optional<TimeBand> of(Rel.Join join) {
+  static Optional<IntervalJoin> of(Rel.Join join) {
     Expr condition = join.condition();
     if (condition == null || join.kind() == Rel.JoinKind.FULL) {
       return Optional.empty();
@@ -60,8 +60,8 @@ record TimeBand(Rel.Join join, int leftTime, int rightTime, long minMicros, long
         continue;
       }
       for (Sum upper : positive) {
-        TimeBand band =
-            new TimeBand(
+        IntervalJoin band =
+            new IntervalJoin(
                 join, columns.getFirst(), columns.getLast() - width, -lower.micros, upper.micros);
         if (upper.factors.equals(Map.of(columns.getFirst(), 1, columns.getLast(), -1))
             && band.isUsable()) {

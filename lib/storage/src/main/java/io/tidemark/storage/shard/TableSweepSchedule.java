@@ -5,14 +5,14 @@ package io.tidemark.storage.shard;
  * not the number of views. With few tables it runs every time. Its caller holds the tables'
  * monitor.
  */
-final class Amortiser {
+final class TableSweepSchedule {
   private static final int TABLES_PER_CALL = 16;
 
   private final Tables tables;
   private long changesAtLastRun;
   private long calls;
 
-  Amortiser(Tables tables) {
+  TableSweepSchedule(Tables tables) {
     this.tables = tables;
   }
 

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * @param named the relations that the new query reads
  * @param retracts tells whether the rows of a part of the old plan can be retracted
  */
-record Disarming(Set<RelationId> named, Predicate<Rel> retracts) {
+record ReusePruning(Set<RelationId> named, Predicate<Rel> retracts) {
   /**
    * What the new query does with an operator's rows.
    *
@@ -51,7 +51,7 @@ record Disarming(Set<RelationId> named, Predicate<Rel> retracts) {
       case Rel.Filter(Rel input, Expr condition) ->
           new Rel.Filter(
               of(input, use.and(ExprTrees.columnsRead(List.of(condition)), use.guards)),
-              Leniency.guarded(condition, use.guards));
+              ReuseErrorMasking.guarded(condition, use.guards));
       case Rel.Union _ -> withInputs(rel, use);
       case Rel.Aggregate aggregate -> withInputs(rel, useOfRows(aggregate, use));
       case Rel.TopN top -> withInputs(rel, useOfRows(top, use));
@@ -70,9 +70,9 @@ record Disarming(Set<RelationId> named, Predicate<Rel> retracts) {
     List<Expr> outputs = new ArrayList<>(expressions);
     for (int i = 0; i < outputs.size(); i++) {
       if (!use.needed.get(i)) {
-        outputs.set(i, Leniency.caught(outputs.get(i)));
+        outputs.set(i, ReuseErrorMasking.caught(outputs.get(i)));
       } else if (!use.confined.get(i)) {
-        outputs.set(i, Leniency.guarded(outputs.get(i), guards));
+        outputs.set(i, ReuseErrorMasking.guarded(outputs.get(i), guards));
       }
     }
     BitSet read = readBy(expressions, use.needed);
@@ -148,7 +148,9 @@ record Disarming(Set<RelationId> named, Predicate<Rel> retracts) {
         join.leftKeys(),
         join.rightKeys(),
         join.nullsMatch(),
-        condition.map(all -> Leniency.guarded(all, inner ? use.guards : leftGuards)).orElse(null));
+        condition
+            .map(all -> ReuseErrorMasking.guarded(all, inner ? use.guards : leftGuards))
+            .orElse(null));
   }
 
   /** Returns a join of two aggregates with all of the left's rows, whose right gets no more. */
@@ -187,7 +189,7 @@ record Disarming(Set<RelationId> named, Predicate<Rel> retracts) {
 
   private boolean isHarmless(Rel unused) {
     return named.containsAll(Rels.scanned(unused))
-        && Rels.expressions(unused).stream().noneMatch(Leniency::canFail);
+        && Rels.expressions(unused).stream().noneMatch(ReuseErrorMasking::canFail);
   }
 
   /** Returns an aggregate, perhaps under a projection, that gets no rows any more. */

@@ -21,12 +21,12 @@ import java.util.stream.Stream;
  * version runs on in the epochs that are under way at the switch, so those are checked too. It
  * lasts for one generation.
  */
-final class SpoiltState {
+final class ReuseGuard {
   private final Consumer<CommitLogRecord> log;
   private final Set<RelationId> switched = new HashSet<>();
   private final Set<RelationId> failed = new HashSet<>();
 
-  SpoiltState(Consumer<CommitLogRecord> log) {
+  ReuseGuard(Consumer<CommitLogRecord> log) {
     this.log = log;
   }
 

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * Cuts the rows that one statement's expressions run on into short runs. Any row may take long or
  * make long values, and an expression can only be stopped between two runs.
  */
-final class Pace {
+final class EvaluationSlices {
   private static final int MAX_ROWS = 32;
 
   private final LongSupplier clockNanos;
@@ -21,14 +21,14 @@ final class Pace {
     void accept(int from, int to);
   }
 
-  Pace(LongSupplier clockNanos, Duration limit) {
+  EvaluationSlices(LongSupplier clockNanos, Duration limit) {
     this.clockNanos = clockNanos;
     limitNanos = limit.toNanos();
   }
 
   /** Returns one for work that no epoch waits for. */
-  static Pace unhurried() {
-    return new Pace(() -> 0, Duration.ZERO);
+  static EvaluationSlices unhurried() {
+    return new EvaluationSlices(() -> 0, Duration.ZERO);
   }
 
   /** Works on rows while there is time, and room. Returns the first row that it has left. */

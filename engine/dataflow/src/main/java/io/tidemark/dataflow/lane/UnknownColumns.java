@@ -6,7 +6,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** What an upsert source has to remember about a row for the updates that leave values out. */
-final class Doubts {
+final class UnknownColumns {
   /** Takes the place of a lender that all columns share, and says that each has its own. */
   private static final long BY_COLUMN = -2;
 
@@ -19,11 +19,11 @@ final class Doubts {
   /** The partition of a value, or -1 if none has had the key yet, and the key's time there. */
   record Lender(long partition, long millis) {}
 
-  Doubts() {
+  UnknownColumns() {
     outdated = new BitSet();
   }
 
-  Doubts(byte[] stored) {
+  UnknownColumns(byte[] stored) {
     ByteBuffer in = ByteBuffer.wrap(stored);
     Lender shared = new Lender(in.getLong(), in.getLong());
     byte[] first = new byte[in.getInt()];

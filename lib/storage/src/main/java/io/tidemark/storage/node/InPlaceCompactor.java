@@ -2,8 +2,8 @@ package io.tidemark.storage.node;
 
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.segment.Directory;
+import io.tidemark.storage.segment.PartialRewrite;
 import io.tidemark.storage.segment.SegmentStack;
-import io.tidemark.storage.segment.Sieve;
 import io.tidemark.storage.shard.Checkpoint;
 import io.tidemark.storage.shard.ShardState;
 import io.tidemark.storage.shard.Size;
@@ -13,10 +13,10 @@ import java.util.Set;
 
 /**
  * Frees the old versions of one replica that the disk cannot hold a second time. In a round it
- * gives the replica a checkpoint, and then takes its older files through a {@link Sieve} one by
- * one. It belongs to the compactor's loop.
+ * gives the replica a checkpoint, and then takes its older files through a {@link PartialRewrite}
+ * one by one. It belongs to the compactor's loop.
  */
-final class Sifter {
+final class InPlaceCompactor {
   /** A round is due once old versions take this share of the free space, or of a file's size. */
   private static final double DUE_SHARE = 0.25;
 
@@ -40,7 +40,7 @@ final class Sifter {
 
   private long oldestPinOfRound = Long.MAX_VALUE;
 
-  Sifter(StoredReplica replica, ShardState state, NodeFiles files) {
+  InPlaceCompactor(StoredReplica replica, ShardState state, NodeFiles files) {
     this.replica = replica;
     this.state = state;
     this.files = files;
@@ -92,12 +92,12 @@ final class Sifter {
   private boolean goOn(Checkpointer checkpointer) {
     SegmentStack stack = state.spiller.retainStack();
     try {
-      Sieve next = Sieve.ofFiles(stack, pending, files.maxFileBytes());
+      PartialRewrite next = PartialRewrite.ofFiles(stack, pending, files.maxFileBytes());
       if (next != null) {
         rewrite(next, checkpointer);
         return true;
       }
-      Sieve small = Sieve.ofSmallSegments(stack, files.maxFileBytes());
+      PartialRewrite small = PartialRewrite.ofSmallSegments(stack, files.maxFileBytes());
       isInRound = small != null && joinsLeft-- > 0 && rewrite(small, checkpointer);
       // A file for which there was no room gets another round, if others have made some.
       leftBytes = hasFreed && hasLackedRoom ? 0 : oldBytes();
@@ -107,7 +107,7 @@ final class Sifter {
     }
   }
 
-  private boolean rewrite(Sieve sieve, Checkpointer checkpointer) {
+  private boolean rewrite(PartialRewrite sieve, Checkpointer checkpointer) {
     sieve.ids().forEach(pending::remove);
     long keptBytes = sieve.measureKeptBytes();
     if (!sieve.pays(keptBytes)) {
