@@ -45,7 +45,7 @@ class SubscriptionsTest {
   }
 
   @Test
-  void streamsStayExactWhileNodesDie() throws SQLException {
+  void streamsStayExactWhileNodesDie() throws Exception {
     List<String> queries =
         List.of(
             "TABLE sold",
@@ -53,24 +53,28 @@ class SubscriptionsTest {
             "SELECT n % 3 FROM sellers WHERE seller_id > 100",
             "SELECT * FROM sold WHERE item_id = 1",
             "SELECT sum(n), (SELECT max(n) FROM best) FROM sold");
-    List<Subscriber> subscribers = new ArrayList<>();
+    List<SteadySubscriber> subscribers = new ArrayList<>();
     try (Connection judge = cluster.connect(0)) {
       for (String query : queries) {
         subscribers.add(
-            new Subscriber(cluster.connect(0), "SUBSCRIBE (" + query + ") PIN EVERY '1s'"));
+            new SteadySubscriber(cluster.connect(0), "SUBSCRIBE (" + query + ") PIN EVERY '1s'"));
       }
       for (int victim = 1; victim <= 2; victim++) {
         cluster.kill(victim);
         cluster.restart();
         long now = epochAfter("SELECT");
         for (int i = 0; i < queries.size(); i++) {
-          Subscriber subscriber = subscribers.get(i);
-          assertThat(subscriber.until("pin", now))
-              .isEqualTo(Subscriber.rowsAt(judge, subscriber.epoch, queries.get(i)));
+          String query = queries.get(i);
+          subscribers
+              .get(i)
+              .checkAtPin(
+                  now,
+                  (epoch, rows) ->
+                      assertThat(rows).isEqualTo(Subscriber.rowsAt(judge, epoch, query)));
         }
       }
     } finally {
-      for (Subscriber subscriber : subscribers) {
+      for (SteadySubscriber subscriber : subscribers) {
         subscriber.close();
       }
     }

@@ -1,0 +1,56 @@
+package io.tidemark.systemtests.clients;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Subscriber} that reads all the time, on a thread of its own. A gateway cuts off a stream
+ * that is left unread, as it would be while a test waits for a node to restart.
+ */
+final class SteadySubscriber implements AutoCloseable {
+  interface Check {
+    void accept(long epoch, List<String> sortedRows) throws SQLException;
+  }
+
+  private record Pin(long epoch, List<String> rows) {}
+
+  private final Connection connection;
+  private volatile Pin newest = new Pin(-1, List.of());
+  private volatile @Nullable Throwable failure;
+
+  SteadySubscriber(Connection connection, String sql) throws SQLException {
+    this.connection = connection;
+    Subscriber subscriber = new Subscriber(connection, sql);
+    Thread.ofPlatform().daemon().start(() -> read(subscriber));
+  }
+
+  private void read(Subscriber subscriber) {
+    try {
+      while (true) {
+        List<String> rows = subscriber.until("pin", 0);
+        newest = new Pin(subscriber.epoch, rows);
+      }
+    } catch (SQLException | RuntimeException | AssertionError e) {
+      failure = e;
+    }
+  }
+
+  /** Waits for a pin at this epoch or a later one, and checks the rows that the stream had there. */
+  void checkAtPin(long leastEpoch, Check check) throws SQLException, InterruptedException {
+    while (newest.epoch() < leastEpoch && failure == null) {
+      Thread.sleep(10);
+    }
+    if (failure != null) {
+      throw new AssertionError("the stream failed", failure);
+    }
+    Pin pin = newest;
+    check.accept(pin.epoch(), pin.rows());
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.abort(Runnable::run);
+  }
+}
