@@ -256,6 +256,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [B7: changes that the manual offers without history failed with `55000`](bug-B7-replacement-needs-history.md)
 - [B8: a drained node got replicas again](bug-B8-drained-node-refilled.md)
 - [B9: the console misled](bug-B9-console-misleads.md)
+- [The console: double clicks, rollbacks, wide results and the User box](bug-console-clicks-and-rollbacks.md)
 - [B10: `tidemark.builds` emptied an epoch before the view could be read](bug-B10-builds-empties-too-early.md)
 - [B10: one source's rejected events evicted another's](bug-B10-rejections-evict-anothers.md)
 - [B10: an administrator's `release_epoch` ended another session's pin](bug-B10-release-ends-anothers-pin.md)

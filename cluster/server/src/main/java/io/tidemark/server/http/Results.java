@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.SQLException;
 import java.sql.SQLWarning;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
@@ -25,6 +26,7 @@ final class Results extends ResultHandlerBase {
   private static final int MAX_VALUES = 250_000;
 
   private final ArrayNode results;
+  private final List<ObjectNode> uncommitted = new ArrayList<>();
   private int values;
   private boolean hasCommitted;
 
@@ -66,8 +68,14 @@ final class Results extends ResultHandlerBase {
 
   @Override
   public void handleCommandStatus(String status, long changed, long oid) {
-    hasCommitted |= status.equals("COMMIT");
-    results.addObject().put("changed", changed);
+    uncommitted.add(results.addObject().put("changed", changed));
+    if (status.equals("COMMIT")) {
+      hasCommitted = true;
+      uncommitted.clear();
+    } else if (status.equals("ROLLBACK")) {
+      uncommitted.forEach(result -> result.put("changed", 0).put("rolledBack", true));
+      uncommitted.clear();
+    }
   }
 
   @Override

@@ -6,6 +6,8 @@ const REFRESH_MILLIS = 1000;
 const OUTDATED_MILLIS = 2500;
 const TIMEOUT_MILLIS = 6000;
 const RATE_SAMPLES = 5;
+// Laying out many more takes the browser seconds, in which it renews no figures.
+const SHOWN_VALUES = 5000;
 // Refused by the gateway, or by the driver for want of a password.
 const LOGIN_STATES = ['28P01', '28000', '08004'];
 const OVERVIEW = `
@@ -75,6 +77,15 @@ function eventsWaiting(sources) {
     : sources.reduce((sum, source) => sum + Number(source.lag_events), 0).toLocaleString();
 }
 
+function stalest(views) {
+  const ages = views.map(view => view.staleness).filter(age => age !== null);
+  if (!ages.length) {
+    return views.length ? 'unknown' : 'no views';
+  }
+  const unknown = views.length - ages.length;
+  return seconds(Math.max(...ages)) + (unknown ? `, ${unknown} unknown` : '');
+}
+
 function troublesOf(nodes, sources, relations, failures) {
   const stale = relations.filter(({kind, staleness}) => kind === 'materialized view' && staleness > STALE_SECONDS)
     .map(view => view.name);
@@ -89,10 +100,9 @@ function troublesOf(nodes, sources, relations, failures) {
 
 function showOverview([now, relations, dependencies, holders, nodes, sources, builds, pins, failures]) {
   const views = objects(relations).filter(({kind}) => kind === 'materialized view');
-  const ages = views.map(view => view.staleness);
   const figures = {
     epoch: objects(now)[0].epoch,
-    staleness: ages.length ? seconds(ages.includes(null) ? null : Math.max(...ages)) : 'no views',
+    staleness: stalest(views),
     rate: eventsPerSecond(objects(now)[0]),
     lag: eventsWaiting(objects(sources)),
     holder: objects(holders).slice(0, 1).map(describeHolder)[0] ?? 'nobody',
@@ -127,13 +137,18 @@ function showState() {
     : [session.error ?? [], session.troubles].flat());
 }
 
-/** Swaps a field for an empty one. Setting its value would leave what was typed to undo and redo. */
-function renew(id) {
-  byId(id).replaceWith(Object.assign(byId(id).cloneNode(), {value: ''}));
+/** Swaps a field for a new one. Setting its value would leave what was typed to undo and redo. */
+function renew(id, value = '') {
+  byId(id).replaceWith(Object.assign(byId(id).cloneNode(), {value}));
 }
 
 /** Ends the session, and takes all that its user typed or saw off the page. */
 function logOut(reason) {
+  // After a mistyped password the name stays for the next try.
+  if (session?.accepted) {
+    renew('user', byId('user').defaultValue);
+    renew('password');
+  }
   session?.ended.abort();
   session = null;
   [...FIGURES, ...TABLES, 'graph', 'results', 'who'].forEach(id => byId(id).replaceChildren());
@@ -182,20 +197,38 @@ async function logIn(user, password) {
 
 function showRunning(running) {
   byId('run').disabled = running;
-  byId('cancel').hidden = !running;
+  byId('cancel').disabled = !running;
 }
 
-function describeResult(result) {
-  if (!result.columns) {
-    return [element('p', `Done. Rows changed: ${result.changed}`, 'note')];
+/** Returns a result's rows from `first` on, with buttons that turn the page if it has others. */
+function resultPage(result, first, pageRows) {
+  const {columns, rows, more} = result;
+  const page = element('div');
+  const note = element('p', more ? `The first ${rows.length} rows` : `Rows: ${rows.length}`, 'note');
+  const shown = rows.slice(first, first + pageRows);
+  const turn = (label, to) => Object.assign(element('button', label), {
+    disabled: to < 0 || to >= rows.length,
+    onclick: () => page.replaceWith(resultPage(result, to, pageRows)),
+  });
+  if (shown.length < rows.length) {
+    note.append(`. Shown: ${first + 1} to ${first + shown.length}`, turn('Previous', first - pageRows), turn('Next', first + pageRows));
   }
-  const count = result.rows.length;
-  return [table(result, 'NULL'), element('p', result.more ? `The first ${count} rows` : `Rows: ${count}`, 'note')];
+  page.append(note, table({columns, rows: shown}, 'NULL'));
+  return page;
+}
+
+function describeResults(results) {
+  const columns = results.reduce((sum, result) => sum + (result.columns?.length ?? 0), 0);
+  const pageRows = Math.ceil(SHOWN_VALUES / Math.max(1, columns));
+  return results.map(result => result.columns
+    ? resultPage(result, 0, pageRows)
+    : element('p', result.rolledBack ? 'Rolled back.' : `Done. Rows changed: ${result.changed}`, 'note'));
 }
 
 byId('login').addEventListener('submit', event => {
   event.preventDefault();
   logIn(byId('user').value, byId('password').value);
+  renew('user', byId('user').value);
   renew('password');
 });
 
@@ -216,14 +249,21 @@ byId('query').addEventListener('submit', async event => {
   const reason = cancelled.signal.aborted ? 'Cancelled.' : error;
   const failure = unanswered ? `${reason} A change may have taken effect, so check before you run it again.`
     : sqlstate ? `${error} (${sqlstate})` : error;
-  byId('results').replaceChildren(...(error ? [element('p', failure, 'error')] : results.flatMap(describeResult)));
+  byId('results').replaceChildren(...(error ? [element('p', failure, 'error')] : describeResults(results)));
   showRunning(false);
+});
+
+// A quick run has ended before the second click of a double click, which would run it again.
+byId('run').addEventListener('click', event => {
+  if (event.detail > 1) {
+    event.preventDefault();
+  }
 });
 
 byId('cancel').addEventListener('click', () => session.statement.abort());
 
 byId('query').addEventListener('keydown', event => {
-  if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) {
+  if (event.key === 'Enter' && (event.ctrlKey || event.metaKey) && !event.repeat) {
     byId('run').click();
   }
 });

@@ -37,7 +37,9 @@ final class SteadySubscriber implements AutoCloseable {
     }
   }
 
-  /** Waits for a pin at this epoch or a later one, and checks the rows that the stream had there. */
+  /**
+   * Waits for a pin at this epoch or a later one, and checks the rows that the stream had there.
+   */
   void checkAtPin(long leastEpoch, Check check) throws SQLException, InterruptedException {
     while (newest.epoch() < leastEpoch && failure == null) {
       Thread.sleep(10);

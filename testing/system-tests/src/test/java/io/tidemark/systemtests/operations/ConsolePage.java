@@ -66,7 +66,7 @@ record ConsolePage(ChromeDriver browser) implements AutoCloseable {
     return browser.getPageSource() + element("sql").getDomProperty("value");
   }
 
-  private void type(String id, String text) {
+  void type(String id, String text) {
     element(id).clear();
     element(id).sendKeys(text);
   }

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.interactions.Actions;
 
 /** The HTTP port of a cluster with credentials, as a browser and as monitoring see it. */
 @Timeout(90)
@@ -125,6 +126,101 @@ class ConsoleTest {
         assertThat(page.element("password").getDomProperty("value")).isEmpty();
         assertThat(page.contents()).doesNotContain("private");
       }
+    }
+  }
+
+  @Test
+  void nothingTypedInTheUserBoxOutlastsALogout() throws Exception {
+    page.browser().get(url(0, "/"));
+    page.awaitText("login", "Password");
+    page.element("user").sendKeys("misplaced");
+    page.element("user").sendKeys(Keys.chord(Keys.CONTROL, "a"), "reader");
+    page.element("password").sendKeys("pässword", Keys.ENTER);
+    page.awaitText("who", "reader");
+    page.element("logout").click();
+    page.awaitText("login", "Password");
+
+    page.element("password").click();
+    for (String key : List.of("z", "y")) {
+      for (int press = 0; press < 12; press++) {
+        page.browser().switchTo().activeElement().sendKeys(Keys.chord(Keys.CONTROL, key));
+        assertThat(page.element("user").getDomProperty("value")).isEqualTo("tidemark");
+      }
+    }
+  }
+
+  @Test
+  void aDoubleClickOnRunWritesOnceAndCancelsNothing() throws Exception {
+    administer("CREATE TABLE presses (n INTEGER)");
+    open("tidemark", cluster.password());
+    page.query("INSERT INTO presses VALUES (1)");
+    page.awaitText("results", "Rows changed: 1");
+    // The second click of a double click, and a held key, after a run that was quicker than they.
+    page.browser()
+        .executeScript(
+            """
+            const usual = {bubbles: true, cancelable: true};
+            document.getElementById('run').dispatchEvent(new MouseEvent('click', {...usual, detail: 2}));
+            document.getElementById('sql').dispatchEvent(
+              new KeyboardEvent('keydown', {...usual, key: 'Enter', ctrlKey: true, repeat: true}));
+            """);
+    page.awaitText("results", "Rows changed: 1");
+    assertThat(post("SELECT count(*) FROM presses")).contains("[[\"1\"]]");
+
+    page.type("sql", "SELECT wait_for_offset('orders', 0, 1000000000)");
+    new Actions(page.browser()).doubleClick(page.element("run")).pause(500).perform();
+    assertThat(page.element("results").getText()).isEmpty();
+    page.element("cancel").click();
+    page.awaitText("results", "Cancelled");
+  }
+
+  @Test
+  void changesThatWereRolledBackAreNotCalledDone() throws Exception {
+    administer("CREATE TABLE drafts (n INTEGER)");
+    open("tidemark", cluster.password());
+
+    page.query(
+        """
+        BEGIN; INSERT INTO drafts VALUES (1), (2); COMMIT;
+        INSERT INTO drafts VALUES (3); BEGIN; INSERT INTO drafts VALUES (4); ROLLBACK\
+        """);
+
+    page.awaitText("results", "Rows changed: 2");
+    assertThat(page.element("results").getText())
+        .contains("Rolled back")
+        .doesNotContain("Rows changed: 1");
+    assertThat(post("SELECT count(*) FROM drafts")).contains("[[\"2\"]]");
+  }
+
+  @Test
+  void aWideResultIsShownInPages() throws Exception {
+    open("reader", "pässword");
+
+    page.query("SELECT %s n FROM generate_series(1, 1000) n".formatted("n,".repeat(99)));
+
+    page.awaitText("results", "Rows: 1000");
+    assertThat(
+            page.browser().executeScript("return document.querySelectorAll('#results td').length"))
+        .isEqualTo(5000L);
+    page.browser().findElement(By.xpath("//button[.='Next']")).click();
+    assertThat(page.browser().findElement(By.cssSelector("#results td")).getText()).isEqualTo("51");
+  }
+
+  @Test
+  void aSuspendedViewHidesNoOthersFreshness() throws Exception {
+    administer(
+        "CREATE TABLE hot (k INTEGER)",
+        """
+        CREATE MATERIALIZED VIEW pairs AS SELECT count(*) FROM hot a
+          JOIN hot b USING (k) JOIN hot c USING (k) JOIN hot d USING (k) JOIN hot e USING (k)\
+        """,
+        "INSERT INTO hot SELECT 1 FROM generate_series(1, 10000)");
+    try {
+      open("reader", "pässword");
+      page.awaitText("trouble", "pairs is suspended");
+      assertThat(page.element("staleness").getText()).matches("[\\d.]+ s, 1 unknown");
+    } finally {
+      administer("DROP TABLE hot CASCADE");
     }
   }
 
