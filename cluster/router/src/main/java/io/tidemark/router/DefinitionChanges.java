@@ -2,8 +2,8 @@ package io.tidemark.router;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.dataflow.graph.StateReuse;
 import io.tidemark.dataflow.lane.DataflowPlan;
+import io.tidemark.dataflow.reuse.StateReuse;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;

@@ -3,8 +3,8 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.dataflow.graph.ViewGraph;
+import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.Relation;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.TableId;

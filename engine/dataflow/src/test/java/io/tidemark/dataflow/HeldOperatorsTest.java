@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.dataflow.graph.OperatorNode;
-import io.tidemark.dataflow.graph.Route;
-import io.tidemark.dataflow.graph.StageSchedule;
+import io.tidemark.dataflow.schedule.Route;
+import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import java.util.List;

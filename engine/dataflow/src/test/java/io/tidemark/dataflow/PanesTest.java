@@ -3,8 +3,8 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.OperatorNode;
-import io.tidemark.dataflow.graph.ViewGraphs;
 import io.tidemark.plan.Relation;
 import java.time.Instant;
 import java.util.Random;

@@ -31,7 +31,7 @@ public record Edge(Origin origin, Traits atOrigin, Pipeline pipeline) {
   /** An earlier node of the same view. */
   public record Upstream(int node) implements Origin {}
 
-  Edge with(UnaryOperator<Pipeline> change) {
+  public Edge with(UnaryOperator<Pipeline> change) {
     return new Edge(origin, atOrigin, change.apply(pipeline));
   }
 
@@ -41,12 +41,12 @@ public record Edge(Origin origin, Traits atOrigin, Pipeline pipeline) {
   }
 
   /** Returns the traits of the rows at the end. */
-  Traits traits() {
+  public Traits traits() {
     return atOrigin.after(pipeline);
   }
 
   /** Returns whether the rows already are where an input wants them. */
-  boolean satisfies(Distribution wanted) {
+  public boolean satisfies(Distribution wanted) {
     return switch (wanted) {
       case Distribution.ByColumns(List<Integer> columns) ->
           atOrigin

@@ -20,7 +20,7 @@ public record NodeInput(List<Edge> edges, Distribution placement, List<SortKey> 
   }
 
   /** Returns the traits of the rows once they have arrived. */
-  Traits traits() {
+  public Traits traits() {
     return new Traits(
         placement,
         edges.size() == 1 ? edges.getFirst().traits().uniqueKey() : null,
@@ -28,7 +28,7 @@ public record NodeInput(List<Edge> edges, Distribution placement, List<SortKey> 
   }
 
   /** Returns whether no row needs to move. */
-  boolean isInPlace() {
+  public boolean isInPlace() {
     return edges.stream().allMatch(edge -> edge.satisfies(placement));
   }
 }

@@ -22,6 +22,21 @@ public sealed interface OperatorNode {
 
   List<NodeInput> inputs();
 
+  /** Returns the edges of all its inputs. */
+  default List<Edge> edges() {
+    return inputs().stream().flatMap(input -> input.edges().stream()).toList();
+  }
+
+  /** Returns whether it stores its input as it comes, and computes nothing. */
+  default boolean holdsOnlyRows() {
+    return this instanceof Storing || this instanceof Appending;
+  }
+
+  /** Returns whether a new node above it can start from its table. */
+  default boolean canBeLoaded() {
+    return this instanceof Grouping || this instanceof SmallTopN || holdsOnlyRows();
+  }
+
   /** Returns whether the node may have work in a shard for which no rows came. */
   default boolean runsWithoutInput(int shard) {
     return false;
@@ -155,7 +170,7 @@ public sealed interface OperatorNode {
   record Ranking(NodeInput input, Rel.TopN topN, TableId table, boolean forgetsLosers)
       implements Top {
     /** A row that climbs into a tie frees a dense rank for a loser. */
-    static boolean letsLosersReturn(Rel.TopN topN) {
+    public static boolean letsLosersReturn(Rel.TopN topN) {
       return topN.ranking() == Rel.Ranking.DENSE_RANK && (topN.limit() > 1 || topN.offset() > 0);
     }
 
@@ -184,7 +199,7 @@ public sealed interface OperatorNode {
       return input.traits().retractable();
     }
 
-    Traits traits() {
+    public Traits traits() {
       List<Integer> outputs = IntStream.range(0, outputTypes().size()).boxed().toList();
       return new Traits(input.placement(), input.traits().uniqueKey(), true)
           .after(Pipeline.identity(input.types()).select(outputs));

@@ -30,7 +30,7 @@ public record Panes(AggregateSpec spec, List<List<Expr>> windows) {
   private static final Set<String> SHIFTS = Set.of("+", "-", "*", Zoning.ADD);
 
   /** Gives an aggregate one edge in place of its copies, if they differ only by shifted periods. */
-  static OperatorNode.Grouping of(OperatorNode.Grouping node) {
+  public static OperatorNode.Grouping of(OperatorNode.Grouping node) {
     List<Edge> copies = node.input().edges();
     AggregateSpec spec = node.spec();
     Edge first = copies.getFirst();

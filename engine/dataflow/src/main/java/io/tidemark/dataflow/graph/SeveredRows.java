@@ -13,26 +13,26 @@ import java.util.List;
  * rows from. The mark is a condition that never holds, in a spelling that the planner never writes.
  * It also tells whether those rows could be retracted, on which the aggregate's format depends.
  */
-final class SeveredRows {
+public final class SeveredRows {
   private static final Expr APPENDED = new Expr.Literal("no", SqlType.BOOLEAN);
   private static final Expr RETRACTABLE = new Expr.Literal("off", SqlType.BOOLEAN);
 
   private SeveredRows() {}
 
-  static Rel of(List<SqlType> types, boolean retractable) {
+  public static Rel of(List<SqlType> types, boolean retractable) {
     return new Rel.Filter(new Rel.Values(List.of(), types), retractable ? RETRACTABLE : APPENDED);
   }
 
-  static boolean are(Rel rel) {
+  public static boolean are(Rel rel) {
     return rel instanceof Rel.Filter(Rel.Values _, Expr condition) && isMark(condition);
   }
 
-  static boolean are(Edge edge) {
+  public static boolean are(Edge edge) {
     return edge.origin() instanceof Edge.Once
         && edge.pipeline().expressions().limit(1).anyMatch(SeveredRows::isMark);
   }
 
-  static Edge edge(Rel severed) {
+  public static Edge edge(Rel severed) {
     Expr mark = ((Rel.Filter) severed).condition();
     return new Edge(
         new Edge.Once(),

@@ -1,7 +1,5 @@
 package io.tidemark.dataflow.graph;
 
-import static io.tidemark.dataflow.graph.NodeLikeness.edgesOf;
-
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.RelationId;
@@ -12,9 +10,9 @@ import java.util.List;
  * Finds the operators of a view whose state is out of date: those that have failed, and all that
  * they feed. The others go on while the view is suspended, so that its next version can keep their
  * totals. So does an aggregate whose first input is sound, since it may stand for {@linkplain
- * AggregateJoinRewrite two}.
+ * io.tidemark.dataflow.rewrite.AggregateJoinRewrite two}.
  */
-final class StoppedOperators {
+public final class StoppedOperators {
   private final Catalog catalog;
   private final List<OperatorNode> nodes;
 
@@ -26,7 +24,7 @@ final class StoppedOperators {
    *
    * @param errors the view's own, of which those that last for good count as failures
    */
-  StoppedOperators(
+  public StoppedOperators(
       Catalog catalog, RelationId view, List<OperatorNode> nodes, List<ViewError> errors) {
     this.catalog = catalog;
 
@@ -43,7 +41,7 @@ final class StoppedOperators {
       return;
     }
     for (int node = 0; node < nodes.size(); node++) {
-      List<Edge> edges = edgesOf(nodes.get(node));
+      List<Edge> edges = nodes.get(node).edges();
       if (!outdated.get(node) && edges.stream().anyMatch(this::isOutdated)) {
         outdated.set(node);
         partlySound.set(
@@ -55,12 +53,12 @@ final class StoppedOperators {
   }
 
   /** Returns whether a node gets no rows at all any more. */
-  boolean isStopped(int node) {
+  public boolean isStopped(int node) {
     return outdated.get(node) && !partlySound.get(node);
   }
 
   /** Returns whether an edge of a node that goes on carries no rows any more. */
-  boolean isCut(int node, Edge edge) {
+  public boolean isCut(int node, Edge edge) {
     return partlySound.get(node) && isOutdated(edge);
   }
 
@@ -72,18 +70,18 @@ final class StoppedOperators {
     };
   }
 
-  boolean hasPartlySoundNodes() {
+  public boolean hasPartlySoundNodes() {
     return !partlySound.isEmpty();
   }
 
   /** Returns whether all that a next version's node uses of a node's state is up to date. */
-  boolean canServe(int node, OperatorNode heir) {
+  public boolean canServe(int node, OperatorNode heir) {
     if (!partlySound.get(node)) {
       return !outdated.get(node);
     }
-    List<Edge> edges = edgesOf(heir);
+    List<Edge> edges = heir.edges();
     return !edges.isEmpty()
         && SeveredRows.are(edges.getLast())
-        && edgesOf(nodes.get(node)).stream().limit(edges.size() - 1L).noneMatch(this::isOutdated);
+        && nodes.get(node).edges().stream().limit(edges.size() - 1L).noneMatch(this::isOutdated);
   }
 }

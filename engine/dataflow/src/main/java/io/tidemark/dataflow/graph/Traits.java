@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record Traits(
     Distribution placement, @Nullable List<Integer> uniqueKey, boolean retractable) {
   /** Returns the traits of the rows once they have passed a pipeline. */
-  Traits after(Pipeline pipeline) {
+  public Traits after(Pipeline pipeline) {
     List<Integer> shardKey = copies(placement.shardColumns(), pipeline);
     return new Traits(
         placement instanceof Distribution.ByColumns && shardKey != null

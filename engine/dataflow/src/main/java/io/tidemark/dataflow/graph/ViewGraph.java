@@ -19,8 +19,8 @@ public record ViewGraph(
   /** The part that says how far a building view has loaded the tables that it reads. */
   public static final int LOAD_PROGRESS_PART = 1;
 
-  static final int SKIPPED_ROWS_PART = 2;
-  static final int FIRST_OPERATOR_PART = 3;
+  public static final int SKIPPED_ROWS_PART = 2;
+  public static final int FIRST_OPERATOR_PART = 3;
 
   /** More than a view has parts. Tables that a node may lack lie multiples of this further on. */
   private static final int PARTS = 1 << 20;

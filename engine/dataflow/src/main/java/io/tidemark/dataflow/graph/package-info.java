@@ -1,4 +1,4 @@
-/** Compiles a view's plan into stateful nodes and the edges between them. */
+/** A view's physical graph: its stateful nodes, and the edges between them. */
 @NullMarked
 package io.tidemark.dataflow.graph;
 

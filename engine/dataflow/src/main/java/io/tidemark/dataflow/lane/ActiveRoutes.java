@@ -2,13 +2,13 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.graph.Edge;
-import io.tidemark.dataflow.graph.Route;
-import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.PartialPipeline;
 import io.tidemark.dataflow.pipeline.RowPicker;
+import io.tidemark.dataflow.schedule.Route;
+import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;

@@ -2,9 +2,9 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Dataflow.Phase;
-import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.pipeline.RowCost;
+import io.tidemark.dataflow.schedule.Route;
 import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;

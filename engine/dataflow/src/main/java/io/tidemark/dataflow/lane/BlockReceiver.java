@@ -4,7 +4,7 @@ import io.tidemark.dataflow.aggregate.AggregateInput;
 import io.tidemark.dataflow.exchange.BlockDecoder;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.OperatorNode;
-import io.tidemark.dataflow.graph.Route;
+import io.tidemark.dataflow.schedule.Route;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;

@@ -5,7 +5,7 @@ import io.tidemark.dataflow.exchange.BlockEncoder;
 import io.tidemark.dataflow.exchange.Outbox;
 import io.tidemark.dataflow.exchange.Partitioner;
 import io.tidemark.dataflow.graph.OperatorNode;
-import io.tidemark.dataflow.graph.Route;
+import io.tidemark.dataflow.schedule.Route;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;

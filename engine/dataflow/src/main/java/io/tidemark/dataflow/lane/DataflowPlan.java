@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Dataflow;
-import io.tidemark.dataflow.graph.StageSchedule;
+import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.dataflow.scratch.FanOutBudget;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.ScratchBudget;

@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.pipeline.RowFailure;
 import io.tidemark.dataflow.pipeline.RowPicker;
+import io.tidemark.dataflow.schedule.Route;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;

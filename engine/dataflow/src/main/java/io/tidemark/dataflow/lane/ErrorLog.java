@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.graph.StageSchedule;
+import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.EventNotes;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.Batch;

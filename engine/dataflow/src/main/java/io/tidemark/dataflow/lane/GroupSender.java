@@ -2,11 +2,11 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.aggregate.AggregateInput;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
-import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.pipeline.RowFailure;
+import io.tidemark.dataflow.schedule.Route;
 import io.tidemark.types.Batch;
 import java.util.List;
 import java.util.function.IntFunction;

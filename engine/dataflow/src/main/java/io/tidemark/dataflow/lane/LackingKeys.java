@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.bytes.RowFormat;
+import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.OperatorNode;
-import io.tidemark.dataflow.graph.ViewGraphs;
 import io.tidemark.dataflow.layout.Flaw;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;

@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.graph.Edge;
-import io.tidemark.dataflow.graph.Route;
-import io.tidemark.dataflow.graph.StageSchedule;
+import io.tidemark.dataflow.schedule.Route;
+import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;

@@ -4,7 +4,7 @@ import io.tidemark.dataflow.exchange.Partitioner;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.OperatorNode;
-import io.tidemark.dataflow.graph.StageSchedule;
+import io.tidemark.dataflow.schedule.StageSchedule;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.OperatorNode;
-import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
+import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.dataflow.topn.ListedTopN;
 import io.tidemark.dataflow.topn.Losers;
 import io.tidemark.dataflow.topn.PartitionRows;

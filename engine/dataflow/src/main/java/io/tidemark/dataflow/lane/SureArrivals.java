@@ -2,9 +2,9 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.Counts;
-import io.tidemark.dataflow.graph.Route;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.dataflow.schedule.Route;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;

@@ -2,7 +2,7 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
-import io.tidemark.dataflow.graph.StageSchedule;
+import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import java.util.Collections;

@@ -2,9 +2,9 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.OperatorNode;
-import io.tidemark.dataflow.graph.StageSchedule;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.pipeline.ExprTrees;
+import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.expression.function.Zoning;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.ViewError;

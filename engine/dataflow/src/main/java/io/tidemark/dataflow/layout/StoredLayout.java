@@ -1,10 +1,10 @@
 package io.tidemark.dataflow.layout;
 
+import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.ViewGraph;
-import io.tidemark.dataflow.graph.ViewGraphs;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;

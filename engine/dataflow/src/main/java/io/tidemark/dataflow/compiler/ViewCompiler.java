@@ -1,0 +1,530 @@
+package io.tidemark.dataflow.compiler;
+
+import io.tidemark.dataflow.aggregate.AggregateSpec;
+import io.tidemark.dataflow.exchange.Distribution;
+import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.NodeInput;
+import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.Panes;
+import io.tidemark.dataflow.graph.SeveredRows;
+import io.tidemark.dataflow.graph.Traits;
+import io.tidemark.dataflow.graph.ViewGraph;
+import io.tidemark.dataflow.join.BoundFilter;
+import io.tidemark.dataflow.pipeline.ExprTrees;
+import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.dataflow.rewrite.AggregateJoinRewrite;
+import io.tidemark.dataflow.rewrite.ConstantJoin;
+import io.tidemark.dataflow.rewrite.EagerAggregation;
+import io.tidemark.dataflow.rewrite.IntervalJoin;
+import io.tidemark.dataflow.rewrite.KeptRows;
+import io.tidemark.dataflow.rewrite.MovingBound;
+import io.tidemark.dataflow.rewrite.ReuseErrorMasking;
+import io.tidemark.dataflow.rewrite.TimeFilter;
+import io.tidemark.dataflow.rewrite.TimedErrors;
+import io.tidemark.dataflow.rewrite.UniqueKeys;
+import io.tidemark.dataflow.rewrite.WideCrossJoin;
+import io.tidemark.dataflow.time.TimeCondition;
+import io.tidemark.expression.function.FilterGuards;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.KeptState;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.SortKey;
+import io.tidemark.plan.SystemRelations;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Compiles one view. Filters, projections and unions become edges; all else becomes nodes. Every
+ * choice made here shapes the view's tables, and so is part of the stored format.
+ */
+public final class ViewCompiler {
+  private final int shardCount;
+  private final Relation.View view;
+  private final ViewGraphs others;
+  private final List<OperatorNode> nodes = new ArrayList<>();
+
+  /** The nodes that may work in any shard, and so go where their reader wants their rows. */
+  private final Set<Integer> movable = new HashSet<>();
+
+  private final TableNames tables;
+
+  /** The aggregates, before those above them have laid them out. */
+  private final Map<Integer, OperatorNode> asWritten = new HashMap<>();
+
+  public ViewCompiler(Relation.View view, ViewGraphs others, int shardCount) {
+    this.shardCount = shardCount;
+    this.view = view;
+    this.others = others;
+    tables = new TableNames(view);
+  }
+
+  /** Returns where the state of a node of the compiled graph lies. */
+  public KeptState.Tables tablesOf(int node) {
+    return tables.of(node, node == nodes.size() - 1);
+  }
+
+  /** Returns whether each kept operator has met a node that takes as many tables. */
+  boolean fitsKeptState() {
+    return tables.fitKeptState(nodes.size());
+  }
+
+  /** Returns the compiled nodes without what only makes them faster, and changes no state. */
+  public List<OperatorNode> nodes() {
+    return nodes;
+  }
+
+  /** Returns one of those with its keys in the plan's order. */
+  public OperatorNode asWritten(int node) {
+    return asWritten.getOrDefault(node, nodes.get(node));
+  }
+
+  public ViewGraph compile() {
+    ViewGraph graph = build();
+    Stream<Pipeline> pipelines =
+        graph.nodes().stream()
+            .flatMap(node -> node.inputs().stream())
+            .flatMap(input -> input.edges().stream())
+            .map(Edge::pipeline);
+    if (Stream.concat(pipelines, Stream.of(graph.output()))
+        .flatMap(Pipeline::expressions)
+        .anyMatch(TimeCondition::mentionsNow)) {
+      throw TimeCondition.misuse();
+    }
+    // A view that skips lists a row once for each window in which it fails.
+    return SkippedRows.areKept(view) ? graph : withPanes(graph);
+  }
+
+  private static ViewGraph withPanes(ViewGraph graph) {
+    List<OperatorNode> nodes =
+        graph.nodes().stream()
+            .map(node -> node instanceof OperatorNode.Grouping grouping ? Panes.of(grouping) : node)
+            .toList();
+    return new ViewGraph(graph.relation(), nodes, graph.output(), graph.traits());
+  }
+
+  private ViewGraph build() {
+    // A stored view takes back each row as it got it, and layout 0 does not know if any has failed.
+    boolean guards = view.layoutVersion() > 0 && !view.isOfEarlierRelease();
+    List<Edge> rows =
+        edges(guards ? FilterGuards.apply(view.plan(), ReuseErrorMasking::canFail) : view.plan());
+    if (view.isIndex()) {
+      return stored(new NodeInput(rows, ShardKeys.ofIndex(view, rows.getFirst()), view.indexKey()));
+    }
+    // The errors of an aggregate that is its own table arise in reads, too late to be skipped.
+    if (!SkippedRows.areKept(view)
+        && rows.size() == 1
+        && rows.getFirst().origin() instanceof Edge.Upstream
+        && nodes.getLast() instanceof OperatorNode.Grouping grouping) {
+      return storedIn(grouping, rows.getFirst().pipeline());
+    }
+    if (rows.size() == 1
+        && rows.getFirst().origin() instanceof Edge.Upstream
+        && nodes.getLast() instanceof OperatorNode.SmallTopN listing
+        && showsItsLists(listing, rows.getFirst().pipeline())) {
+      return storedIn(listing, rows.getFirst());
+    }
+    return storedApart(rows);
+  }
+
+  /**
+   * Makes an aggregate's table the view's. Groups that share their first key columns lie together,
+   * so that one short scan finds them.
+   */
+  private ViewGraph storedIn(OperatorNode.Grouping grouping, Pipeline output) {
+    int last = nodes.size() - 1;
+    OperatorNode.Grouping stored = tables.areKept(last) ? grouping : asTable(grouping, last);
+    nodes.set(last, stored);
+    return new ViewGraph(view, List.copyOf(nodes), output, traitsOf(stored).after(output));
+  }
+
+  private OperatorNode.Grouping asTable(OperatorNode.Grouping grouping, int position) {
+    List<Integer> keys = grouping.spec().keys();
+    List<Edge> rows = grouping.input().edges();
+    Distribution placement = ShardKeys.ofGroups(view, rows, keys);
+    return new OperatorNode.Grouping(
+        placement instanceof Distribution.ByColumns(List<Integer> columns)
+            ? gathered(rows, columns)
+            : new NodeInput(rows, placement),
+        grouping.spec(),
+        tables.rowsOf(position, keys.size() > 1),
+        grouping.firstSidePart());
+  }
+
+  private static boolean showsItsLists(OperatorNode.SmallTopN listing, Pipeline output) {
+    List<Integer> partition = listing.topN().partition();
+    return output.onlyCopies() && output.copiesOf(partition).size() == partition.size();
+  }
+
+  /** Makes the lists of a top-N the view's table. */
+  private ViewGraph storedIn(OperatorNode.SmallTopN listing, Edge output) {
+    int last = nodes.size() - 1;
+    nodes.set(last, tables.areKept(last) ? listing : asTable(listing, last));
+    return new ViewGraph(view, List.copyOf(nodes), output.pipeline(), output.traits());
+  }
+
+  OperatorNode.SmallTopN asTable(OperatorNode.SmallTopN listing, int position) {
+    return new OperatorNode.SmallTopN(
+        listing.input(),
+        listing.topN(),
+        tables.rowsOf(position, false),
+        listing.reserve(),
+        listing.forgetsLosers());
+  }
+
+  /** Stores the rows in the shards where they already are, if their columns tell which. */
+  private ViewGraph storedApart(List<Edge> rows) {
+    NodeInput input = leftInPlace(rows);
+    List<Integer> uniqueKey = input.traits().uniqueKey();
+    if (input.placement().equals(Distribution.singleton()) && uniqueKey != null) {
+      // No column picks the shard, so a look-up by the key would otherwise be a scan.
+      return stored(new NodeInput(rows, input.placement(), SortKey.ascending(uniqueKey)));
+    }
+    if (input.traits().retractable()) {
+      return stored(input);
+    }
+    nodes.add(
+        new OperatorNode.Appending(
+            input, tables.rowsOf(nodes.size(), !input.key().isEmpty()), newTable(false)));
+    return new ViewGraph(
+        view, List.copyOf(nodes), Pipeline.identity(input.types()), input.traits());
+  }
+
+  private ViewGraph stored(NodeInput input) {
+    boolean ordered = !input.key().isEmpty();
+    nodes.add(new OperatorNode.Storing(input, tables.rowsOf(nodes.size(), ordered)));
+    return new ViewGraph(
+        view, List.copyOf(nodes), Pipeline.identity(input.types()), input.traits());
+  }
+
+  private static NodeInput leftInPlace(List<Edge> rows) {
+    NodeInput inPlace = new NodeInput(rows, rows.getFirst().traits().placement());
+    return inPlace.isInPlace() ? inPlace : new NodeInput(rows, new Distribution.Scattered());
+  }
+
+  /** Returns an input whose rows meet by some columns, and has movable nodes work right there. */
+  NodeInput gathered(List<Edge> rows, List<Integer> columns) {
+    return new NodeInput(
+        rows.stream().map(edge -> moved(edge, columns)).toList(),
+        new Distribution.ByColumns(columns));
+  }
+
+  private Edge moved(Edge edge, List<Integer> columns) {
+    if (!(edge.origin() instanceof Edge.Upstream(int index)) || !movable.contains(index)) {
+      return edge;
+    }
+    List<Integer> origins = columns.stream().map(edge.pipeline()::originOf).toList();
+    OperatorNode.Expiring node = (OperatorNode.Expiring) nodes.get(index);
+    if (!origins.isEmpty() && !origins.contains(-1)) {
+      node =
+          new OperatorNode.Expiring(
+              new NodeInput(node.input().edges(), new Distribution.ByColumns(origins)),
+              node.rule(),
+              node.table());
+      nodes.set(index, node);
+    }
+    return new Edge(edge.origin(), node.traits(), edge.pipeline());
+  }
+
+  /** Leaves out the columns that were added after the view was planned. */
+  private Edge asPlanned(Rel.Scan scan) {
+    Edge edge = scanned(scan.relation());
+    int width = scan.types().size();
+    if (width > edge.pipeline().types().size()) {
+      throw SqlException.unsupported(
+          "a new view or index over a relation that gains columns in the same transaction");
+    }
+    return edge.with(rows -> rows.select(IntStream.range(0, width).boxed().toList()));
+  }
+
+  /** Rejected events are stored as if they only grew, yet some are deleted. */
+  private Edge scanned(RelationId relation) {
+    Edge edge = others.scan(relation);
+    if (!relation.equals(SystemRelations.REJECTED_EVENTS.id()) || view.layoutVersion() == 0) {
+      return edge;
+    }
+    Traits traits = edge.atOrigin();
+    return new Edge(
+        edge.origin(), new Traits(traits.placement(), traits.uniqueKey(), true), edge.pipeline());
+  }
+
+  public List<Edge> edges(Rel rel) {
+    if (SeveredRows.are(rel)) {
+      return List.of(SeveredRows.edge(rel));
+    }
+    Optional<Rel> kept = KeptRows.under(rel);
+    if (kept.isPresent()) {
+      Traits traits = storedApart(edges(kept.get())).traits();
+      return List.of(
+          new Edge(new Edge.Upstream(nodes.size() - 1), traits, Pipeline.identity(rel.types())));
+    }
+    Optional<Rel> deferred =
+        Optional.of(rel).filter(_ -> view.defersErrors()).flatMap(TimedErrors::apply);
+    if (deferred.isPresent()) {
+      return edges(deferred.get());
+    }
+    Optional<TimeFilter> timed = TimeFilter.of(rel);
+    if (timed.isPresent()) {
+      return List.of(expiring(timed.get()));
+    }
+    Optional<Edge> bounded =
+        Optional.of(rel)
+            .filter(_ -> view.layoutVersion() > 0)
+            .flatMap(plan ->
+                MovingBound.of(plan, new UniqueKeys(others::uniqueKeyOfView), view.defersErrors())
+                    .map(this::bounding)
+                    .or(() -> WideCrossJoin.of(plan).map(this::expanding)));
+    if (bounded.isPresent()) {
+      return List.of(bounded.get());
+    }
+    return switch (rel) {
+      case Rel.Scan scan -> List.of(asPlanned(scan));
+      case Rel.Values values -> constants(values);
+      case Rel.Filter(Rel input, Expr condition) -> extend(input, rows -> rows.filter(condition));
+      case Rel.Project(Rel input, List<Expr> outputs) ->
+          extend(input, rows -> rows.project(outputs));
+      case Rel.Union(List<Rel> inputs) ->
+          inputs.stream().flatMap(input -> edges(input).stream()).toList();
+      case Rel.Aggregate aggregate ->
+          Optional.of(aggregate)
+              // A view that skips must know each row that fails.
+              .filter(_ -> view.layoutVersion() > 0 && !SkippedRows.areKept(view))
+              .flatMap(_ ->
+                  EagerAggregation.apply(
+                      aggregate,
+                      new UniqueKeys(id -> others.scan(id).traits().uniqueKey()),
+                      view.defersErrors()))
+              .map(this::edges)
+              .orElseGet(() -> List.of(grouping(aggregate)));
+      case Rel.Join join ->
+          TimeFilter.lifted(join, view.defersErrors())
+              .or(() ->
+                  AggregateJoinRewrite.apply(
+                      join, view.defersErrors() && SkippedRows.areKept(view)))
+              .map(this::edges)
+              .or(() -> ConstantJoin.of(join).map(this::copies))
+              .orElseGet(() -> List.of(joining(join)));
+      case Rel.Repeat repeat -> List.of(repeating(repeat));
+      case Rel.Unnest unnest -> List.of(unnesting(unnest));
+      case Rel.TopN topN ->
+          List.of(new RankingCompiler(this, view, nodes, tables, shardCount).compile(topN));
+      case Rel.Window _ ->
+          throw SqlException.unsupported("this window function in a materialized view");
+      case Rel.Sort _ ->
+          throw SqlException.unsupported("OFFSET or LIMIT of this form in a materialized view");
+    };
+  }
+
+  private List<Edge> extend(Rel input, UnaryOperator<Pipeline> change) {
+    return edges(input).stream().map(edge -> edge.with(change)).toList();
+  }
+
+  private List<Edge> copies(ConstantJoin join) {
+    return edges(join.input()).stream()
+        .flatMap(edge -> join.copies().stream().map(edge::with))
+        .toList();
+  }
+
+  private Edge expiring(TimeFilter filter) {
+    OperatorNode.Expiring node =
+        new OperatorNode.Expiring(
+            leftInPlace(edges(filter.before())), filter.rule(), newTable(true));
+    if (node.input().placement() instanceof Distribution.Scattered) {
+      movable.add(nodes.size());
+    }
+    return add(node, node.outputTypes(), node.traits()).with(rows -> rows.project(filter.after()));
+  }
+
+  private static List<Edge> constants(Rel.Values values) {
+    Edge once =
+        new Edge(
+            new Edge.Once(),
+            new Traits(Distribution.singleton(), List.of(), false),
+            Pipeline.identity(List.of()));
+    if (values.rows().isEmpty()) {
+      List<Expr> nulls = values.types().stream().map(ExprTrees::nullOf).toList();
+      return List.of(
+          once.with(row -> row.filter(ExprTrees.nullOf(SqlType.BOOLEAN)).project(nulls)));
+    }
+    return values.rows().stream().map(row -> once.with(empty -> empty.project(row))).toList();
+  }
+
+  private Edge grouping(Rel.Aggregate aggregate) {
+    List<Edge> rows = edges(aggregate.input());
+    NodeInput inPlace =
+        new NodeInput(
+            rows, new Distribution.ByColumns(aggregate.keys().stream().limit(1).toList()));
+    NodeInput input = inPlace.isInPlace() ? inPlace : gathered(rows, aggregate.keys());
+    AggregateSpec spec =
+        AggregateSpec.of(aggregate, input.traits().retractable()).inLayout(view.layoutVersion());
+    TableId table = newTable(false);
+    tables.setAside(nodes.size(), spec.sideTableCount());
+    OperatorNode.Grouping node = new OperatorNode.Grouping(input, spec, table, table.part() + 1);
+    asWritten.put(nodes.size(), node);
+    List<Integer> partition = tables.of(nodes.size(), false).partition();
+    if (!partition.isEmpty()) {
+      RankedGroups kept = RankedGroups.by(node, partition);
+      return add(kept.node(), kept.node().spec().outputTypes(), traitsOf(kept.node()))
+          .with(groups -> groups.then(kept.reordered()));
+    }
+    node = tables.heldRows(nodes.size()) ? asTable(node, nodes.size()) : node;
+    return add(node, aggregate.types(), traitsOf(node));
+  }
+
+  static Traits traitsOf(OperatorNode.Grouping node) {
+    List<Integer> keys = IntStream.range(0, node.spec().keys().size()).boxed().toList();
+    if (node.input().placement() instanceof Distribution.Banded) {
+      return new Traits(new Distribution.Scattered(), keys, true);
+    }
+    int shardKeyLength = node.input().placement().shardColumns().size();
+    return new Traits(new Distribution.ByColumns(keys.subList(0, shardKeyLength)), keys, true);
+  }
+
+  private Edge joining(Rel.Join join) {
+    List<Edge> left = edges(join.left());
+    List<Edge> right = edges(join.right());
+    IntervalJoin band = view.layoutVersion() > 0 ? IntervalJoin.of(join).orElse(null) : null;
+    if (band == null
+        || hasOneRowPerKey(new NodeInput(left, new Distribution.ByColumns(join.leftKeys())))
+        || hasOneRowPerKey(new NodeInput(right, new Distribution.ByColumns(join.rightKeys())))) {
+      return joining(join, left, right);
+    }
+    return joining(
+            band.keyed(),
+            left.stream().map(edge -> edge.with(band::left)).toList(),
+            right.stream().flatMap(edge -> band.right().stream().map(edge::with)).toList())
+        .with(pairs -> pairs.project(band.withoutPeriods(pairs.types())));
+  }
+
+  private Edge joining(Rel.Join join, List<Edge> leftRows, List<Edge> rightRows) {
+    NodeInput left = gathered(leftRows, join.leftKeys());
+    NodeInput right = gathered(rightRows, join.rightKeys());
+    boolean full = join.kind() == Rel.JoinKind.FULL;
+    boolean repeatsLeftRows =
+        !hasOneRowPerKey(right)
+            && (join.kind() == Rel.JoinKind.INNER || join.kind() == Rel.JoinKind.LEFT);
+    // A full join's unmatched right rows have NULLs where the left's keys would be.
+    Traits traits =
+        new Traits(
+            full && !join.leftKeys().isEmpty() ? new Distribution.Scattered() : left.placement(),
+            full || repeatsLeftRows ? null : left.traits().uniqueKey(),
+            join.kind() != Rel.JoinKind.INNER
+                || left.traits().retractable()
+                || right.traits().retractable());
+    List<TableId> tables = List.of(newSideTable(), newSideTable());
+    return add(
+        new OperatorNode.Joining(
+            List.of(left, right), join, tables, newTable(false), sharedSide(join, left, right)),
+        join.types(),
+        traits);
+  }
+
+  /** Returns the side whose rows the join finds in an aggregate's table, or -1. */
+  private int sharedSide(Rel.Join join, NodeInput left, NodeInput right) {
+    // A side whose rows can be emitted alone must store their matches.
+    if (view.layoutVersion() == 0 || join.kind() == Rel.JoinKind.FULL) {
+      return -1;
+    }
+    return isGroupedByItsKey(right)
+        ? 1
+        : join.kind() == Rel.JoinKind.INNER && isGroupedByItsKey(left) ? 0 : -1;
+  }
+
+  private boolean isGroupedByItsKey(NodeInput side) {
+    Edge edge = side.edges().getFirst();
+    OperatorNode producer =
+        switch (edge.origin()) {
+          case Edge.Upstream(int node) -> nodes.get(node);
+          case Edge.Stored(RelationId id) -> others.lastNodeOfView(id);
+          default -> null;
+        };
+    int keyLength = side.placement().shardColumns().size();
+    return side.edges().size() == 1
+        && side.isInPlace()
+        && keyLength > 0
+        && producer instanceof OperatorNode.Grouping grouping
+        && grouping.spec().keys().size() == keyLength;
+  }
+
+  private Edge bounding(MovingBound filter) {
+    List<Integer> keys = IntStream.range(0, filter.order().size() - 1).boxed().toList();
+    List<MovingBound.Side> sides = List.of(filter.rows(), filter.bounds());
+    List<List<Edge>> sent = new ArrayList<>();
+    List<NodeInput> inputs =
+        sides.stream()
+            .map(side -> {
+              List<Edge> all = edges(side.rel());
+              sent.add(all.stream().map(edge -> edge.with(side::errors)).toList());
+              return gathered(all.stream().map(edge -> edge.with(side::compared)).toList(), keys);
+            })
+            .map(side -> new NodeInput(side.edges(), side.placement(), filter.order()))
+            .toList();
+    filter.failingPairs().ifPresent(join -> joining(join, sent.getFirst(), sent.getLast()));
+    NodeInput rows = inputs.getFirst();
+    BoundFilter.Tables tables =
+        new BoundFilter.Tables(newTable(true), newTable(false), newTable(false));
+    return add(
+            new OperatorNode.Bounding(inputs, filter.inclusive(), tables),
+            rows.types(),
+            new Traits(rows.placement(), rows.traits().uniqueKey(), true))
+        .with(passed -> passed.project(filter.outputs()));
+  }
+
+  private Edge expanding(WideCrossJoin join) {
+    NodeInput input = new NodeInput(edges(join.input()), new Distribution.Scattered());
+    return add(
+            new OperatorNode.Expanding(input, join.constants(), newTable(false)),
+            Stream.concat(input.types().stream(), join.constants().types().stream()).toList(),
+            new Traits(input.placement(), null, input.traits().retractable()))
+        .with(join.after());
+  }
+
+  private TableId newSideTable() {
+    TableId table = newTable(false);
+    tables.setAside(nodes.size(), 1);
+    return table;
+  }
+
+  private static boolean hasOneRowPerKey(NodeInput side) {
+    List<Integer> uniqueKey = side.traits().uniqueKey();
+    return uniqueKey != null && side.placement().shardColumns().containsAll(uniqueKey);
+  }
+
+  private Edge unnesting(Rel.Unnest unnest) {
+    NodeInput input = new NodeInput(edges(unnest.input()), new Distribution.Scattered());
+    return add(
+        new OperatorNode.Unnesting(input, unnest, newTable(false)),
+        unnest.types(),
+        new Traits(input.placement(), null, input.traits().retractable()));
+  }
+
+  private Edge repeating(Rel.Repeat repeat) {
+    NodeInput input = leftInPlace(edges(repeat.input()));
+    return add(
+        new OperatorNode.Repeating(input, repeat.times(), newTable(false)),
+        input.types(),
+        new Traits(input.placement(), null, input.traits().retractable()));
+  }
+
+  Edge add(OperatorNode node, List<SqlType> types, Traits traits) {
+    nodes.add(node);
+    return new Edge(new Edge.Upstream(nodes.size() - 1), traits, Pipeline.identity(types));
+  }
+
+  TableId newTable(boolean ordered) {
+    return tables.next(nodes.size(), ordered);
+  }
+}

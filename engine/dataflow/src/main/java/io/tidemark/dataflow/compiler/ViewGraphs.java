@@ -1,0 +1,169 @@
+package io.tidemark.dataflow.compiler;
+
+import io.tidemark.dataflow.exchange.Distribution;
+import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.NodeInput;
+import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.Traits;
+import io.tidemark.dataflow.graph.ViewGraph;
+import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.KeptState;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.Upserts;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles the views of one catalog, each once. */
+public final class ViewGraphs {
+  private final Catalog catalog;
+  private final int shardCount;
+  private final Map<RelationId, ViewGraph> compiled = new HashMap<>();
+  private final Set<RelationId> reused = new HashSet<>();
+
+  /** Compiles for any number of shards, which is enough to learn what views store. */
+  public ViewGraphs(Catalog catalog) {
+    this(catalog, 1);
+  }
+
+  public ViewGraphs(Catalog catalog, int shardCount) {
+    this.shardCount = shardCount;
+    this.catalog = catalog;
+  }
+
+  /** Takes over the graphs of the users' views that an earlier catalog has in just the same way. */
+  public void reuse(ViewGraphs earlier) {
+    Set<RelationId> unchanged = new HashSet<>();
+    for (Relation relation : catalog.userRelations()) {
+      if (!relation.building()
+          && earlier.catalog.find(relation.id()).filter(relation::equals).isPresent()
+          && (!(relation instanceof Relation.View view) || unchanged.containsAll(view.reads()))) {
+        unchanged.add(relation.id());
+        ViewGraph graph = earlier.compiled.get(relation.id());
+        if (graph != null) {
+          compiled.put(relation.id(), graph);
+          reused.add(relation.id());
+        }
+      }
+    }
+  }
+
+  public boolean isReused(RelationId view) {
+    return reused.contains(view);
+  }
+
+  /**
+   * Returns a view's graph, which depends only on its plan and on the relations that it reads.
+   *
+   * @throws SqlException if the plan cannot be kept up to date
+   */
+  public ViewGraph of(Relation.View view) {
+    ViewGraph graph = compiled.get(view.id());
+    if (graph == null) {
+      graph = compile(view);
+      compiled.put(view.id(), graph);
+    }
+    return graph;
+  }
+
+  /** Kept state goes by the nodes' positions, and a top-N has other nodes on very many shards. */
+  private ViewGraph compile(Relation.View view) {
+    KeptState state = view.inheritance();
+    boolean isRecorded = state != null && !state.predatesProvisos();
+    ViewCompiler compiler =
+        new ViewCompiler(view, this, state != null && isRecorded ? state.shardCount() : shardCount);
+    ViewGraph graph = compiler.compile();
+    return isRecorded || shardCount > 1 || compiler.fitsKeptState()
+        ? graph
+        : new ViewCompiler(view, this, Integer.MAX_VALUE).compile();
+  }
+
+  /** Returns the graphs that keep a relation's rows, if the dataflow keeps them. */
+  public Stream<ViewGraph> maintaining(Relation relation) {
+    return switch (relation) {
+      case Relation.View view when SkippedRows.areKept(view) ->
+          Stream.of(of(view), skippedRowsOf(view.id()));
+      case Relation.View view -> Stream.of(of(view));
+      case Relation.Source source when Upserts.feed(source) -> Stream.of(of(source));
+      default -> Stream.empty();
+    };
+  }
+
+  /** Returns the graph of an upsert source. */
+  public static ViewGraph of(Relation.Source source) {
+    Distribution byKey = new Distribution.ByColumns(source.primaryKey());
+    OperatorNode node =
+        new OperatorNode.Upserting(
+            new NodeInput(List.of(events(source, Upserts.eventTypes(source))), byKey),
+            new TableId(source.id(), ViewGraph.STORED_PART, false),
+            new TableId(source.id(), ViewGraph.FIRST_OPERATOR_PART, false));
+    return new ViewGraph(
+        source,
+        List.of(node),
+        Pipeline.identity(source.types()),
+        new Traits(byKey, source.primaryKey(), true));
+  }
+
+  /** Returns the graph that stores the rows that a view sets aside. */
+  public static ViewGraph skippedRowsOf(RelationId view) {
+    Relation table = SkippedRows.of(view);
+    Traits traits = new Traits(new Distribution.Scattered(), null, true);
+    Pipeline rows = Pipeline.identity(table.types());
+    NodeInput input =
+        new NodeInput(List.of(new Edge(new Edge.Failures(view), traits, rows)), traits.placement());
+    return new ViewGraph(
+        table,
+        List.of(
+            new OperatorNode.Storing(input, new TableId(view, ViewGraph.SKIPPED_ROWS_PART, false))),
+        rows,
+        traits);
+  }
+
+  private static Edge events(Relation.Source source, List<SqlType> types) {
+    return new Edge(
+        new Edge.Events(source.id()),
+        new Traits(new Distribution.Scattered(), null, false),
+        Pipeline.identity(types));
+  }
+
+  /**
+   * Returns the columns in which a view's rows differ, or null if none are known or it is no view.
+   */
+  @Nullable List<Integer> uniqueKeyOfView(RelationId id) {
+    return catalog.get(id) instanceof Relation.View view ? of(view).traits().uniqueKey() : null;
+  }
+
+  /** Returns the node whose table is a view's, or null if the relation is no view. */
+  @Nullable OperatorNode lastNodeOfView(RelationId id) {
+    return catalog.get(id) instanceof Relation.View view ? of(view).nodes().getLast() : null;
+  }
+
+  /** Returns the edge that starts at a relation. */
+  public Edge scan(RelationId id) {
+    Relation relation = catalog.get(id);
+    Pipeline rows = Pipeline.identity(relation.types());
+    return switch (relation) {
+      case Relation.Source source ->
+          Upserts.feed(source)
+              ? new Edge(new Edge.Stored(id), of(source).traits(), rows)
+              : events(source, source.types());
+      case Relation.Table table -> {
+        List<Integer> key = table.primaryKey().isEmpty() ? null : table.primaryKey();
+        yield new Edge(new Edge.Stored(id), new Traits(Distribution.singleton(), key, true), rows);
+      }
+      case Relation.View view -> new Edge(new Edge.Stored(id), of(view).traits(), rows);
+      case Relation.Virtual _, Relation.PlainView _ ->
+          throw SqlException.unsupported("a materialized view over " + relation.name());
+    };
+  }
+}

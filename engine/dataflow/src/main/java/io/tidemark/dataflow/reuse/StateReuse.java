@@ -1,0 +1,409 @@
+package io.tidemark.dataflow.reuse;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.dataflow.compiler.ViewCompiler;
+import io.tidemark.dataflow.compiler.ViewGraphs;
+import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.StoppedOperators;
+import io.tidemark.dataflow.rewrite.EagerAggregation;
+import io.tidemark.dataflow.rewrite.KeptRows;
+import io.tidemark.dataflow.rewrite.UniqueKeys;
+import io.tidemark.plan.Build;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.KeptState;
+import io.tidemark.plan.KeptState.ReuseCondition;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Rels;
+import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.ViewError;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Decides which state a view's new version takes over from the old one. A node is kept if the old
+ * version has one like it, all nodes below it are kept, and those above it are either kept or can
+ * load its rows.
+ */
+public final class StateReuse {
+  private final Catalog catalog;
+  private final ViewGraphs graphs;
+  private final int shardCount;
+  private final Relation.View old;
+  private final ViewCompiler oldCompiler;
+  private final List<OperatorNode> oldNodes;
+  private final List<ViewError> oldErrors;
+  private final KeptFailures failures;
+  private final StoppedOperators stopped;
+
+  /** Whether to leave alone the nodes that are {@linkplain KeptFailures#isRisky risky}. */
+  private final boolean cautious;
+
+  private boolean tookRisks;
+
+  private StateReuse(
+      Catalog catalog,
+      int shardCount,
+      Relation.View old,
+      List<ViewError> errors,
+      boolean cautious) {
+    this.catalog = catalog;
+    this.shardCount = shardCount;
+    this.old = old;
+    this.cautious = cautious;
+    graphs = new ViewGraphs(catalog, shardCount);
+    oldCompiler = compile(old);
+    oldNodes = oldCompiler.nodes();
+    oldErrors = errors.stream().filter(error -> error.view().equals(old.id())).toList();
+    stopped = new StoppedOperators(catalog, old.id(), oldNodes, oldErrors);
+    failures = new KeptFailures(catalog, old, oldNodes, oldErrors);
+  }
+
+  /** A catalog in which a build's views keep some state. */
+  private record Heirs(Catalog catalog, long replays, boolean tookRisks) {}
+
+  /**
+   * Returns a statement whose new versions of views keep all the state that they can.
+   *
+   * @param errors those of the catalog's epoch, the confined ones too
+   */
+  public static Statement.Ddl plan(
+      Statement.Ddl ddl, Catalog before, int shardCount, List<ViewError> errors) {
+    if (ddl.parts().stream().noneMatch(Statement.Replace.class::isInstance)) {
+      return ddl;
+    }
+    Catalog catalog = CatalogChanges.apply(before, ddl, errors);
+    if (catalog.builds().size() <= before.builds().size()
+        || catalog.builds().getLast().discards()) {
+      return ddl;
+    }
+    Build build = catalog.builds().getLast();
+    Heirs heirs = safestHeirs(catalog.givingUp(build.replaces()), build, shardCount, errors);
+    // Building a held operator again is better if it takes no history: its cause may have gone.
+    if (heirs.replays > 0
+        && !catalog.heldOperators().isEmpty()
+        && ddl.parts().stream()
+            .anyMatch(part -> part instanceof Statement.Replace replace && replace.resumes())) {
+      Heirs resumed = safestHeirs(catalog, build, shardCount, errors);
+      heirs = resumed.replays < heirs.replays ? resumed : heirs;
+    }
+    return withVersions(ddl, heirs.catalog, build);
+  }
+
+  private static Heirs safestHeirs(
+      Catalog staged, Build build, int shardCount, List<ViewError> errors) {
+    Heirs heirs = heirs(staged, build, shardCount, errors, false);
+    if (!heirs.tookRisks) {
+      return heirs;
+    }
+    Heirs cautious = heirs(staged, build, shardCount, errors, true);
+    return cautious.replays <= heirs.replays ? cautious : heirs;
+  }
+
+  private static Heirs heirs(
+      Catalog staged, Build build, int shardCount, List<ViewError> errors, boolean cautious) {
+    Catalog catalog = staged;
+    long replays = 0;
+    boolean tookRisks = false;
+    for (Relation.View view :
+        staged.views().filter(each -> build.adds().contains(each.id())).toList()) {
+      RelationId oldId = build.predecessorOf(view.id()).orElse(null);
+      if (oldId != null && catalog.runsOperatorsOf(oldId)) {
+        Relation.View old = (Relation.View) catalog.get(oldId);
+        StateReuse reuse = new StateReuse(catalog, shardCount, old, errors, cautious);
+        Relation.View heir = reuse.heirOf(view);
+        replays += reuse.replaysOf(heir);
+        tookRisks |= reuse.tookRisks;
+        catalog = catalog.updating(heir);
+      }
+    }
+    return new Heirs(catalog, replays, tookRisks);
+  }
+
+  /** Puts the build's relations back into the statement, under the ids that they had there. */
+  private static Statement.Ddl withVersions(Statement.Ddl ddl, Catalog catalog, Build build) {
+    if (ddl instanceof Statement.Replace replace) {
+      return replace.with(
+          build.adds().stream().map(id -> catalog.get(id).withBuilding(false)).toList());
+    }
+    Statement.Steps transaction = (Statement.Steps) ddl;
+    Map<RelationId, RelationId> real = requireNonNull(build.transaction()).ids();
+    Map<RelationId, RelationId> provisional = new HashMap<>();
+    real.forEach((before, after) -> provisional.put(after, before));
+    List<Statement.Step> steps = new ArrayList<>();
+    for (Statement.Step step : transaction.steps()) {
+      Statement.Ddl part = step.ddl();
+      if (part instanceof Statement.Replace replace) {
+        List<Relation> versions = new ArrayList<>(replace.versions());
+        for (int i = 0; i < step.idCount(); i++) {
+          RelationId id = requireNonNull(real.get(new RelationId(step.firstId() + i)));
+          Relation version = versions.get(i);
+          if (build.adds().contains(id) && catalog.get(id) instanceof Relation.View successor) {
+            Relation.View same = successor.renumbered(each -> provisional.getOrDefault(each, each));
+            // Later steps may have renamed it.
+            versions.set(
+                i,
+                ((Relation.View) version)
+                    .inheriting(same.plan(), same.layoutVersion(), same.inheritance())
+                    .startingAt(same.starts()));
+          }
+        }
+        part = replace.with(versions);
+      }
+      steps.add(step.with(part));
+    }
+    return transaction.with(steps);
+  }
+
+  /** Returns the form of a new version that needs the least history, and then is the plainest. */
+  private Relation.View heirOf(Relation.View view) {
+    boolean skips = SkippedRows.areKept(view);
+    // Release 0.1.0 did not record where rows failed, and no version records what skipping hid.
+    if (oldErrors.stream().anyMatch(error -> error.operator() == 0 && !(skips && error.isOfRows()))
+        || (SkippedRows.areKept(old) && !skips)) {
+      return view;
+    }
+    ReusePruning disarming = new ReusePruning(view.reads(), this::retracts);
+    Relation.View best = view;
+    long leastReplays = Long.MAX_VALUE;
+    Set<PlanFitter.Fit> fits =
+        new LinkedHashSet<>(
+            PlanFitter.fits(view.plan(), old.plan(), storedPlans(), disarming, cautious));
+    if (skips && old.layoutVersion() > 0) {
+      fits.addAll(
+          PlanFitter.fits(
+              addingUpFirst(view.plan()),
+              addingUpFirst(old.plan()),
+              List.of(),
+              disarming,
+              cautious));
+    }
+    if (stopped.hasPartlySoundNodes()) {
+      fits.addAll(PlanFitter.withLeftSides(view.plan(), old.plan(), disarming));
+    }
+    RightSides.fit(view.plan(), old.plan(), catalog.suspended().containsKey(old.id()), disarming)
+        .ifPresent(fits::add);
+    for (PlanFitter.Fit fit : fits) {
+      for (int layout :
+          IntStream.of(view.layoutVersion(), old.layoutVersion()).distinct().toArray()) {
+        Relation.View candidate = view.inheriting(fit.plan(), layout, null);
+        try {
+          // The failures of rows that the view hides would be counted for good.
+          SortedMap<Integer, Integer> kept = keep(candidate, fit.hidesRows() && !skips);
+          // The rows that the query now leaves out may be just those that a held operator has
+          // failed on.
+          if (fit.hidesRows()
+              && kept.values().stream().anyMatch(node -> catalog.holds(old.id(), node + 1))) {
+            continue;
+          }
+          Relation.View successor = kept.isEmpty() ? view : successor(candidate, kept);
+          long replays = replaysOf(successor);
+          if (replays < leastReplays && !storesAnew(successor, kept)) {
+            best = successor;
+            leastReplays = replays;
+          }
+        } catch (SqlException _) {
+          // The plan as it was written will tell the user what is wrong with it, if anything is.
+        }
+      }
+    }
+    return best;
+  }
+
+  /**
+   * Spells out where the old version adds up before a join, since a view that skips would not do so
+   * by itself.
+   */
+  private Rel addingUpFirst(Rel rel) {
+    UniqueKeys unique = new UniqueKeys(id -> graphs.scan(id).traits().uniqueKey());
+    Rel top =
+        rel instanceof Rel.Aggregate aggregate
+            ? EagerAggregation.apply(aggregate, unique, old.defersErrors()).orElse(rel)
+            : rel;
+    return Rels.withInputs(top, top.inputs().stream().map(this::addingUpFirst).toList());
+  }
+
+  /** Returns how many of a version's edges have to read a source again. */
+  private long replaysOf(Relation.View view) {
+    Map<Integer, Integer> kept = new HashMap<>();
+    Optional.ofNullable(view.inheritance())
+        .ifPresent(state ->
+            state.kept().forEach(each -> kept.put(each.operator(), each.earlierOperator())));
+    return edgesOfNewNodes(compile(view).nodes(), kept)
+        .filter(edge -> edge.origin() instanceof Edge.Events)
+        .count();
+  }
+
+  /** Returns whether the rows of a part of the old plan can be retracted. */
+  private boolean retracts(Rel part) {
+    return new ViewCompiler(old.inheriting(part, old.layoutVersion(), null), graphs, shardCount)
+        .edges(part).stream().anyMatch(edge -> edge.atOrigin().retractable());
+  }
+
+  /** Returns the plans whose rows the old version stores apart from any operator's state. */
+  private List<Rel> storedPlans() {
+    return Stream.concat(
+            KeptRows.in(old.plan()),
+            oldNodes.getLast().holdsOnlyRows() ? Stream.of(old.plan()) : Stream.empty())
+        .toList();
+  }
+
+  /** Returns whether a plan would store rows on its way that are not there already. */
+  private boolean storesAnew(Relation.View view, Map<Integer, Integer> kept) {
+    List<OperatorNode> nodes = compile(view).nodes();
+    return IntStream.range(0, nodes.size() - 1)
+        .anyMatch(node -> nodes.get(node).holdsOnlyRows() && !kept.containsKey(node));
+  }
+
+  /** Returns, for each node that can be kept, the position of the old one. */
+  private SortedMap<Integer, Integer> keep(Relation.View view, boolean onlyUnfailed) {
+    SortedMap<Integer, Integer> kept = new TreeMap<>();
+    Set<List<Integer>> refused = new HashSet<>();
+    NodeLikeness likeness = new NodeLikeness(catalog, graphs, kept);
+    // Each node that is kept can change how those above it are compiled.
+    while (true) {
+      ViewCompiler compiler = compile(keeping(view, kept, List.of(), List.of(), List.of()));
+      List<OperatorNode> nodes = compiler.nodes();
+      List<Integer> pair = null;
+      for (int i = kept.isEmpty() ? 0 : kept.lastKey() + 1; pair == null && i < nodes.size(); i++) {
+        for (int j = 0; pair == null && j < oldNodes.size(); j++) {
+          if (!kept.containsValue(j)
+              && stopped.canServe(j, nodes.get(i))
+              && !refused.contains(List.of(i, j))
+              && !(onlyUnfailed && failures.hasFailed(j))
+              && likeness.computeAlike(compiler.asWritten(i), oldCompiler.asWritten(j))
+              && isSound(view, j, provisos(view, compiler.asWritten(i), j, likeness))) {
+            pair = List.of(i, j);
+          }
+        }
+      }
+      if (pair != null) {
+        kept.put(pair.getFirst(), pair.getLast());
+        continue;
+      }
+      Integer unfit =
+          kept.keySet().stream()
+              .filter(i ->
+                  !likeness.storeAlike(nodes.get(i), oldNodes.get(requireNonNull(kept.get(i))))
+                      || (!nodes.get(i).canBeLoaded() && feedsNewNode(i, nodes, kept)))
+              .findFirst()
+              .orElse(null);
+      if (unfit == null) {
+        return kept;
+      }
+      refused.add(List.of(unfit, requireNonNull(kept.get(unfit))));
+      kept.tailMap(unfit).clear();
+    }
+  }
+
+  private List<ReuseCondition> provisos(
+      Relation.View view, OperatorNode fresh, int oldNode, NodeLikeness likeness) {
+    return failures.provisos(
+        view,
+        oldNode,
+        likeness.failAlike(fresh, oldCompiler.asWritten(oldNode), SkippedRows.areKept(view)));
+  }
+
+  /**
+   * Returns false if rows have failed at an old node that would not fail, or not so, in the view.
+   */
+  private boolean isSound(Relation.View view, int node, List<ReuseCondition> provisos) {
+    if (!provisos.stream().allMatch(failures::holds)) {
+      return false;
+    }
+    boolean risky = failures.isRisky(view, node, provisos);
+    tookRisks |= risky;
+    return !(cautious && risky);
+  }
+
+  private static boolean feedsNewNode(
+      int node, List<OperatorNode> nodes, Map<Integer, Integer> kept) {
+    return edgesOfNewNodes(nodes, kept)
+        .anyMatch(edge -> edge.origin().equals(new Edge.Upstream(node)));
+  }
+
+  private static Stream<Edge> edgesOfNewNodes(
+      List<OperatorNode> nodes, Map<Integer, Integer> kept) {
+    return IntStream.range(0, nodes.size())
+        .filter(node -> !kept.containsKey(node))
+        .mapToObj(nodes::get)
+        .flatMap(node -> node.inputs().stream())
+        .flatMap(input -> input.edges().stream());
+  }
+
+  private Relation.View successor(Relation.View view, SortedMap<Integer, Integer> kept) {
+    ViewCompiler compiler = compile(keeping(view, kept, List.of(), List.of(), List.of()));
+    Set<Edge.Origin> read =
+        edgesOfNewNodes(compiler.nodes(), kept).map(Edge::origin).collect(Collectors.toSet());
+    NodeLikeness likeness = new NodeLikeness(catalog, graphs, kept);
+    List<ReuseCondition> provisos =
+        kept.entrySet().stream()
+            .flatMap(pair ->
+                provisos(view, compiler.asWritten(pair.getKey()), pair.getValue(), likeness)
+                    .stream())
+            .distinct()
+            .toList();
+    List<RelationId> spared =
+        view.reads().stream()
+            .filter(
+                id -> !read.contains(new Edge.Events(id)) && !read.contains(new Edge.Stored(id)))
+            .toList();
+    List<ViewError> skipped =
+        oldErrors.stream()
+            .filter(error ->
+                SkippedRows.areKept(view)
+                    && error.isOfRows()
+                    && kept.containsValue(error.operator() - 1))
+            .map(failures::asExample)
+            .toList();
+    Map<RelationId, List<Long>> starts = new TreeMap<>(old.starts());
+    starts.keySet().retainAll(spared);
+    spared.stream()
+        .filter(id -> catalog.get(id) instanceof Relation.Source && old.hasUnknownStart(id))
+        .forEach(source -> starts.put(source, List.of()));
+    return keeping(view, kept, spared, skipped, provisos).startingAt(starts);
+  }
+
+  private Relation.View keeping(
+      Relation.View view,
+      Map<Integer, Integer> kept,
+      List<RelationId> spared,
+      List<ViewError> skipped,
+      List<ReuseCondition> provisos) {
+    List<KeptState.Kept> nodes = new ArrayList<>();
+    kept.forEach((node, oldNode) ->
+        nodes.add(
+            new KeptState.Kept(
+                node,
+                oldNode,
+                oldCompiler.tablesOf(oldNode),
+                old.hasStateOfFirstRelease(oldNode))));
+    return view.inheriting(
+        view.plan(),
+        view.layoutVersion(),
+        new KeptState(old.id(), nodes, spared, skipped, provisos, shardCount));
+  }
+
+  private ViewCompiler compile(Relation.View view) {
+    ViewCompiler compiler = new ViewCompiler(view, graphs, shardCount);
+    var _ = compiler.compile();
+    return compiler;
+  }
+}
