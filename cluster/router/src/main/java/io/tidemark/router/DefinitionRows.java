@@ -1,5 +1,6 @@
 package io.tidemark.router;
 
+import io.tidemark.plan.RelationStates;
 import static io.tidemark.router.SystemRows.row;
 
 import io.tidemark.plan.Relation;
@@ -29,6 +30,7 @@ final class DefinitionRows {
             .filter(relation -> !relation.building())
             .toList();
     if (table.equals(SystemRelations.RELATIONS)) {
+RelationStates states = new RelationStates(snapshot.catalog(), snapshot.errors());
       published.forEach(relation ->
           rows.add(
               row(
@@ -36,7 +38,7 @@ final class DefinitionRows {
                   Statement.ObjectKind.of(relation).noun(),
                   staleness(relation, snapshot),
                   timeZone(relation),
-                  snapshot.catalog().suspended().get(relation.id()))));
+                  snapshot.catalog().suspended().get(relation.id()), states.of(relation.id()).label())));
     } else if (table.equals(SystemRelations.DEPENDENCIES)) {
       published.forEach(relation ->
           relation

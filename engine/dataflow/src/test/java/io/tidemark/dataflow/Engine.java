@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import io.tidemark.plan.RelationState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.heap.HeapShard;
@@ -57,7 +58,7 @@ final class Engine {
 
   private record Events(RelationId source, List<List<String>> rows) {}
 
-  private record Cause(RelationId view, SqlState state, String message) {}
+  private record Cause(RelationId view, SqlState state, String message, RelationState kind) {}
 
   private final Random random;
   private final List<HeapShard> shards;
@@ -287,7 +288,7 @@ final class Engine {
     return Arrays.stream(loads.get(view)).allMatch(load -> load <= epoch)
         && errors.keySet().stream()
             .noneMatch(cause ->
-                new ViewError(cause.view(), cause.state(), cause.message(), "", 1).delays(view));
+                cause.view().equals(view) && cause.kind().isBehind());
   }
 
   /** Returns whether an operator, perhaps of an upsert source, has put work off. */
@@ -381,7 +382,7 @@ final class Engine {
     errors.clear();
     for (ViewError error : counted.stream().filter(each -> !each.confined()).toList()) {
       errors.merge(
-          new Cause(error.view(), error.state(), error.message()), error.rows(), Long::sum);
+          new Cause(error.view(), error.state(), error.message(), error.kind()), error.rows(), Long::sum);
     }
     errors.values().removeIf(rows -> rows == 0);
   }
@@ -510,7 +511,7 @@ final class Engine {
   boolean holdsSources() {
     return errors.keySet().stream()
         .anyMatch(cause ->
-            new ViewError(cause.view(), cause.state(), cause.message(), "", 1).holdsSources());
+            cause.kind() == RelationState.OVERLOADED);
   }
 
   long parcelBytes() {

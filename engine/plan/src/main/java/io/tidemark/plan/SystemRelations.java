@@ -125,7 +125,8 @@ public final class SystemRelations {
               new Column("kind", SqlType.TEXT),
               new Column("staleness", SqlType.INTERVAL),
               new Column("time_zone", SqlType.TEXT),
-              new Column("suspended", SqlType.TEXT)));
+              new Column("suspended", SqlType.TEXT),
+ new Column("state", SqlType.TEXT)));
 
   public static final Relation.Virtual DEPENDENCIES =
       new Relation.Virtual(

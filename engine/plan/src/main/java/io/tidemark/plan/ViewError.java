@@ -1,5 +1,7 @@
 package io.tidemark.plan;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -9,15 +11,18 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * A failure in a view that cannot be tied to one of its keys, such as in a WHERE clause. Reads of
- * the view and of those that depend on it fail while rows cause it.
+ * Counts what keeps a relation from being {@linkplain RelationState#LIVE live}: rows that fail, or
+ * shards and writes in some other state. Reads of the relation and of the views over it fail while
+ * the count is not zero.
  *
+ * @param message only for display
  * @param example one of the rows, as text
  * @param rows how many rows cause it or, in an epoch's changes, how many more do
  * @param operator the position in the view's graph of the operator that they were on their way to,
  *     counted from 1. It is 0 if that is not known.
  * @param confined whether the rows are only counted here, because they are skipped or fail no reads
- *     but those of their own keys
+ * but those of their own keys
+ * @param kind absent from what releases up to 0.3.0 stored, which is classified as it is read
  */
 public record ViewError(
     RelationId view,
@@ -26,33 +31,36 @@ public record ViewError(
     String example,
     long rows,
     int operator,
-    boolean confined) {
-  private static final String UNFINISHED_LOAD = "a table is only partly loaded";
-  private static final String BACKLOG =
-      "a burst of joined or expiring rows is still being worked off";
-  private static final String SUSPENDED = "is suspended: ";
-  private static final String OVERLOAD = "its sources wait until a backlog has been worked off";
-  private static final String LARGE_WRITE = "a large write is being applied";
-  private static final String CHANGED_MEANING =
-      "CREATE OR REPLACE is needed to compute its rows again, since ";
+    boolean confined,
+    @Nullable RelationState kind) {
   private static final String DURATIONS = "release 0.1.0 read as seconds the durations in column ";
-  private static final String LOST_RANKS =
-      "CREATE OR REPLACE is needed, since release 0.1.0 did not keep all rows for dense_rank()";
-  private static final String KEPT_REJECTIONS =
-      "CREATE OR REPLACE is needed, since release 0.1.0 cannot take back deleted rejected events";
-  private static final String TOO_LARGE = "a join has stopped because it would make more than ";
 
+  public ViewError {
+    kind = kind == null ? UntypedErrors.stateOf(message) : kind;
+  }
+
+  /** Counts rows that fail. */
+  public ViewError(RelationId view, SqlState state, String message, String example, long rows, int operator, boolean confined) {
+    this(view, state, message, example, rows, operator, confined, RelationState.FAILING_ROWS);
+  }
+
+  /** Counts rows that fail all reads, at an operator that is not known. */
   public ViewError(RelationId view, SqlState state, String message, String example, long rows) {
     this(view, state, message, example, rows, 0, false);
   }
 
+  @Override
+  public RelationState kind() {
+    return requireNonNull(kind);
+  }
+
   /** Returns the same error as one of another view or operator. */
   public ViewError at(RelationId otherView, int otherOperator, boolean nowConfined) {
-    return new ViewError(otherView, state, message, example, rows, otherOperator, nowConfined);
+    return new ViewError(otherView, state, message, example, rows, otherOperator, nowConfined, kind);
   }
 
   public ViewError withRows(long count) {
-    return new ViewError(view, state, message, example, count, operator, confined);
+    return new ViewError(view, state, message, example, count, operator, confined, kind);
   }
 
   /** Returns the error after a later change of it. */
@@ -62,52 +70,56 @@ public record ViewError(
         state,
         message,
         change.rows > 0 ? change.example : example,
-        rows + change.rows,
-        operator,
-        confined);
+        rows + change.rows, operator, confined, kind);
   }
 
   /** Returns whether it counts rows, and not a state of the view. */
   public boolean isOfRows() {
-    return !passes() && !lastsForGood();
+    return kind == RelationState.FAILING_ROWS;
+  }
+
+  private static ViewError of(RelationId view, RelationState kind, String message, long count) {
+    SqlState code =
+        kind.isBehind() && kind != RelationState.LOADING
+            ? SqlState.CANNOT_CONNECT_NOW
+            : SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
+    return new ViewError(view, code, message, "", count, 0, false, kind);
   }
 
   /** Counts the shards' tables that a building view has begun to load and not finished. */
   public static ViewError unfinishedLoads(RelationId view, long tables) {
-    return new ViewError(
-        view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, UNFINISHED_LOAD, "", tables);
+    return of(view, RelationState.LOADING, "a table is only partly loaded", tables);
   }
 
   /** Counts the shards in which an operator has put off output that is too much for one epoch. */
   public static ViewError bursts(RelationId view, long shards) {
-    return new ViewError(view, SqlState.CANNOT_CONNECT_NOW, BACKLOG, "", shards);
+    return of(view, RelationState.BURSTING, "a burst of joined or expiring rows is still being worked off", shards);
   }
 
   /** Counts the shards whose burst has lasted so long that the view should get no more input. */
   public static ViewError overloads(RelationId view, long shards) {
-    return new ViewError(view, SqlState.CANNOT_CONNECT_NOW, OVERLOAD, "", shards);
+    return of(view, RelationState.OVERLOADED, "its sources wait until a backlog has been worked off", shards);
   }
 
   /** Says that a view of release 0.1.0 has forgotten rows that it may need. */
   public static ViewError lostRanks(RelationId view) {
-    return new ViewError(view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, LOST_RANKS, "", 1);
+    return of(view, RelationState.BROKEN, "CREATE OR REPLACE is needed, since release 0.1.0 did not keep all rows for dense_rank()", 1);
   }
 
   /** Says that a view of release 0.1.0 may count rejected events that have been deleted. */
   public static ViewError keptRejections(RelationId view) {
-    return new ViewError(view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, KEPT_REJECTIONS, "", 1);
+    return of(view, RelationState.BROKEN, "CREATE OR REPLACE is needed, since release 0.1.0 cannot take back deleted rejected events", 1);
   }
 
   /** Says that a view can no longer take its rows back as it got them. */
   public static ViewError changedMeaning(RelationId view, String cause) {
-    return new ViewError(
-        view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, CHANGED_MEANING + cause, "", 1);
+    return of(view, RelationState.BROKEN, "CREATE OR REPLACE is needed to compute its rows again, since " + cause, 1);
   }
 
   /** Says that a view or an upsert source has wrong values from one column of a source. */
   public static ViewError wrongDurations(RelationId holder, String column) {
     return new ViewError(
-        holder, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, DURATIONS + '"' + column + '"', "", 1);
+        holder, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, DURATIONS + '"' + column + '"', "", 1, 0, false, RelationState.BROKEN);
   }
 
   /** Returns whether it fails a read of its relation that has these uses. */
@@ -121,7 +133,7 @@ public record ViewError(
 
   /** Counts the writes that have changed some of a table's rows, and will change more. */
   public static ViewError largeWrites(RelationId table, long writes) {
-    return new ViewError(table, SqlState.CANNOT_CONNECT_NOW, LARGE_WRITE, "", writes);
+    return of(table, RelationState.LOCKED, "a large write is being applied", writes);
   }
 
   /** Says that a join has stopped for good. */
@@ -129,9 +141,7 @@ public record ViewError(
     return new ViewError(
         view,
         SqlState.PROGRAM_LIMIT_EXCEEDED,
-        TOO_LARGE + maxPairs / 1_000_000 + " million pairs at once",
-        "",
-        1);
+        "a join has stopped because it would make more than %d million pairs at once".formatted(maxPairs / 1_000_000), "", 1, 0, false, RelationState.BROKEN);
   }
 
   /**
@@ -150,36 +160,27 @@ public record ViewError(
 
   /** Says that a view is no longer kept up to date. */
   public static ViewError suspended(RelationId view, String reason) {
-    return new ViewError(
-        view, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, SUSPENDED + reason, "", 1);
+    return of(view, RelationState.SUSPENDED, reason, 1);
   }
 
   /** Returns whether the error ends by itself. */
   public boolean passes() {
-    return isLargeWrite()
-        || message.equals(UNFINISHED_LOAD)
-        || message.equals(BACKLOG)
-        || holdsSources();
+    return kind().isBehind();
   }
 
   /** Returns whether it is about a table, which is in the middle of a write. */
   public boolean isLargeWrite() {
-    return message.equals(LARGE_WRITE);
+    return kind == RelationState.LOCKED;
   }
 
   /** Returns whether the view's sources must wait while the error lasts. */
   public boolean holdsSources() {
-    return message.equals(OVERLOAD);
+    return kind == RelationState.OVERLOADED;
   }
 
   /** Returns whether only a new definition ends the error. */
   public boolean lastsForGood() {
-    return message.equals(LOST_RANKS)
-        || message.equals(KEPT_REJECTIONS)
-        || message.startsWith(CHANGED_MEANING)
-        || message.startsWith(DURATIONS)
-        || message.startsWith(TOO_LARGE)
-        || message.startsWith(SUSPENDED);
+    return kind == RelationState.BROKEN || kind == RelationState.SUSPENDED;
   }
 
   public boolean delays(RelationId build) {
@@ -197,10 +198,10 @@ public record ViewError(
           "%s for \"%s\"; run CREATE OR REPLACE again if that is a view, or else drop the source and create it again"
               .formatted(message, viewName));
     }
-    if (message.startsWith(SUSPENDED)) {
+    if (kind == RelationState.SUSPENDED) {
       return new SqlException(
           state,
-          "materialized view \"%s\" %s; resume, replace or drop it".formatted(viewName, message));
+          "materialized view \"%s\" is suspended: %s; resume, replace or drop it".formatted(viewName, message));
     }
     return new SqlException(
         state,

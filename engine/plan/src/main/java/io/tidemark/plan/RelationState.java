@@ -1,0 +1,41 @@
+package io.tidemark.plan;
+
+/**
+ * The state of a relation at one epoch. Behaviour goes by this, and never by a message's text. The
+ * constants are in order of severity, and commit records store their names.
+ */
+public enum RelationState {
+  /** It has all the changes of its epoch. */
+  LIVE,
+  /** A view that is being built has loaded only a part of a table. */
+  LOADING,
+  /** An operator has put off work that was too much for one epoch. */
+  BURSTING,
+  /** A burst has lasted so long that the view's sources wait for it. */
+  OVERLOADED,
+  /** A table is in the middle of a large write. */
+  LOCKED,
+  /** Rows fail in a view's formulas. That ends when they are retracted. */
+  FAILING_ROWS,
+  /** Its stored rows cannot be kept right, so it has to be built again. */
+  BROKEN,
+  /** An operator keeps failing. Its input is stored until the view is resumed. */
+  SUSPENDED,
+  /** An operator fails even to store its input, so all that feeds the view waits. */
+  BLOCKED;
+
+  /** Returns whether the relation has work left, which later epochs will finish. */
+  public boolean isBehind() {
+    return this == LOADING || this == BURSTING || this == OVERLOADED || this == LOCKED;
+  }
+
+  /** Returns the word that {@code tidemark.relations} shows. */
+  public String label() {
+    return switch (this) {
+      case LIVE -> "live";
+      case LOADING, BURSTING, OVERLOADED, LOCKED -> "behind";
+      case FAILING_ROWS, BROKEN -> "failing";
+      case SUSPENDED, BLOCKED -> "suspended";
+    };
+  }
+}
