@@ -1,9 +1,9 @@
 package io.tidemark.router;
 
-import io.tidemark.plan.RelationStates;
 import static io.tidemark.router.SystemRows.row;
 
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.RelationStates;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.User;
@@ -30,7 +30,7 @@ final class DefinitionRows {
             .filter(relation -> !relation.building())
             .toList();
     if (table.equals(SystemRelations.RELATIONS)) {
-RelationStates states = new RelationStates(snapshot.catalog(), snapshot.errors());
+      RelationStates states = new RelationStates(snapshot.catalog(), snapshot.errors());
       published.forEach(relation ->
           rows.add(
               row(
@@ -38,7 +38,8 @@ RelationStates states = new RelationStates(snapshot.catalog(), snapshot.errors()
                   Statement.ObjectKind.of(relation).noun(),
                   staleness(relation, snapshot),
                   timeZone(relation),
-                  snapshot.catalog().suspended().get(relation.id()), states.of(relation.id()).label())));
+                  snapshot.catalog().suspended().get(relation.id()),
+                  states.of(relation.id()).label())));
     } else if (table.equals(SystemRelations.DEPENDENCIES)) {
       published.forEach(relation ->
           relation

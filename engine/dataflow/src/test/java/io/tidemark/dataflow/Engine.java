@@ -1,6 +1,5 @@
 package io.tidemark.dataflow;
 
-import io.tidemark.plan.RelationState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.heap.HeapShard;
@@ -16,6 +15,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.RelationState;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.Upserts;
@@ -287,8 +287,7 @@ final class Engine {
   private boolean isLoaded(RelationId view) {
     return Arrays.stream(loads.get(view)).allMatch(load -> load <= epoch)
         && errors.keySet().stream()
-            .noneMatch(cause ->
-                cause.view().equals(view) && cause.kind().isBehind());
+            .noneMatch(cause -> cause.view().equals(view) && cause.kind().isBehind());
   }
 
   /** Returns whether an operator, perhaps of an upsert source, has put work off. */
@@ -382,7 +381,9 @@ final class Engine {
     errors.clear();
     for (ViewError error : counted.stream().filter(each -> !each.confined()).toList()) {
       errors.merge(
-          new Cause(error.view(), error.state(), error.message(), error.kind()), error.rows(), Long::sum);
+          new Cause(error.view(), error.state(), error.message(), error.kind()),
+          error.rows(),
+          Long::sum);
     }
     errors.values().removeIf(rows -> rows == 0);
   }
@@ -509,9 +510,7 @@ final class Engine {
   }
 
   boolean holdsSources() {
-    return errors.keySet().stream()
-        .anyMatch(cause ->
-            cause.kind() == RelationState.OVERLOADED);
+    return errors.keySet().stream().anyMatch(cause -> cause.kind() == RelationState.OVERLOADED);
   }
 
   long parcelBytes() {

@@ -126,7 +126,7 @@ public final class SystemRelations {
               new Column("staleness", SqlType.INTERVAL),
               new Column("time_zone", SqlType.TEXT),
               new Column("suspended", SqlType.TEXT),
- new Column("state", SqlType.TEXT)));
+              new Column("state", SqlType.TEXT)));
 
   public static final Relation.Virtual DEPENDENCIES =
       new Relation.Virtual(

@@ -3,8 +3,8 @@ package io.tidemark.plan;
 import java.util.Map;
 
 /**
- * Classifies the errors that releases up to 0.3.0 stored, which had only their text to say what they
- * were. These texts are part of those releases' formats, and stay as they are.
+ * Classifies the errors that releases up to 0.3.0 stored, which had only their text to say what
+ * they were. These texts are part of those releases' formats, and stay as they are.
  */
 final class UntypedErrors {
   private static final Map<String, RelationState> STATES_BY_PREFIX =

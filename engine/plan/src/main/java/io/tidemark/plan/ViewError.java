@@ -1,7 +1,7 @@
 package io.tidemark.plan;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts what keeps a relation from being {@linkplain RelationState#LIVE live}: rows that fail, or
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
  * @param operator the position in the view's graph of the operator that they were on their way to,
  *     counted from 1. It is 0 if that is not known.
  * @param confined whether the rows are only counted here, because they are skipped or fail no reads
- * but those of their own keys
+ *     but those of their own keys
  * @param kind absent from what releases up to 0.3.0 stored, which is classified as it is read
  */
 public record ViewError(
@@ -40,7 +41,14 @@ public record ViewError(
   }
 
   /** Counts rows that fail. */
-  public ViewError(RelationId view, SqlState state, String message, String example, long rows, int operator, boolean confined) {
+  public ViewError(
+      RelationId view,
+      SqlState state,
+      String message,
+      String example,
+      long rows,
+      int operator,
+      boolean confined) {
     this(view, state, message, example, rows, operator, confined, RelationState.FAILING_ROWS);
   }
 
@@ -56,7 +64,8 @@ public record ViewError(
 
   /** Returns the same error as one of another view or operator. */
   public ViewError at(RelationId otherView, int otherOperator, boolean nowConfined) {
-    return new ViewError(otherView, state, message, example, rows, otherOperator, nowConfined, kind);
+    return new ViewError(
+        otherView, state, message, example, rows, otherOperator, nowConfined, kind);
   }
 
   public ViewError withRows(long count) {
@@ -70,7 +79,10 @@ public record ViewError(
         state,
         message,
         change.rows > 0 ? change.example : example,
-        rows + change.rows, operator, confined, kind);
+        rows + change.rows,
+        operator,
+        confined,
+        kind);
   }
 
   /** Returns whether it counts rows, and not a state of the view. */
@@ -93,33 +105,60 @@ public record ViewError(
 
   /** Counts the shards in which an operator has put off output that is too much for one epoch. */
   public static ViewError bursts(RelationId view, long shards) {
-    return of(view, RelationState.BURSTING, "a burst of joined or expiring rows is still being worked off", shards);
+    return of(
+        view,
+        RelationState.BURSTING,
+        "a burst of joined or expiring rows is still being worked off",
+        shards);
   }
 
   /** Counts the shards whose burst has lasted so long that the view should get no more input. */
   public static ViewError overloads(RelationId view, long shards) {
-    return of(view, RelationState.OVERLOADED, "its sources wait until a backlog has been worked off", shards);
+    return of(
+        view,
+        RelationState.OVERLOADED,
+        "its sources wait until a backlog has been worked off",
+        shards);
   }
 
   /** Says that a view of release 0.1.0 has forgotten rows that it may need. */
   public static ViewError lostRanks(RelationId view) {
-    return of(view, RelationState.BROKEN, "CREATE OR REPLACE is needed, since release 0.1.0 did not keep all rows for dense_rank()", 1);
+    return of(
+        view,
+        RelationState.BROKEN,
+        "CREATE OR REPLACE is needed, since release 0.1.0 did not keep all rows for dense_rank()",
+        1);
   }
 
   /** Says that a view of release 0.1.0 may count rejected events that have been deleted. */
   public static ViewError keptRejections(RelationId view) {
-    return of(view, RelationState.BROKEN, "CREATE OR REPLACE is needed, since release 0.1.0 cannot take back deleted rejected events", 1);
+    return of(
+        view,
+        RelationState.BROKEN,
+        "CREATE OR REPLACE is needed, since release 0.1.0 cannot take back deleted rejected events",
+        1);
   }
 
   /** Says that a view can no longer take its rows back as it got them. */
   public static ViewError changedMeaning(RelationId view, String cause) {
-    return of(view, RelationState.BROKEN, "CREATE OR REPLACE is needed to compute its rows again, since " + cause, 1);
+    return of(
+        view,
+        RelationState.BROKEN,
+        "CREATE OR REPLACE is needed to compute its rows again, since " + cause,
+        1);
   }
 
   /** Says that a view or an upsert source has wrong values from one column of a source. */
   public static ViewError wrongDurations(RelationId holder, String column) {
     return new ViewError(
-        holder, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, DURATIONS + '"' + column + '"', "", 1, 0, false, RelationState.BROKEN);
+        holder,
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        DURATIONS + '"' + column + '"',
+        "",
+        1,
+        0,
+        false,
+        RelationState.BROKEN);
   }
 
   /** Returns whether it fails a read of its relation that has these uses. */
@@ -141,7 +180,13 @@ public record ViewError(
     return new ViewError(
         view,
         SqlState.PROGRAM_LIMIT_EXCEEDED,
-        "a join has stopped because it would make more than %d million pairs at once".formatted(maxPairs / 1_000_000), "", 1, 0, false, RelationState.BROKEN);
+        "a join has stopped because it would make more than %d million pairs at once"
+            .formatted(maxPairs / 1_000_000),
+        "",
+        1,
+        0,
+        false,
+        RelationState.BROKEN);
   }
 
   /**
@@ -201,7 +246,8 @@ public record ViewError(
     if (kind == RelationState.SUSPENDED) {
       return new SqlException(
           state,
-          "materialized view \"%s\" is suspended: %s; resume, replace or drop it".formatted(viewName, message));
+          "materialized view \"%s\" is suspended: %s; resume, replace or drop it"
+              .formatted(viewName, message));
     }
     return new SqlException(
         state,

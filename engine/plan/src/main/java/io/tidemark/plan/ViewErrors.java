@@ -88,11 +88,14 @@ public final class ViewErrors {
     return error.withRows(error.rows() + rows);
   }
 
-  /** Work that one release has counted must be ended by the next, whatever each of them calls it. */
+  /**
+   * Work that one release has counted must be ended by the next, whatever each of them calls it.
+   */
   private static List<Object> causeOf(ViewError error, int operator) {
     return error.passes()
         ? List.of(error.view(), error.kind(), operator)
-        : List.of(error.view(), error.kind(), error.state(), error.message(), operator, error.confined());
+        : List.of(
+            error.view(), error.kind(), error.state(), error.message(), operator, error.confined());
   }
 
   /** Passes an error of a view that has just been replaced on to the one that kept its operator. */
