@@ -65,7 +65,6 @@ public record EpochPlan(
    * @param horizonMillis events with later record times wait for a later epoch
    * @param holes those that are known, or null if the reader need not look for any
    * @param listsStoredRejections whether the shards are to report its rejected events
-   * @param comparedWith the upsert sources whose keys the shards are to look for in this one
    * @param replays the new views that read this source
    */
   public record Feed(
@@ -80,14 +79,13 @@ public record EpochPlan(
       NeededDeletes deletes,
       @Nullable LogHoles holes,
       boolean listsStoredRejections,
-      List<Predecessor> comparedWith,
+      
       List<Replay> replays) {
     /** The reader of a partition that rests on its way from one member to another. */
     public static final int NOBODY = -1;
   }
 
-  /** An upsert source whose deleted keys are looked for in another, and perhaps its rows too. */
-  public record Predecessor(RelationId source, boolean withRows) {}
+  
 
   /**
    * A new view reads a source for itself, from these offsets, until it meets the live reader.

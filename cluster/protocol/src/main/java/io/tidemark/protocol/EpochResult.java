@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param changedBytes the size of the deltas of the shards that it leads, without empty ones
  * @param written the builds whose transactions' writes have succeeded in it
  * @param storedRejections by source, what its shards hold, if the plan has asked for that
- * @param lacking the sources that may know less of a key than those that they were compared with
  */
 public record EpochResult(
     long epoch,
@@ -26,7 +25,7 @@ public record EpochResult(
     boolean outOfRoom,
     long changedBytes,
     SortedMap<RelationId, RejectedOffsets> storedRejections,
-    List<RelationId> lacking,
+    
     List<RelationId> written) {
   public boolean changedRows() {
     return changedBytes > 0;

@@ -55,4 +55,7 @@ public record SourceProgress(
         null,
         null);
   }
+
+/** Returns whether any of its readers has passed over records that compaction had removed. */
+public boolean hasMetCompaction() { return holes != null && holes.compacted(); }
 }

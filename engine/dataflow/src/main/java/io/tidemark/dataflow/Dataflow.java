@@ -46,11 +46,7 @@ public interface Dataflow {
   /** Returns, by source, the offsets of the rejected events that a shard holds. */
   Map<RelationId, RejectedOffsets> storedRejections(ShardWriter state);
 
-  /**
-   * Returns whether an upsert source may have keys in a shard that an older one has deleted, or,
-   * {@code withRows}, may lack rows or values that this has.
-   */
-  boolean mayLackKeys(RelationId old, RelationId fresh, boolean withRows, ShardWriter state);
+  
 
   /** Returns the most that its views' first step can make of a row of a source or a table. */
   RowCost costOf(RelationId input);

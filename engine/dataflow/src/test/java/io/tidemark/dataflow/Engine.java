@@ -483,11 +483,7 @@ final class Engine {
         .reduce(RejectedOffsets.NONE, RejectedOffsets::plus);
   }
 
-  boolean mayLackKeys(String old, String fresh, boolean withRows) {
-    return shards.stream()
-        .anyMatch(shard ->
-            anyLane().mayLackKeys(relation(old).id(), relation(fresh).id(), withRows, shard));
-  }
+  
 
   int shardCount() {
     return shards.size();

@@ -192,7 +192,7 @@ final class Backfills {
 
   private boolean hasMetCompaction(RelationId source) {
     SourceProgress read = state.history().latest().sources().get(source);
-    return read != null && read.holes() != null && read.holes().compacted();
+    return read != null && read.hasMetCompaction();
   }
 
   private static boolean mayHaveInherited(RejectedOffsets list) {
@@ -240,10 +240,7 @@ final class Backfills {
     return handovers.ends(source, epoch);
   }
 
-  /** See {@link EpochPlan.Feed#comparedWith}. */
-  List<EpochPlan.Predecessor> comparedWith(RelationId source, long epoch) {
-    return handovers.comparedWith(source, epoch);
-  }
+  
 
   /** See {@link ReuseGuard#whyRollBack}. */
   Optional<String> whyRollBack(Catalog catalog, CommittedEpoch epoch, List<RelationId> written) {
@@ -254,8 +251,8 @@ final class Backfills {
    * Publishes the builds whose views are all whole in an epoch that is committing, and fails those
    * that cannot become so.
    */
-  void review(Catalog catalog, CommittedEpoch epoch, List<EpochResult> results) {
-    handovers.note(epoch.epoch(), results);
+  void review(Catalog catalog, CommittedEpoch epoch) {
+    
     spoiltState.review(catalog, epoch.errors());
     epoch
         .builds()

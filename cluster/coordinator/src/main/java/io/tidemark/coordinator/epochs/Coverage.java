@@ -36,7 +36,7 @@ final class Coverage {
    * Says that a view counts a source's events from some offsets on, except for those of its gaps.
    *
    * @param holder the name of that view, or of the source if it stores its rows itself
-   * @param log is the same for all sources over one topic
+   * @param log the topic's id
    * @param mayStartLater whether those offsets are only the earliest at which it can have started
    */
   record Count(
@@ -115,13 +115,7 @@ final class Coverage {
     SourceProgress progress = requireNonNull(sources.get(id));
     boolean upserts = Upserts.feed(source);
     List<Long> from = new ArrayList<>(view.starts().getOrDefault(id, List.of()));
-    // Unless it was told where to start, an upsert source lacks no key but those of its gaps.
-    boolean hasAllKeys =
-        upserts
-            && source.options().getOrDefault("start_at", "earliest").equalsIgnoreCase("earliest");
-    LongStream.of(progress.origins())
-        .skip(from.size())
-        .forEach(origin -> from.add(hasAllKeys ? 0 : origin));
+    LongStream.of(progress.origins()).skip(from.size()).forEach(from::add);
     return new Count(
         upserts ? source.name() : view.name(),
         id,
@@ -170,15 +164,26 @@ final class Coverage {
               FurtherRejections::of,
               "source %s has rejected events that source %s has accepted, in partitions %s"));
       counted.stream()
-          .filter(before -> !before.log.equals(count.log) && !counting.contains(before))
-          .filter(before -> topicOf(before).isPresent() && topicOf(before).equals(topicOf(count)))
-          .forEach(before ->
-              losses.add(
-                  "the topic of source %s was deleted and created again"
-                      .formatted(catalog.get(before.source).name())));
-    }
-    return losses;
-  }
+.filter(before -> movesToAnotherLog(before, count, counted, counting))
+.forEach(before -> losses.add(
+ (topicOf(before).equals(topicOf(count))
+ ? "source %s reads another topic of the same name as source %s, which is in another Kafka cluster or was deleted and created again"
+ : "source %s reads another topic than source %s")
+ .formatted(catalog.get(count.source).name(), catalog.get(before.source).name())));
+}
+return losses;
+}
+
+/**
+ * Returns whether a new count takes the place of one with events of another log. A version that
+ * only adds a log, or only leaves one out, moves nothing.
+ */
+private boolean movesToAnotherLog(Count before, Count count, Set<Count> counted, Set<Count> counting) {
+long[] read = requireNonNull(sources.get(before.source)).offsets();
+return inLog(counting, before.log).isEmpty()
+ && !Offsets.behind(before.offsets(), read).isEmpty()
+ && (inLog(counted, count.log).isEmpty() || topicOf(before).equals(topicOf(count)));
+}
 
   /** Says where nothing shows that the new sources accept what the old version has counted. */
   List<String> doubts(RelationId old, RelationId fresh) {
@@ -265,9 +270,7 @@ final class Coverage {
         .toList();
   }
 
-  private Optional<List<String>> topicOf(Count count) {
-    Map<String, String> options = ((Relation.Source) catalog.get(count.source)).options();
-    return Optional.ofNullable(options.get("topic"))
-        .map(topic -> List.of(Objects.toString(options.get("brokers")), topic));
-  }
+  private String topicOf(Count count) {
+return ((Relation.Source) catalog.get(count.source)).options().getOrDefault("topic", count.log);
+}
 }

@@ -74,10 +74,7 @@ public final class EarlyWarmUps {
                 true,
                 SourceReader.UNLIMITED,
                 NeededDeletes.NONE,
-                null,
-                false,
-                List.of(),
-                List.of()));
+                null, false, List.of()));
       }
     }
     return new EpochPlan(latest.stamp(), catalog, 0, feeds, List.of());

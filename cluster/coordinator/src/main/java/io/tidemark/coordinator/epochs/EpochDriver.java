@@ -442,7 +442,7 @@ public final class EpochDriver {
     }
     summary.readings().forEach(reading -> reportFailure(epoch.planned.catalog(), reading));
     watch.noteObstacles(summary.readings());
-    builds.review(epoch.planned.catalog(), next, epoch.results);
+    builds.review(epoch.planned.catalog(), next);
     return true;
   }
 

@@ -206,7 +206,7 @@ final class EpochPlanner {
             clock.wallMillis()),
         knownHoles((Relation.Source) catalog.get(source), committed),
         RejectionLists.isMissing(committed),
-        builds.comparedWith(source, stamp.epoch()),
+        
         replays);
   }
 

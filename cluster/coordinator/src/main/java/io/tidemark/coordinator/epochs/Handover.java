@@ -37,7 +37,7 @@ final class Handover {
   private @Nullable CommittedEpoch levelling;
 
   private boolean hasLevelled;
-  private @Nullable KeyComparison comparison;
+  
 
   Handover(Clock clock, Set<Move> moves) {
     this.clock = clock;
@@ -84,15 +84,7 @@ final class Handover {
     return true;
   }
 
-  /** Begins to compare the keys of the moves that are due, unless that has begun. */
-  KeyComparison compare(Supplier<KeyComparison> begin) {
-    comparison = comparison == null ? begin.get() : comparison;
-    return comparison;
-  }
-
-  Optional<KeyComparison> comparison() {
-    return Optional.ofNullable(comparison);
-  }
+  
 
   /** Ends a rest that has led to nothing, since it makes the old sources' views stale. */
   void tick(CommittedEpoch epoch) {
@@ -100,8 +92,7 @@ final class Handover {
     if (resting && clock.nanos() - sinceNanos > LONGEST_REST_NANOS) {
       resting = false;
       levelling = null;
-      // The old sources go on, and would have deletes that the new ones have yet to read.
-      comparison = comparison().filter(KeyComparison::isPlanned).orElse(null);
+      
       goal = null;
     }
   }

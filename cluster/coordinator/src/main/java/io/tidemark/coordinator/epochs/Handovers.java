@@ -28,7 +28,11 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Checks at the end of each replacement that its new versions have the old ones' events. */
+/**
+ * Checks at the end of each replacement that its new versions have the old ones' events. A view
+ * moves to another source only if that has read all that the view has counted, from the same log,
+ * with no hole in it and none of it rejected.
+ */
 final class Handovers {
   private final Clock clock;
   private final ClusterState state;
@@ -66,19 +70,7 @@ final class Handovers {
         .orElse(null);
   }
 
-  /** See {@link KeyComparison#plan}. */
-  List<EpochPlan.Predecessor> comparedWith(RelationId source, long epoch) {
-    return comparisons().flatMap(each -> each.plan(source, epoch).stream()).toList();
-  }
-
-  /** Takes what the shards have found in an epoch. */
-  void note(long epoch, List<EpochResult> results) {
-    comparisons().forEach(each -> each.note(epoch, results));
-  }
-
-  private Stream<KeyComparison> comparisons() {
-    return byBuild.values().stream().flatMap(handover -> handover.comparison().stream());
-  }
+  
 
   /** Notes that an epoch commits while a build is not yet being published. */
   void tick(Build build, CommittedEpoch epoch) {
@@ -96,7 +88,7 @@ final class Handovers {
   boolean losesNothing(Catalog catalog, Build build, CommittedEpoch epoch) {
     Coverage coverage = new Coverage(catalog, epoch.sources(), UnaryOperator.identity());
     Set<Move> moves = new LinkedHashSet<>();
-    Set<Move> flawed = new LinkedHashSet<>();
+    
     Set<RelationId> knowingLess = new LinkedHashSet<>();
     Map<RelationId, RelationId> predecessors = new LinkedHashMap<>();
     for (Relation.View view : BackfillStarts.viewsOf(catalog, build)) {
@@ -107,12 +99,8 @@ final class Handovers {
         for (Move move : coverage.moves(old, view.id())) {
           moves.add(move);
           standstill(catalog, move, epoch).ifPresent(losses::add);
-          long unknown = unknownRows(catalog, view.id(), move.to(), epoch);
-          if (unknown > unknownRows(catalog, old, move.from(), epoch)) {
-            knowingLess.add(view.id());
-          } else if (unknown > 0) {
-            flawed.add(move);
-          }
+          holes(catalog, move, epoch).ifPresent(losses::add);
+if (hasUnknownRows(catalog, view.id(), move.to(), epoch)) { knowingLess.add(view.id()); }
         }
         if (!losses.isEmpty()) {
           refuse(catalog, build, Set.of(view.id()), String.join("; ", losses));
@@ -127,14 +115,10 @@ final class Handovers {
     // Until the new sources have caught up, a later record may still bring what they lack.
     if (!knowingLess.isEmpty()) {
       refuse(
-          catalog, build, knowingLess, "the new source does not know values that the old one has");
+          catalog, build, knowingLess, "the new source does not know values that the old one has, or may have");
       return false;
     }
-    KeyComparison comparison =
-        handover.compare(() -> new KeyComparison(catalog, moves, flawed, epoch));
-    if (!lacksNoKeys(catalog, build, predecessors.keySet(), comparison)) {
-      return false;
-    }
+    
     for (Map.Entry<RelationId, RelationId> view : predecessors.entrySet()) {
       List<String> doubts = coverage.doubts(view.getValue(), view.getKey());
       if (!doubts.isEmpty()) {
@@ -147,29 +131,14 @@ final class Handovers {
     return true;
   }
 
-  /** Returns whether it is known that no key is lost or comes back. The build fails if one may. */
-  private boolean lacksNoKeys(
-      Catalog catalog, Build build, Set<RelationId> views, KeyComparison comparison) {
-    Optional<List<Move>> lacking = comparison.lacking();
-    lacking.stream()
-        .flatMap(List::stream)
-        .findFirst()
-        .ifPresent(move ->
-            refuse(
-                catalog,
-                build,
-                views,
-                "source %s may lack rows, values or deletes that source %s has"
-                    .formatted(catalog.get(move.to()).name(), catalog.get(move.from()).name())));
-    return lacking.filter(List::isEmpty).isPresent();
-  }
+  
 
   private void refuse(Catalog catalog, Build build, Set<RelationId> views, String cause) {
     fail.accept(views.iterator().next(), BackfillStarts.refusal(catalog, build, views, cause));
   }
 
-  /** Counts the rows that fail where a view gets them from an upsert source that lacks values. */
-  private static long unknownRows(
+  /** Returns whether rows fail where a view gets them from an upsert source that lacks values. */
+private static boolean hasUnknownRows(
       Catalog catalog, RelationId view, RelationId source, CommittedEpoch epoch) {
     return epoch.errors().stream()
         .filter(
@@ -178,9 +147,21 @@ final class Handovers {
             catalog.find(error.view()).orElse(null) instanceof Relation.View reader
                 && reader.reads().contains(source))
         .filter(error -> catalog.withDependents(error.view()).contains(catalog.get(view)))
-        .mapToLong(ViewError::rows)
-        .sum();
-  }
+        .anyMatch(error -> error.rows() > 0); }
+
+/** Says why a new source may not have read every record. Kafka does not tell what one held. */
+private Optional<String> holes(Catalog catalog, Move move, CommittedEpoch epoch) {
+Relation.Source source = (Relation.Source) catalog.get(move.to());
+String old = catalog.get(move.from()).name();
+if (requireNonNull(epoch.sources().get(move.to())).hasMetCompaction()) {
+return Optional.of("compaction has removed records before source %s could read them, which source %s may have read".formatted(source.name(), old));
+}
+// Sources have noted their holes since the release that brought the third version of keys.
+boolean notesHoles = Integer.parseInt(source.options().getOrDefault("key_version", "1")) >= 3;
+SourceMonitor.Found log = watch.found(move.to());
+return notesHoles || (log != null && !log.cleanup().compacts()) ? Optional.empty()
+: Optional.of("the release that created source %s did not record whether compaction had removed records".formatted(source.name()));
+}
 
   /** Returns why a source is not going to get as far as the one whose place it takes. */
   private Optional<String> standstill(Catalog catalog, Move move, CommittedEpoch epoch) {

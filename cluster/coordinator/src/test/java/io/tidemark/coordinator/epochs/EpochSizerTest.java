@@ -28,7 +28,7 @@ class EpochSizerTest {
     for (int epoch = 0; epoch < 30; epoch++) {
       EpochResult result =
           new EpochResult(
-              epoch, List.of(), List.of(), 100, full, 1, new TreeMap<>(), List.of(), List.of());
+              epoch, List.of(), List.of(), 100, full, 1, new TreeMap<>(), List.of());
       sizer.observe(0, 0, List.of(result), plan, Duration.ZERO);
       sizer.trailing(60_000, Timings.DIRECT, 0);
     }

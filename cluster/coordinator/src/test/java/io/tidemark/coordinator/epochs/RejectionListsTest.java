@@ -40,7 +40,6 @@ class RejectionListsTest {
                     false,
                     0,
                     new TreeMap<>(Map.of(SOURCE, list)),
-                    List.of(),
                     List.of()))
             .toList(),
         List.of(

@@ -116,14 +116,7 @@ final class StageRun {
         if (epoch.listsStoredRejections) {
           storedRejections.add(dataflow.storedRejections(shard.writer()));
         }
-        for (EpochPlan.Feed feed : epoch.compared) {
-          if (feed.comparedWith().stream()
-              .anyMatch(old ->
-                  dataflow.mayLackKeys(
-                      old.source(), feed.source(), old.withRows(), shard.writer()))) {
-            epoch.lacking.add(feed.source());
-          }
-        }
+        
         deltas.add(shard.seal(epoch.stamp()));
       }
       running.remove(i);

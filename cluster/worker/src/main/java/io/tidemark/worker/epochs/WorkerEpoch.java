@@ -24,7 +24,7 @@ final class WorkerEpoch {
   final MemberDuties duties;
   final Exchange exchange;
   final boolean listsStoredRejections;
-  final List<EpochPlan.Feed> compared;
+  
   private final SortedMap<RelationId, RejectedOffsets> storedRejections = new TreeMap<>();
 
   /** The shards that another worker led in the epoch before. */
@@ -42,8 +42,7 @@ final class WorkerEpoch {
    */
   volatile boolean resting;
 
-  /** See {@link EpochResult#lacking}. Lanes add to it. */
-  final Set<RelationId> lacking = new ConcurrentSkipListSet<>();
+  
 
   /** Lanes set it. */
   volatile boolean outOfRoom;
@@ -70,7 +69,7 @@ final class WorkerEpoch {
     this.exchange = exchange;
     this.partsLeft = lanes;
     listsStoredRejections = plan.feeds().stream().anyMatch(EpochPlan.Feed::listsStoredRejections);
-    compared = plan.feeds().stream().filter(feed -> !feed.comparedWith().isEmpty()).toList();
+    
   }
 
   void addStoredRejections(Map<RelationId, RejectedOffsets> ofShard) {
@@ -90,7 +89,7 @@ final class WorkerEpoch {
         outOfRoom,
         changedBytes,
         storedRejections,
-        List.copyOf(lacking),
+        
         writes == null ? List.of() : writes.written());
   }
 }

@@ -125,16 +125,7 @@ public final class LocalDataflow implements Dataflow {
     return rejectionSweep.list((OperatorNode.Appending) task.node(), state);
   }
 
-  @Override
-  public boolean mayLackKeys(
-      RelationId old, RelationId fresh, boolean withRows, ShardWriter state) {
-    return new LackingKeys(
-            (Relation.Source) catalog.get(old),
-            (Relation.Source) catalog.get(fresh),
-            state,
-            shardCount)
-        .mayExist(withRows);
-  }
+  
 
   @Override
   public void tableChanged(RelationId table, Batch changes, ShardWriter state, EpochContext epoch) {

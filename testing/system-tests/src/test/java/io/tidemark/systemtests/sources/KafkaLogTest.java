@@ -374,7 +374,7 @@ class KafkaLogTest {
 
     assertThatThrownBy(() ->
             site.run("CREATE OR REPLACE MATERIALIZED VIEW spread_rows AS SELECT k, n FROM anew"))
-        .hasMessageContaining("anew may lack rows, values or deletes that source spread has");
+        .hasMessageContaining("compaction has removed records before source anew could read them");
   }
 
   /**
