@@ -83,6 +83,7 @@ The [bugs](bugs.md) have a short page each.
 | [Reprocessing](reprocessing.md) | A new version backfills inside the live epochs, and is published by one commit. |
 | [Replacing a view without its history](keeping-state.md) | A new version takes over the tables of every operator that it leaves unchanged. |
 | [History that Kafka no longer has](history-that-is-gone.md) | A replacement that would count fewer events fails, unless its statement says to discard them. |
+| [When a view may move to another source](moves-between-sources.md) | Only if that has read all of the same log, with no hole and no further rejection. |
 
 ## SQL and writes
 

@@ -79,13 +79,10 @@ public record EpochPlan(
       NeededDeletes deletes,
       @Nullable LogHoles holes,
       boolean listsStoredRejections,
-      
       List<Replay> replays) {
     /** The reader of a partition that rests on its way from one member to another. */
     public static final int NOBODY = -1;
   }
-
-  
 
   /**
    * A new view reads a source for itself, from these offsets, until it meets the live reader.

@@ -25,7 +25,6 @@ public record EpochResult(
     boolean outOfRoom,
     long changedBytes,
     SortedMap<RelationId, RejectedOffsets> storedRejections,
-    
     List<RelationId> written) {
   public boolean changedRows() {
     return changedBytes > 0;

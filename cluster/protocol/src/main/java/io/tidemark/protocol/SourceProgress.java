@@ -56,6 +56,8 @@ public record SourceProgress(
         null);
   }
 
-/** Returns whether any of its readers has passed over records that compaction had removed. */
-public boolean hasMetCompaction() { return holes != null && holes.compacted(); }
+  /** Returns whether any of its readers has passed over records that compaction had removed. */
+  public boolean hasMetCompaction() {
+    return holes != null && holes.compacted();
+  }
 }

@@ -46,8 +46,6 @@ public interface Dataflow {
   /** Returns, by source, the offsets of the rejected events that a shard holds. */
   Map<RelationId, RejectedOffsets> storedRejections(ShardWriter state);
 
-  
-
   /** Returns the most that its views' first step can make of a row of a source or a table. */
   RowCost costOf(RelationId input);
 

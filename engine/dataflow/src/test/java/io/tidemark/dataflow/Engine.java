@@ -483,8 +483,6 @@ final class Engine {
         .reduce(RejectedOffsets.NONE, RejectedOffsets::plus);
   }
 
-  
-
   int shardCount() {
     return shards.size();
   }

@@ -70,16 +70,14 @@ final class BackfillStarts {
 
   /**
    * Returns where a source begins that has read nothing yet. An upsert source needs every key's
-   * last record. Compaction never moves a log's start, so whatever has moved it took keys at random,
- * whichever policy the topic has today.
+   * last record. Compaction never moves a log's start, so whatever has moved it took keys at
+   * random, whichever policy the topic has today.
    */
   static long[] originsOf(Relation source, Found log) {
     if (log.chosen() != null) {
       return log.chosen().offsets();
     }
-    return Upserts.feed(source)
-        ? new long[log.starts().length]
-        : log.starts();
+    return Upserts.feed(source) ? new long[log.starts().length] : log.starts();
   }
 
   /** Returns where a view of the build starts in the sources that it has to read for itself. */
@@ -125,22 +123,28 @@ final class BackfillStarts {
     Relation replaced = catalog.get(build.id());
     boolean hasDiscarded =
         replaced instanceof Relation.View view && ViewOptions.haveDiscarded(view.options());
-    Stream<RelationId> recounted = viewsOf(catalog, build).stream()
-.filter(view -> !view.isIndex())
-.flatMap(view -> build.predecessorOf(view.id()).stream())
-.filter(old -> !Coverage.sourcesUnder(catalog, old).isEmpty());
-return "cannot replace \"%s\" because %s would lose events: %s; %s; %s, which loses the totals of %s"
-.formatted(replaced.name(), quoted(catalog, views.stream()), cause,
-"to keep all totals, leave the view on its sources, which ALTER SOURCE can change, or create the new query under another name WITH (history = 'available')",
-hasDiscarded
-? "history = 'discard' applies to one query only once, so otherwise drop the view and create it again to count only what is left"
-: "otherwise replace it WITH (history = 'discard') to count only what is left",
-quoted(catalog, recounted));
-}
+    Stream<RelationId> recounted =
+        viewsOf(catalog, build).stream()
+            .filter(view -> !view.isIndex())
+            .flatMap(view -> build.predecessorOf(view.id()).stream())
+            .filter(old -> !Coverage.sourcesUnder(catalog, old).isEmpty());
+    return "cannot replace \"%s\" because %s would lose events: %s; %s; %s, which loses the totals of %s"
+        .formatted(
+            replaced.name(),
+            quoted(catalog, views.stream()),
+            cause,
+            "to keep all totals, leave the view on its sources, which ALTER SOURCE can change, or create the new query under another name WITH (history = 'available')",
+            hasDiscarded
+                ? "history = 'discard' applies to one query only once, so otherwise drop the view and create it again to count only what is left"
+                : "otherwise replace it WITH (history = 'discard') to count only what is left",
+            quoted(catalog, recounted));
+  }
 
-private static String quoted(Catalog catalog, Stream<RelationId> views) {
-return views.map(view -> '"' + catalog.get(view).name() + '"').collect(Collectors.joining(", "));
-}
+  private static String quoted(Catalog catalog, Stream<RelationId> views) {
+    return views
+        .map(view -> '"' + catalog.get(view).name() + '"')
+        .collect(Collectors.joining(", "));
+  }
 
   private void plan(Relation.View view) {
     // A version that discards history owes the old one nothing, and counts what a new view would.

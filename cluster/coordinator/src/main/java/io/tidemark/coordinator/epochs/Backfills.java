@@ -15,7 +15,6 @@ import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
-import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.runtime.Clock;
@@ -240,8 +239,6 @@ final class Backfills {
     return handovers.ends(source, epoch);
   }
 
-  
-
   /** See {@link ReuseGuard#whyRollBack}. */
   Optional<String> whyRollBack(Catalog catalog, CommittedEpoch epoch, List<RelationId> written) {
     return spoiltState.whyRollBack(catalog, epoch.errors(), written);
@@ -252,7 +249,7 @@ final class Backfills {
    * that cannot become so.
    */
   void review(Catalog catalog, CommittedEpoch epoch) {
-    
+
     spoiltState.review(catalog, epoch.errors());
     epoch
         .builds()

@@ -15,8 +15,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -164,26 +162,29 @@ final class Coverage {
               FurtherRejections::of,
               "source %s has rejected events that source %s has accepted, in partitions %s"));
       counted.stream()
-.filter(before -> movesToAnotherLog(before, count, counted, counting))
-.forEach(before -> losses.add(
- (topicOf(before).equals(topicOf(count))
- ? "source %s reads another topic of the same name as source %s, which is in another Kafka cluster or was deleted and created again"
- : "source %s reads another topic than source %s")
- .formatted(catalog.get(count.source).name(), catalog.get(before.source).name())));
-}
-return losses;
-}
+          .filter(before -> movesToAnotherLog(before, count, counted, counting))
+          .forEach(before ->
+              losses.add(
+                  (topicOf(before).equals(topicOf(count))
+                          ? "source %s reads another topic of the same name as source %s, which is in another Kafka cluster or was deleted and created again"
+                          : "source %s reads another topic than source %s")
+                      .formatted(
+                          catalog.get(count.source).name(), catalog.get(before.source).name())));
+    }
+    return losses;
+  }
 
-/**
- * Returns whether a new count takes the place of one with events of another log. A version that
- * only adds a log, or only leaves one out, moves nothing.
- */
-private boolean movesToAnotherLog(Count before, Count count, Set<Count> counted, Set<Count> counting) {
-long[] read = requireNonNull(sources.get(before.source)).offsets();
-return inLog(counting, before.log).isEmpty()
- && !Offsets.behind(before.offsets(), read).isEmpty()
- && (inLog(counted, count.log).isEmpty() || topicOf(before).equals(topicOf(count)));
-}
+  /**
+   * Returns whether a new count takes the place of one with events of another log. A version that
+   * only adds a log, or only leaves one out, moves nothing.
+   */
+  private boolean movesToAnotherLog(
+      Count before, Count count, Set<Count> counted, Set<Count> counting) {
+    long[] read = requireNonNull(sources.get(before.source)).offsets();
+    return inLog(counting, before.log).isEmpty()
+        && !Offsets.behind(before.offsets(), read).isEmpty()
+        && (inLog(counted, count.log).isEmpty() || topicOf(before).equals(topicOf(count)));
+  }
 
   /** Says where nothing shows that the new sources accept what the old version has counted. */
   List<String> doubts(RelationId old, RelationId fresh) {
@@ -271,6 +272,6 @@ return inLog(counting, before.log).isEmpty()
   }
 
   private String topicOf(Count count) {
-return ((Relation.Source) catalog.get(count.source)).options().getOrDefault("topic", count.log);
-}
+    return ((Relation.Source) catalog.get(count.source)).options().getOrDefault("topic", count.log);
+  }
 }

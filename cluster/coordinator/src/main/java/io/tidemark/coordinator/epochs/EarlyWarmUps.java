@@ -74,7 +74,9 @@ public final class EarlyWarmUps {
                 true,
                 SourceReader.UNLIMITED,
                 NeededDeletes.NONE,
-                null, false, List.of()));
+                null,
+                false,
+                List.of()));
       }
     }
     return new EpochPlan(latest.stamp(), catalog, 0, feeds, List.of());

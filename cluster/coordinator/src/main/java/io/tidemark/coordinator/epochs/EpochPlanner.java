@@ -206,7 +206,6 @@ final class EpochPlanner {
             clock.wallMillis()),
         knownHoles((Relation.Source) catalog.get(source), committed),
         RejectionLists.isMissing(committed),
-        
         replays);
   }
 

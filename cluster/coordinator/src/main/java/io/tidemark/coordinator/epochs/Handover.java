@@ -9,7 +9,6 @@ import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,6 @@ final class Handover {
   private @Nullable CommittedEpoch levelling;
 
   private boolean hasLevelled;
-  
 
   Handover(Clock clock, Set<Move> moves) {
     this.clock = clock;
@@ -84,15 +82,13 @@ final class Handover {
     return true;
   }
 
-  
-
   /** Ends a rest that has led to nothing, since it makes the old sources' views stale. */
   void tick(CommittedEpoch epoch) {
     levelling = levelling == null ? null : epoch;
     if (resting && clock.nanos() - sinceNanos > LONGEST_REST_NANOS) {
       resting = false;
       levelling = null;
-      
+
       goal = null;
     }
   }

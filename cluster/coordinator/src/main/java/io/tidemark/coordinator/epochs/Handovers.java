@@ -8,10 +8,7 @@ import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
-import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.CommittedEpoch;
-import io.tidemark.protocol.EpochPlan;
-import io.tidemark.protocol.EpochResult;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
@@ -25,7 +22,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,8 +66,6 @@ final class Handovers {
         .orElse(null);
   }
 
-  
-
   /** Notes that an epoch commits while a build is not yet being published. */
   void tick(Build build, CommittedEpoch epoch) {
     Optional.ofNullable(byBuild.get(build.id())).ifPresent(handover -> handover.tick(epoch));
@@ -88,7 +82,7 @@ final class Handovers {
   boolean losesNothing(Catalog catalog, Build build, CommittedEpoch epoch) {
     Coverage coverage = new Coverage(catalog, epoch.sources(), UnaryOperator.identity());
     Set<Move> moves = new LinkedHashSet<>();
-    
+
     Set<RelationId> knowingLess = new LinkedHashSet<>();
     Map<RelationId, RelationId> predecessors = new LinkedHashMap<>();
     for (Relation.View view : BackfillStarts.viewsOf(catalog, build)) {
@@ -100,7 +94,9 @@ final class Handovers {
           moves.add(move);
           standstill(catalog, move, epoch).ifPresent(losses::add);
           holes(catalog, move, epoch).ifPresent(losses::add);
-if (hasUnknownRows(catalog, view.id(), move.to(), epoch)) { knowingLess.add(view.id()); }
+          if (hasUnknownRows(catalog, view.id(), move.to(), epoch)) {
+            knowingLess.add(view.id());
+          }
         }
         if (!losses.isEmpty()) {
           refuse(catalog, build, Set.of(view.id()), String.join("; ", losses));
@@ -115,10 +111,13 @@ if (hasUnknownRows(catalog, view.id(), move.to(), epoch)) { knowingLess.add(view
     // Until the new sources have caught up, a later record may still bring what they lack.
     if (!knowingLess.isEmpty()) {
       refuse(
-          catalog, build, knowingLess, "the new source does not know values that the old one has, or may have");
+          catalog,
+          build,
+          knowingLess,
+          "the new source does not know values that the old one has, or may have");
       return false;
     }
-    
+
     for (Map.Entry<RelationId, RelationId> view : predecessors.entrySet()) {
       List<String> doubts = coverage.doubts(view.getValue(), view.getKey());
       if (!doubts.isEmpty()) {
@@ -131,14 +130,12 @@ if (hasUnknownRows(catalog, view.id(), move.to(), epoch)) { knowingLess.add(view
     return true;
   }
 
-  
-
   private void refuse(Catalog catalog, Build build, Set<RelationId> views, String cause) {
     fail.accept(views.iterator().next(), BackfillStarts.refusal(catalog, build, views, cause));
   }
 
   /** Returns whether rows fail where a view gets them from an upsert source that lacks values. */
-private static boolean hasUnknownRows(
+  private static boolean hasUnknownRows(
       Catalog catalog, RelationId view, RelationId source, CommittedEpoch epoch) {
     return epoch.errors().stream()
         .filter(
@@ -147,21 +144,27 @@ private static boolean hasUnknownRows(
             catalog.find(error.view()).orElse(null) instanceof Relation.View reader
                 && reader.reads().contains(source))
         .filter(error -> catalog.withDependents(error.view()).contains(catalog.get(view)))
-        .anyMatch(error -> error.rows() > 0); }
+        .anyMatch(error -> error.rows() > 0);
+  }
 
-/** Says why a new source may not have read every record. Kafka does not tell what one held. */
-private Optional<String> holes(Catalog catalog, Move move, CommittedEpoch epoch) {
-Relation.Source source = (Relation.Source) catalog.get(move.to());
-String old = catalog.get(move.from()).name();
-if (requireNonNull(epoch.sources().get(move.to())).hasMetCompaction()) {
-return Optional.of("compaction has removed records before source %s could read them, which source %s may have read".formatted(source.name(), old));
-}
-// Sources have noted their holes since the release that brought the third version of keys.
-boolean notesHoles = Integer.parseInt(source.options().getOrDefault("key_version", "1")) >= 3;
-SourceMonitor.Found log = watch.found(move.to());
-return notesHoles || (log != null && !log.cleanup().compacts()) ? Optional.empty()
-: Optional.of("the release that created source %s did not record whether compaction had removed records".formatted(source.name()));
-}
+  /** Says why a new source may not have read every record. Kafka does not tell what one held. */
+  private Optional<String> holes(Catalog catalog, Move move, CommittedEpoch epoch) {
+    Relation.Source source = (Relation.Source) catalog.get(move.to());
+    String old = catalog.get(move.from()).name();
+    if (requireNonNull(epoch.sources().get(move.to())).hasMetCompaction()) {
+      return Optional.of(
+          "compaction has removed records before source %s could read them, which source %s may have read"
+              .formatted(source.name(), old));
+    }
+    // Sources have noted their holes since the release that brought the third version of keys.
+    boolean notesHoles = Integer.parseInt(source.options().getOrDefault("key_version", "1")) >= 3;
+    SourceMonitor.Found log = watch.found(move.to());
+    return notesHoles || (log != null && !log.cleanup().compacts())
+        ? Optional.empty()
+        : Optional.of(
+            "the release that created source %s did not record whether compaction had removed records"
+                .formatted(source.name()));
+  }
 
   /** Returns why a source is not going to get as far as the one whose place it takes. */
   private Optional<String> standstill(Catalog catalog, Move move, CommittedEpoch epoch) {

@@ -41,37 +41,40 @@ class BackfillStartsTest {
 
   @Test
   void anUpsertSourceLacksWhatRetentionTookBeforeItsTopicWasCompacted() {
-RelationId keyed = view("v", upserts("a", "earliest", 0));
-log = new Found("log", new long[] {40}, new long[] {100}, 0).with(COMPACT);
-RelationId late = upserts("b", "earliest", 40);
+    RelationId keyed = view("v", upserts("a", "earliest", 0));
+    log = new Found("log", new long[] {40}, new long[] {100}, 0).with(COMPACT);
+    RelationId late = upserts("b", "earliest", 40);
 
-assertThat(replace(keyed, false, late).refusal()).contains("\"b\" lacks the early history");
-assertThat(BackfillStarts.originsOf(catalog.get(late), log)).containsExactly(0);
-}
+    assertThat(replace(keyed, false, late).refusal()).contains("\"b\" lacks the early history");
+    assertThat(BackfillStarts.originsOf(catalog.get(late), log)).containsExactly(0);
+  }
 
-@Test
-void aRefusalFirstNamesTheWayThatKeepsTotals() {
-RelationId view = view("v", source("a", 0));
-log = new Found("another", new long[] {0}, new long[] {100}, 0);
-RelationId respelled = source("b", List.of(), Map.of("topic", "t", "brokers", "localhost:1"), 0);
+  @Test
+  void aRefusalFirstNamesTheWayThatKeepsTotals() {
+    RelationId view = view("v", source("a", 0));
+    log = new Found("another", new long[] {0}, new long[] {100}, 0);
+    RelationId respelled =
+        source("b", List.of(), Map.of("topic", "t", "brokers", "localhost:1"), 0);
 
-assertThat(replace(view, false, respelled).refusal())
-.containsSubsequence("created again", "to keep all totals", "'discard'", "loses the totals of \"v\"");
-}
+    assertThat(replace(view, false, respelled).refusal())
+        .containsSubsequence(
+            "created again", "to keep all totals", "'discard'", "loses the totals of \"v\"");
+  }
 
-@Test
-void aTopicMayBeAddedOrLeftOutButNotExchanged() {
-RelationId first = source("a", 0);
-log = new Found("another", new long[] {0}, new long[] {100}, 0);
-RelationId second = source("b", List.of(), Map.of("topic", "u"), 0);
-RelationId view = view("v", first);
-RelationId both = publish(definition("both", first, second));
+  @Test
+  void aTopicMayBeAddedOrLeftOutButNotExchanged() {
+    RelationId first = source("a", 0);
+    log = new Found("another", new long[] {0}, new long[] {100}, 0);
+    RelationId second = source("b", List.of(), Map.of("topic", "u"), 0);
+    RelationId view = view("v", first);
+    RelationId both = publish(definition("both", first, second));
 
-assertThat(replace(view, false, second).refusal()).contains("b reads another topic than source a");
-assertThat(replace(view, true, second).refusal()).isNull();
-assertThat(replace(view, false, first, second).refusal()).isNull();
-assertThat(replace(both, false, second).refusal()).isNull();
-}
+    assertThat(replace(view, false, second).refusal())
+        .contains("b reads another topic than source a");
+    assertThat(replace(view, true, second).refusal()).isNull();
+    assertThat(replace(view, false, first, second).refusal()).isNull();
+    assertThat(replace(both, false, second).refusal()).isNull();
+  }
 
   @Test
   void aViewOverASourceWithAGapLacksItsEvents() {

@@ -2,7 +2,6 @@ package io.tidemark.worker.epochs;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.Shard;
@@ -116,7 +115,7 @@ final class StageRun {
         if (epoch.listsStoredRejections) {
           storedRejections.add(dataflow.storedRejections(shard.writer()));
         }
-        
+
         deltas.add(shard.seal(epoch.stamp()));
       }
       running.remove(i);

@@ -10,10 +10,8 @@ import io.tidemark.worker.exchange.Exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +22,7 @@ final class WorkerEpoch {
   final MemberDuties duties;
   final Exchange exchange;
   final boolean listsStoredRejections;
-  
+
   private final SortedMap<RelationId, RejectedOffsets> storedRejections = new TreeMap<>();
 
   /** The shards that another worker led in the epoch before. */
@@ -41,8 +39,6 @@ final class WorkerEpoch {
    * it.
    */
   volatile boolean resting;
-
-  
 
   /** Lanes set it. */
   volatile boolean outOfRoom;
@@ -69,7 +65,6 @@ final class WorkerEpoch {
     this.exchange = exchange;
     this.partsLeft = lanes;
     listsStoredRejections = plan.feeds().stream().anyMatch(EpochPlan.Feed::listsStoredRejections);
-    
   }
 
   void addStoredRejections(Map<RelationId, RejectedOffsets> ofShard) {
@@ -89,7 +84,6 @@ final class WorkerEpoch {
         outOfRoom,
         changedBytes,
         storedRejections,
-        
         writes == null ? List.of() : writes.written());
   }
 }

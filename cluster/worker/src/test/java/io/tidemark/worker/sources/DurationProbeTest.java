@@ -56,7 +56,9 @@ class DurationProbeTest implements Connectors {
             true,
             0,
             NeededDeletes.NONE,
-            null, false, List.of());
+            null,
+            false,
+            List.of());
     List<String> fields = new ArrayList<>();
     try (DurationProbe probe = new DurationProbe(this, source, () -> {})) {
       probe.open(feed, new WantedColumns(new BitSet()), new int[] {0, 1});

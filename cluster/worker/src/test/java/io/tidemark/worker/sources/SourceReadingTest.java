@@ -42,7 +42,9 @@ class SourceReadingTest {
             isRead,
             0,
             NeededDeletes.NONE,
-            null, false, List.of());
+            null,
+            false,
+            List.of());
     try (SourceReading reading = new SourceReading(null, new ManualClock(), source, () -> {})) {
       reading.open(feed, catalog, new WantedColumns(new BitSet()), new int[] {0, 1}, false, 1);
 

@@ -39,7 +39,6 @@ public final class LocalDataflow implements Dataflow {
 
   private final Catalog catalog;
   private final StageSchedule schedule;
-  private final int shardCount;
   private final TaskIndex index;
   private final Set<List<Object>> durationsChecked = new HashSet<>();
   private final BitSet due = new BitSet();
@@ -62,7 +61,6 @@ public final class LocalDataflow implements Dataflow {
     this.index = index;
     this.catalog = catalog;
     this.schedule = schedule;
-    this.shardCount = shardCount;
     wiring = new Wiring(schedule, shardCount, limits);
     activeRoutes = new ActiveRoutes(wiring);
     feeding = new Feeding(schedule, wiring, activeRoutes, shardCount);
@@ -124,8 +122,6 @@ public final class LocalDataflow implements Dataflow {
             .orElseThrow();
     return rejectionSweep.list((OperatorNode.Appending) task.node(), state);
   }
-
-  
 
   @Override
   public void tableChanged(RelationId table, Batch changes, ShardWriter state, EpochContext epoch) {

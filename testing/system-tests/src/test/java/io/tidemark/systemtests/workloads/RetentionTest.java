@@ -212,11 +212,12 @@ class RetentionTest {
     assertThat(refusal("CREATE MATERIALIZED VIEW e AS TABLE expired")).contains("expired", "[0]");
     refusal("CREATE INDEX ON expired (amount)");
     run("CREATE MATERIALIZED VIEW e WITH (history = 'available') AS TABLE expired");
-    run("CREATE MATERIALIZED VIEW f AS TABLE compacted");
+    assertThat(refusal("CREATE MATERIALIZED VIEW f AS TABLE compacted")).contains("[0]");
+    run("CREATE MATERIALIZED VIEW f WITH (history = 'available') AS TABLE compacted");
     assertThat(rows("SELECT sum(amount) FROM e UNION ALL SELECT sum(amount) FROM f"))
         .containsExactly("6", "6");
     assertThat(rows("SELECT * FROM tidemark.source_gaps WHERE source IN ('expired', 'compacted')"))
-        .containsExactly("expired|0|0|1");
+        .containsExactlyInAnyOrder("expired|0|0|1", "compacted|0|0|1");
     run("DROP MATERIALIZED VIEW e");
     refusal("CREATE MATERIALIZED VIEW e AS TABLE expired");
   }
