@@ -33,6 +33,7 @@
     <module>cluster/router</module>
     <module>cluster/gateway</module>
     <module>cluster/server</module>
+    <module>testing/runner</module>
     <module>testing/fakes</module>
     <module>testing/testkit</module>
     <module>testing/simulation</module>
@@ -381,6 +382,17 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputFile>${project.build.directory}/runtime.classpath</outputFile>
+            </configuration>
+          </execution>
+          <!-- bin/tidemark test starts a module's tests with this one. -->
+          <execution>
+            <id>test-classpath</id>
+            <phase>process-test-classes</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <outputFile>${project.build.directory}/test.classpath</outputFile>
             </configuration>
           </execution>
         </executions>

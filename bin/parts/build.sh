@@ -51,3 +51,26 @@ current_build() (
   touch "$build"
   echo "$build"
 )
+
+# Builds the checkout in place, and hands over to testing/runner.
+run_tests() {
+  local argument build=true maven=() runner=()
+  for argument in "$@"; do
+    case $argument in
+      --no-build) build=false ;;
+      -P* | -Dquick) maven+=("$argument") ;;
+      --quick | --help) maven+=(-Dquick) runner+=("$argument") ;;
+      *) runner+=("$argument") ;;
+    esac
+  done
+  cd "$home" || exit
+  if $build; then
+    echo "tidemark: building" >&2
+    # With -q, Maven would hide the warnings that fail the build.
+    ./mvnw -B -T 1C -Dorg.slf4j.simpleLogger.defaultLogLevel=warn -DskipTests \
+      ${maven[@]+"${maven[@]}"} verify || fail "the build failed"
+    echo "tidemark: built in $SECONDS s" >&2
+  fi
+  exec "$JAVA_HOME/bin/java" -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xmx512m \
+    -cp "$(class_path "$home" testing/runner)" io.tidemark.runner.Runner ${runner[@]+"${runner[@]}"}
+}

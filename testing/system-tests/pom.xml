@@ -64,36 +64,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <properties>
-    <!-- A test's cluster mostly waits, so a large machine runs one for every eight cores. -->
-    <forkCount>0.125C</forkCount>
-  </properties>
-
-  <build>
-    <plugins>
-      <!-- A test that holds a cluster to time limits runs last, with the machine to itself. -->
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <executions>
-          <execution>
-            <id>default-test</id>
-            <configuration>
-              <excludedGroups>alone</excludedGroups>
-            </configuration>
-          </execution>
-          <execution>
-            <id>alone</id>
-            <goals>
-              <goal>test</goal>
-            </goals>
-            <configuration>
-              <groups>alone</groups>
-              <forkCount>1</forkCount>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

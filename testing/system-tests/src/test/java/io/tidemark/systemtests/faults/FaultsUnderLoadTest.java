@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 @EnabledOnOs(OS.LINUX)
-@Tag("alone")
+@Tag("timed-under-load")
 class FaultsUnderLoadTest {
   @Test
   void everyPromiseIsKept(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {

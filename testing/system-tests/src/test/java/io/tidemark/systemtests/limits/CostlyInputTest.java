@@ -29,6 +29,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +43,7 @@ import org.postgresql.copy.PGCopyOutputStream;
  * send them to a table, as events and as upserts.
  */
 @Timeout(900)
+@Tag("timed")
 class CostlyInputTest extends SmallClusterTest {
   private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
   private static final int SEEDS = Integer.getInteger("seeds", 3);

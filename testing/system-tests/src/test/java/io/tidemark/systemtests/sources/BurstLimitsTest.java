@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
@@ -39,6 +40,7 @@ import org.postgresql.PGConnection;
  * busy machine bounds no time.
  */
 @Timeout(400)
+@Tag("timed")
 class BurstLimitsTest {
   private static final int PERCENT = Integer.getInteger("percent", 100);
   private static final int ROWS_PER_STATEMENT = 20_000;

@@ -12,11 +12,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One node finds the broker's name at an address of its own, behind a link that is cut. */
+@Tag("timed")
 class CutOffWorkerTest {
   private static final int PARTITIONS = 12;
   private static final String LEADER = "SELECT name FROM tidemark.nodes WHERE is_leader";

@@ -30,12 +30,14 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Logs that are compacted, change their leader, or hold stray times. */
 @Timeout(120)
+@Tag("timed")
 class KafkaLogTest {
   @TempDir static Path dir;
   private static KafkaCluster site;
