@@ -22,7 +22,7 @@ record Job(String name, List<TestClass> classes, Cost expected, int ownCpus) {
   private static final double BATCH_SECONDS = 60;
 
   private static final int TIMED_CPUS = 4;
-  private static final int UNDER_LOAD_CPUS = 12;
+  private static final int UNDER_LOAD_CPUS = 16;
 
   /** Puts every method into exactly one job. */
   static List<Job> plan(List<TestClass> tests, Costs costs) {

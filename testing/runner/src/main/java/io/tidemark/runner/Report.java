@@ -11,12 +11,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Tells of each job as it ends, and sums up the run. */
 final class Report {
   /** The file that names what failed, one class or method on each line. */
   static final String FAILED = "failed.txt";
+
+  private static final int PRINTED_COSTS = 80;
 
   private final PrintStream out;
   private final int jobs;
@@ -74,7 +77,10 @@ final class Report {
         "%d passed, %d failed, %d skipped"
             .formatted(count(Status.PASSED), count(Status.FAILED), count(Status.SKIPPED)));
     Files.write(folder.resolve("summary.txt"), summary);
-    out.printf("%n%s%n%n%s%n", String.join("\n", costs), String.join("\n", summary));
+    out.printf(
+        "%n%s%n%n%s%n",
+        costs.stream().limit(PRINTED_COSTS + 1).collect(Collectors.joining("\n")),
+        String.join("\n", summary));
   }
 
   private static List<String> failuresOf(Result result) {

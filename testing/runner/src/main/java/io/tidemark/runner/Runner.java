@@ -64,6 +64,10 @@ public final class Runner implements Callable<Integer> {
     // With the default of a quarter of a large machine, each JVM would put off collecting garbage.
     List<String> options =
         new ArrayList<>(List.of("-Xmx" + Math.min(8192, machine.memoryMib() / 4) + "m"));
+    if (machine.canPin()) {
+      // Only Linux has them. They save the simulation a tenth of its time.
+      options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off"));
+    }
     properties.forEach((key, value) -> options.add("-D" + key + "=" + value));
     Checkout checkout = new Checkout(home, options);
     if (failed) {
