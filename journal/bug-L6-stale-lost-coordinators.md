@@ -17,3 +17,8 @@ data refuses it.
 had waited would have broken scripts that give it at once.
 
 **Cost.** A second loss needs `--incident 2`.
+
+**An old disk (O11).** A voter whose option named all others needed no report. With a disk from before the loss it joined at once, and in the
+simulation served 14 of 405 records. A voter now needs reports from a majority whatever the option says, and any of them tells it that the loss is
+over. That delays nothing, since no record commits without a majority. Surveying for one round first would have failed for a voter that is cut off
+for longer. The test is `RestartRuleTest.anOldDiskDoesNotReviveTheOperatorsWord`.

@@ -205,6 +205,39 @@ class RestartRuleTest {
     cluster.awaitHealth(LONG);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void anOldDiskDoesNotReviveTheOperatorsWord(int secondsCutOff) {
+    var cluster = TestCluster.running(13, 3);
+    SimulatedNode a = cluster.nodes().get(0);
+    SimulatedNode b = cluster.nodes().get(1);
+    SimulatedNode c = cluster.nodes().get(2);
+    SimulatedDisk.Image beforeTheLoss = a.disk().copy();
+    cluster.loss = new Loss(Set.of(b.id(), c.id()), 1);
+    for (SimulatedNode lost : List.of(b, c)) {
+      lost.crash();
+      lost.disk().wipe();
+    }
+    cluster.startAll();
+    cluster.awaitHealth(LONG);
+    cluster.simulation.runFor(SECOND);
+
+    // Only a and b have the next records, and then a forgets them.
+    cluster.simulation.network().isolate(List.of(c.id()));
+    cluster.simulation.runFor(LONG);
+    a.crash();
+    b.crash();
+    a.disk().restore(beforeTheLoss);
+    a.start();
+    cluster.simulation.runFor(Duration.ofSeconds(secondsCutOff));
+    cluster.simulation.network().heal();
+
+    assertThat(cluster.commitsWithin(LONG)).isFalse();
+    assertThat(cluster.log(a).waitingFor()).contains("--incident 2");
+    b.start();
+    cluster.awaitHealth(LONG);
+  }
+
   @Test
   void lostVotersOfALaterEraCanBeGivenUpByOneThatHasForgottenThatEra() {
     var cluster = new TestCluster(11, 3, 1);

@@ -196,6 +196,14 @@ public final class RestartGuard {
               + remedy()
               + disagreement);
     }
+    if (reports.size() < voters.majority()) {
+      // An old disk has forgotten that the loss is over, and only another voter can say so.
+      // Waiting costs nothing, since no record commits without a majority.
+      return Optional.of(
+          "a majority of the coordinators %s to run. In place of one that is gone for good, start a node with its name on an empty folder"
+                  .formatted(voters.all())
+              + disagreement);
+    }
     List<NodeId> lost =
         needed.stream().filter(voter -> reports.get(voter) != DiskCondition.INTACT).toList();
     if (!lost.isEmpty() && lost.size() + givenUp.size() >= voters.majority()) {
