@@ -24,6 +24,16 @@ created, and the backup's epoch in a restored one, and an old log has the same a
 keeps it in its file `generation`, and one that has another is a stranger, whatever its name. `RestoreTest.aWorkerOfTheOriginalDoesNotStopTheRestoredCopy`
 shows it. That costs one more field in the file and in each report.
 
-**What is left.** A folder that has never run under this release has no such note. If its node has a namesake in the other cluster, it stops that
-cluster if it knows of a commit which that lacks, and otherwise passes. Two copies of one backup have the same first epoch, and a lineage forgets it
-after 256 recoveries.
+**The namesake.** A folder that only 0.1.0 or 0.2.0 has used has no such note. In its namesake's place it looked like a worker that had been
+away, and was caught up from the other cluster's rows. Two of four gateways then counted 20 rows in a table with one.
+
+Such a folder now gets its cluster's ids only after `AnonymousReplicas` has durably removed each replica that is behind, so those are copied in
+full. The placement that decides must have been made with this process in view. At an ordinary upgrade all replicas hold the last commit, and
+stay. A worker that starts late pays with one full copy. The tests are `OldDisksTest.aNamesakeWhoseFolderDoesNotNameItsClusterIsRebuilt` and
+`foldersThatDoNotNameTheirClusterKeepItsRows`.
+
+**Rejected: a new creation at the upgrade.** The stray's folder would get it too, since it is upgraded in the same way. And coordinators whose disks
+predate the upgrade would draw another, and shut out the very workers that can show their log to be old. A restore has drawn a new one since 0.2.0.
+
+**What no rule can tell.** A stray that is ahead of the log has the same bytes as a worker of a cluster whose log is old. The cluster stops, loses
+nothing, and names both causes. A stray passes if both clusters were stopped for the upgrade in the same generation, and within three epochs of each other.

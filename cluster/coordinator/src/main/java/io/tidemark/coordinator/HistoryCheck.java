@@ -45,7 +45,7 @@ final class HistoryCheck {
   /** Returns why this state must be neither served nor extended, or an empty string. */
   String obstacle(ClusterState state, int voters) {
     if (!state.workersAhead().isEmpty()) {
-      return "an operator: the workers %s have seen commits that the coordinators' log lacks, so the log is from an old disk. Put the coordinators' current disks back, or give up those commits by starting these workers on empty folders"
+      return "an operator: the workers %s have seen commits that the coordinators' log lacks, so the log is from an old disk. Put the coordinators' current disks back, or give up those commits by starting these workers on empty folders. Do the same if their folders are those of another cluster with this id, and keep those aside"
           .formatted(state.workersAhead());
     }
     if (vouchedFor || state.placement().version() == 0) {

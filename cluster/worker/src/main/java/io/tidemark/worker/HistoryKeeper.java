@@ -113,12 +113,17 @@ final class HistoryKeeper {
     });
   }
 
+  /** Returns whether all that the worker knows lies on the way to this placement. */
+  boolean leadsTo(Placement placement) {
+    return placement.follows(known);
+  }
+
   /**
    * Takes note of a placement's generation, or returns false if the placement is outdated or of
    * another history. Following it could then roll back what is committed.
    */
   boolean admit(Placement placement) {
-    if (!placement.follows(known)) {
+    if (!leadsTo(placement)) {
       return false;
     }
     placed = true;

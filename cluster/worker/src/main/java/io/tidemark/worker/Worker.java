@@ -280,7 +280,42 @@ public final class Worker {
 
   private void place(Placement next) {
     Store open = keeper.store();
-    if (open == null || next.version() <= placement.version() || !history.admit(next)) {
+    if (open == null || next.version() <= placement.version()) {
+      return;
+    }
+    if (history.belongs()) {
+      follow(next, open);
+    } else if (history.leadsTo(next)
+        && AnonymousReplicas.canBeJudgedBy(next, network.self(), incarnation)) {
+      adoptFolder(next, open);
+    }
+  }
+
+  /** The folder names this cluster only once what may be another's is durably gone. */
+  private void adoptFolder(Placement first, Store open) {
+    try {
+      AnonymousReplicas.removeOutdated(open, first, network.self());
+    } catch (StorageFailure e) {
+      fail(e);
+      return;
+    }
+    newScope(first)
+        .afterSync(
+            open,
+            () -> {
+              if (open.equals(keeper.store()) && first.version() > placement.version()) {
+                follow(first, open);
+              }
+            });
+  }
+
+  private GenerationScope newScope(Placement entered) {
+    return new GenerationScope(
+        control, utilisation, this::fail, cause -> abandonGeneration(entered.generation(), cause));
+  }
+
+  private void follow(Placement next, Store open) {
+    if (!history.admit(next)) {
       return;
     }
     boolean newGeneration = next.generation() > placement.generation();
@@ -293,17 +328,7 @@ public final class Worker {
       return;
     }
     WorkerContext context =
-        new WorkerContext(
-            network,
-            platform.clock(),
-            open,
-            lanes,
-            new GenerationScope(
-                control,
-                utilisation,
-                this::fail,
-                cause -> abandonGeneration(next.generation(), cause)),
-            reports::changed);
+        new WorkerContext(network, platform.clock(), open, lanes, newScope(next), reports::changed);
     Generation entering =
         new Generation(context, next, requests, new Transfers(context, transferLoop, copyRandom));
     leaveGeneration(() ->

@@ -10,6 +10,7 @@ import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,6 +170,51 @@ class OldDisksTest {
     assertThat(four.nodesWhere("state = 'up'")).containsExactly(0, 1, 2);
     assertThat(four.count(0)).contains(0);
     assertThat(four.count(3)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void aNamesakeWhoseFolderDoesNotNameItsClusterIsRebuilt(int secondsAway) {
+    Payments other = new Payments(Shape.small(4));
+    assertThat(other.pay(0, 20)).isTrue();
+    other.kill(3);
+    other.disk(3).root().delete("generation");
+    Payments four = new Payments(Shape.small(4));
+    assertThat(four.pay(0, 1)).isTrue();
+    four.outcome(four.session(0).define("CREATE TABLE later (id BIGINT)"));
+    for (int i = 0; i < 25; i++) {
+      four.outcome(four.session(0).write("INSERT INTO later VALUES ($1)", i));
+    }
+    four.kill(3);
+    four.disk(3).restore(other.disk(3).copy());
+    four.node(3).forgetCluster();
+    four.simulation.runFor(Duration.ofSeconds(secondsAway));
+
+    four.start(3);
+    four.simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(four.nodesWhere("copies_in_sync > 0")).containsExactly(0, 1, 2, 3);
+    assertThat(IntStream.range(0, 4).mapToObj(four::count)).containsOnly(Optional.of(1));
+  }
+
+  @Test
+  void foldersThatDoNotNameTheirClusterKeepItsRows() {
+    Payments four = new Payments(Shape.small(4));
+    assertThat(four.pay(0, 5)).isTrue();
+    for (int node = 0; node < 4; node++) {
+      four.kill(node);
+      four.disk(node).root().delete("generation");
+      four.node(node).forgetCluster();
+    }
+
+    four.start(0, 1, 2);
+    assertThat(four.count(0)).contains(5);
+    assertThat(four.pay(0, 1)).isTrue();
+    four.start(3);
+    four.simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(four.nodesWhere("state = 'up'")).containsExactly(0, 1, 2, 3);
+    assertThat(four.count(3)).contains(6);
   }
 
   @Test
