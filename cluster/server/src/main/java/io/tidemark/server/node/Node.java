@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** One node in this process, on real sockets and disks. */
 public final class Node implements AutoCloseable {
@@ -77,7 +78,14 @@ public final class Node implements AutoCloseable {
   /** Starts the node. It serves queries once it has caught up with the cluster. */
   public static Node start(
       NodeConfig config, Optional<InetSocketAddress> httpAddress, boolean warmedUp) {
-    SystemPlatform platform = platform(config);
+    return start(config, platform(config), httpAddress, warmedUp);
+  }
+
+  private static Node start(
+      NodeConfig config,
+      SystemPlatform platform,
+      Optional<InetSocketAddress> httpAddress,
+      boolean warmedUp) {
     try {
       platform.keepDiskReserve(
           Math.min(config.memoryBytes() / MEMORY_PER_RESERVED_BYTE, MAX_DISK_RESERVE_BYTES));
@@ -111,6 +119,15 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /** Starts a node that shares this process. If it halts, the caller is told and must close it. */
+  public static Node startEmbedded(NodeConfig config, Consumer<Throwable> onHalt) {
+    return start(
+        config,
+        new SystemPlatform(settings(config), onHalt),
+        Optional.empty(),
+        /* warmedUp= */ false);
+  }
+
   /** Returns when an operator has removed the node from its cluster. */
   public void awaitRemoval() {
     lifecycle.removed().join();
@@ -140,14 +157,17 @@ public final class Node implements AutoCloseable {
   }
 
   private static SystemPlatform platform(NodeConfig config) {
-    return new SystemPlatform(
-        new SystemPlatform.Settings(
-            config.name(),
-            config.clusterId(),
-            config.listen(),
-            config.advertise(),
-            config.dataDir(),
-            config.credentials() == null ? null : config.credentials().peerTls(),
-            ProtocolVersion.CURRENT));
+    return new SystemPlatform(settings(config));
+  }
+
+  private static SystemPlatform.Settings settings(NodeConfig config) {
+    return new SystemPlatform.Settings(
+        config.name(),
+        config.clusterId(),
+        config.listen(),
+        config.advertise(),
+        config.dataDir(),
+        config.credentials() == null ? null : config.credentials().peerTls(),
+        ProtocolVersion.CURRENT);
   }
 }

@@ -28,10 +28,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** A small cluster inside this process, on loopback, that is thrown away with its folder. */
@@ -52,6 +52,7 @@ public final class ScratchCluster implements AutoCloseable {
   private final List<Integer> sqlPorts = new ArrayList<>();
   private final LoopbackBroker broker;
   private final long endNanos;
+  private final AtomicReference<@Nullable Throwable> firstHalt = new AtomicReference<>();
   private String password = "";
 
   /** Describes a cluster whose connections give up once its time is over. */
@@ -93,11 +94,15 @@ public final class ScratchCluster implements AutoCloseable {
     return Duration.ofNanos(endNanos - System.nanoTime());
   }
 
+  /** Throws if a node has halted, which does not end the process as a real node's halt does. */
   @Override
   public void close() throws IOException {
     nodes.forEach(Node::close);
     broker.close();
     delete(folder);
+    if (firstHalt.get() != null) {
+      throw new IllegalStateException("a scratch node halted", firstHalt.get());
+    }
   }
 
   static void delete(Path folder) throws IOException {
@@ -144,7 +149,7 @@ public final class ScratchCluster implements AutoCloseable {
       if (i < shape.servers) {
         Node.format(config);
       }
-      nodes.add(Node.start(config, Optional.empty(), /* warmedUp= */ false));
+      nodes.add(Node.startEmbedded(config, cause -> firstHalt.compareAndSet(null, cause)));
     }
   }
 

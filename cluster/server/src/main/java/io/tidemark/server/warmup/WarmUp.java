@@ -86,8 +86,7 @@ public final class WarmUp {
     if (failure == null) {
       LOG.info("Warmed up in {} ms", Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
     } else {
-      LOG.warn(
-          "The warm-up ended early, so this node may be slow at first: {}", failure.toString());
+      LOG.warn("The warm-up ended early, so this node may be slow at first", failure);
     }
     GatewayMetrics.reset();
     // The scratch stores' memory goes back to the system when they are collected.
