@@ -11,6 +11,7 @@ import io.tidemark.server.local.ClusterDescription;
 import io.tidemark.server.local.ClusterFolder;
 import io.tidemark.server.node.Node;
 import io.tidemark.server.node.NodeConfig;
+import io.tidemark.server.node.ProtocolVersion;
 import io.tidemark.server.warmup.WarmUp;
 import io.tidemark.types.NodeId;
 import java.io.IOException;
@@ -155,6 +156,10 @@ final class NodeCommand implements Callable<Integer> {
               + " with --create-cluster.")
   @Nullable Boolean warmUp;
 
+  /** Lets the commands of a later build see in the list of processes what this node speaks. */
+  @Option(names = "--protocol", hidden = true)
+  @Nullable String protocol;
+
   @Option(
       names = "--restore",
       paramLabel = "DIR",
@@ -223,6 +228,10 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private Node start() throws IOException {
+    if (protocol != null && !protocol.equals(ProtocolVersion.CURRENT)) {
+      throw new CommandFailure(
+          "Tidemark was replaced while a command started this node; run that command again");
+    }
     NodeConfig config = config();
     if (credentials == null) {
       Stream.of(listen, sql, http).filter(Objects::nonNull).forEach(NodeCommand::checkIsLoopback);

@@ -7,6 +7,7 @@ import io.tidemark.protocol.Role;
 import io.tidemark.runtime.system.SystemDisk;
 import io.tidemark.server.CommandFailure;
 import io.tidemark.server.node.Node;
+import io.tidemark.types.NodeId;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -113,6 +114,9 @@ public final class ClusterFolder {
       throws IOException, InterruptedException {
     List<NodeProcess> missing =
         nodes(description()).stream().filter(node -> node.running().isEmpty()).toList();
+    if (!missing.isEmpty()) {
+      checkThisBuildCanJoin();
+    }
     for (NodeProcess node : missing) {
       node.checkPortsAreFree();
     }
@@ -129,6 +133,20 @@ public final class ClusterFolder {
         session.start(node, warmUp);
       }
       Readiness.await(session, missing, timeout);
+    }
+  }
+
+  /** Refuses before a node is stopped or its folder upgraded, if it could not join again. */
+  void checkThisBuildCanJoin() {
+    List<NodeId> others =
+        nodes().stream()
+            .filter(NodeProcess::runsOtherProtocol)
+            .map(node -> node.config().name())
+            .toList();
+    if (!others.isEmpty()) {
+      throw new CommandFailure(
+          "the nodes %s run a build that cannot work together with this one, so no node was stopped or started. To upgrade, follow the changelog's steps: cluster down on every machine, and then cluster up"
+              .formatted(others));
     }
   }
 

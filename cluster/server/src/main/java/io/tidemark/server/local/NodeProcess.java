@@ -3,6 +3,7 @@ package io.tidemark.server.local;
 import io.tidemark.protocol.Role;
 import io.tidemark.server.CommandFailure;
 import io.tidemark.server.node.NodeConfig;
+import io.tidemark.server.node.ProtocolVersion;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -51,9 +52,21 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     }
     // The id may have gone to another process since. A dead one that awaits its parent has no
     // arguments either.
-    return ProcessHandle.of(pid)
-        .filter(process ->
-            List.of(process.info().arguments().orElse(new String[0])).containsAll(identity()));
+    return ProcessHandle.of(pid).filter(process -> argumentsOf(process).containsAll(identity()));
+  }
+
+  /** Returns whether it runs, and would refuse this build's nodes. Before 0.4.0 none said which. */
+  boolean runsOtherProtocol() {
+    List<String> arguments = running().map(NodeProcess::argumentsOf).orElse(List.of());
+    return !arguments.isEmpty() && !arguments.contains(protocolOption());
+  }
+
+  private static List<String> argumentsOf(ProcessHandle process) {
+    return List.of(process.info().arguments().orElse(new String[0]));
+  }
+
+  private static String protocolOption() {
+    return "--protocol=" + ProtocolVersion.CURRENT;
   }
 
   NodeStatus status() {
@@ -119,6 +132,7 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     command.add(launcher());
     command.add("node");
     command.addAll(identity());
+    command.add(protocolOption());
     command.addAll(settings());
     if (warmUp) {
       command.add("--warm-up");

@@ -34,6 +34,7 @@ public final class RollingChanges {
       folder.stop(folder.nodes().subList(nodes, old.nodes()));
       folder.describe(next);
     } else if (nodes > old.nodes()) {
+      folder.checkThisBuildCanJoin();
       call(NodeVerb.ADD_NODES, old.nodes(), nodes);
       folder.describe(next);
       folder.startMissingNodes(timeout);
@@ -89,6 +90,7 @@ public final class RollingChanges {
    * restart can still be asked with the old one.
    */
   public void restartInTurn() throws IOException, InterruptedException {
+    folder.checkThisBuildCanJoin();
     folder.startMissingNodes(timeout);
     boolean knowsPassword = true;
     for (NodeProcess node :

@@ -20,7 +20,7 @@ import java.time.zone.ZoneRulesProvider;
 import java.util.List;
 
 /** Nodes work together only if they have the same. */
-final class ProtocolVersion {
+public final class ProtocolVersion {
   /**
    * Raise this when bytes change their meaning while the messages keep their schema: the layout of
    * rows, keys, operators' state or deltas, the hash of shards, the result of a function, or the
@@ -55,7 +55,7 @@ final class ProtocolVersion {
    * The revision, a checksum of the schemas that nobody has to remember to change, and the release
    * of the time zone rules, without which one key could mean two days.
    */
-  static final String CURRENT =
+  public static final String CURRENT =
       "%d.%08x.%s"
           .formatted(
               REVISION,

@@ -11,6 +11,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,6 +51,44 @@ class ClusterCommandsTest {
       Commands.run("rm", "-r", cluster.members().getFirst().dataDir().toString()).checkedOutput();
       cluster.restart();
       assertThat(PostgresTools.psql(cluster.sqlPort(0), "SELECT n FROM kept")).isEqualTo("7");
+    }
+  }
+
+  @Test
+  void noNodeIsStoppedOrStartedBesideOneOfAnEarlierRelease() throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(dir, LocalCluster.Options.SMALL.withNodes(2))) {
+      LocalCluster.Member last = cluster.members().getLast();
+      // Up to 0.3.0, nodes were started without a word about their protocol.
+      String[] arguments =
+          Stream.of(
+                  ProcessHandle.of(last.pid().orElseThrow())
+                      .orElseThrow()
+                      .info()
+                      .arguments()
+                      .orElseThrow())
+              .dropWhile(word -> !word.equals("node"))
+              .filter(word -> !word.startsWith("--protocol="))
+              .toArray(String[]::new);
+      cluster.kill(1);
+      Process earlier =
+          Commands.tidemark(arguments)
+              .redirectErrorStream(true)
+              .redirectOutput(last.logFile().toFile())
+              .start();
+      Files.writeString(dir.resolve("pids/" + last.name() + ".pid"), Long.toString(earlier.pid()));
+      while (cluster.status().getLast().pid().isEmpty()) {
+        assertThat(earlier.isAlive()).isTrue();
+      }
+      List<LocalCluster.Member> before = cluster.status();
+
+      assertThat(failureOf("cluster", "restart", "--dir=" + dir))
+          .contains("[node2]", "cluster down");
+      assertThat(failureOf("cluster", "up", "--dir=" + dir, "--nodes=3")).contains("cluster down");
+      assertThat(cluster.status()).isEqualTo(before);
+
+      cluster.kill(0);
+      assertThat(failureOf("cluster", "up", "--dir=" + dir)).contains("cluster down");
+      assertThat(cluster.status().getFirst().pid()).isEmpty();
     }
   }
 
