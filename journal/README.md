@@ -109,6 +109,7 @@ The [bugs](bugs.md) have a short page each.
 | [Decoding JSON](json-decoding.md) | A learned order of fields reads many events at once, with a scanner and Jackson behind it. |
 | [Nested events](nested-events.md) | Constant paths into a document are decoded like flat fields. |
 | [Wrapped events, and keys](wrapped-events.md) | An envelope is opened or rejected, and never read as a row of NULLs. |
+| [Values that an event does not settle](ambiguous-values.md) | A value with two readings is rejected until an option chooses. Older sources keep their keys. |
 | [Avro](avro.md) | Avro is turned into JSON, so that both formats have one set of rules. |
 | [Which record of a key wins](upsert-order.md) | The partition with the key's greatest record time owns it. |
 | [Untidy CSV and JSON](untidy-input.md) | An untidy file gives the clean result or a clear error, and nothing is guessed. |

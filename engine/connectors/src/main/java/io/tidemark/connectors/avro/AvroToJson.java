@@ -1,11 +1,27 @@
 package io.tidemark.connectors.avro;
 
+import static io.tidemark.connectors.avro.AvroBytes.MAX_INT_BYTES;
+import static io.tidemark.connectors.avro.AvroBytes.check;
+import static io.tidemark.connectors.avro.AvroBytes.forEachItem;
+import static io.tidemark.connectors.avro.AvroBytes.pick;
+import static io.tidemark.connectors.avro.AvroBytes.readInt;
+import static io.tidemark.connectors.avro.AvroBytes.readKey;
+import static io.tidemark.connectors.avro.AvroBytes.readLong;
+import static io.tidemark.connectors.avro.AvroBytes.skip;
+import static io.tidemark.connectors.avro.AvroBytes.take;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tidemark.connectors.avro.RecordFields.Field;
+import io.tidemark.connectors.avro.RecordFields.Role;
+import io.tidemark.connectors.decoding.BinaryText;
+import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.types.Column;
+import io.tidemark.types.JsonParser;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
+import io.tidemark.types.Utf8;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -13,17 +29,13 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.DateTimeException;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
@@ -33,7 +45,6 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.io.SerializedString;
 import tools.jackson.core.json.JsonFactory;
 
 /**
@@ -55,20 +66,19 @@ public final class AvroToJson {
   private static final int MEASURED_NAMES_BYTES = 8 << 10;
   private static final int MAX_DECIMAL_BYTES = 1024;
   private static final int MAX_BITS = 1 << 16;
-  private static final int MAX_INT_BYTES = 5;
-  private static final int MAX_LONG_BYTES = 10;
 
-  /** The fields of Debezium's envelope that hold a row. */
-  private static final Set<String> ROW_FIELDS = Set.of("before", "after");
+  /** The name of a string's type that says that it holds JSON. */
+  public static final String JSON_TYPE = "io.debezium.data.Json";
 
-  /** A record's field, and the kind of column that it feeds if the record is a row. */
-  private record Field(
-      SerializedString name, Schema schema, Kind column, boolean holdsRow, boolean isDuration) {}
+  /**
+   * Is written for such a string that holds JSON's null, since a bare null means SQL's. It has a
+   * character that Unicode reserves for internal use, and an escape that no serializer writes.
+   */
+  public static final String JSON_NULL = "\"\\ufdd0\\u006eull\"";
 
-  private final Map<String, Kind> columns = new HashMap<>();
-  private final Map<String, Kind> columnsIgnoringCase =
-      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-  private final Map<Schema, Field[]> fields = new WeakHashMap<>();
+  private final RecordFields fields;
+  private final DecodingRules rules;
+  private @Nullable String ambiguity;
   private final Map<Schema, LogicalType> logicalTypes = new WeakHashMap<>();
   private final Map<Schema, Integer> namesBytes = new WeakHashMap<>();
   private final Set<String> durations = new HashSet<>();
@@ -80,15 +90,17 @@ public final class AvroToJson {
   private JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), text);
 
   public AvroToJson(List<Column> columns) {
-    for (Column column : columns) {
-      this.columns.put(column.name(), kindOf(column.type()));
-      columnsIgnoringCase.putIfAbsent(column.name(), kindOf(column.type()));
-    }
+    this(columns, DecodingRules.DEFAULT);
   }
 
-  /** An array's elements are spelled as a column of their type would be. */
-  private static Kind kindOf(SqlType column) {
-    return Objects.requireNonNullElse(column.element(), column).kind();
+  public AvroToJson(List<Column> columns, DecodingRules rules) {
+    this.rules = rules;
+    fields = new RecordFields(columns, rules);
+  }
+
+  /** Returns why the value that was added last may not mean what its text says, or else null. */
+  public @Nullable String ambiguity() {
+    return ambiguity;
   }
 
   public int size() {
@@ -128,10 +140,11 @@ public final class AvroToJson {
    */
   public void add(Schema schema, byte[] bytes, int start, int end, @Nullable SqlType whole)
       throws UnreadableAvro {
+    ambiguity = null;
     limit = Math.min(MAX_BYTES, FREE_BYTES + (long) MAX_GROWTH * (end - start)) + text.size();
     ByteBuffer in = ByteBuffer.wrap(bytes, start, end - start).order(ByteOrder.LITTLE_ENDIAN);
     try {
-      write(schema, in, 0, whole == null ? Kind.UNKNOWN : kindOf(whole), true);
+      write(schema, in, 0, whole == null ? Kind.UNKNOWN : RecordFields.kindOf(whole), Role.ROW);
       check(!in.hasRemaining(), "bytes follow its end");
       json.flush();
     } catch (BufferUnderflowException
@@ -223,7 +236,7 @@ public final class AvroToJson {
   }
 
   /** Writes one value for a kind of column, which is {@code UNKNOWN} if it feeds none directly. */
-  private void write(Schema schema, ByteBuffer in, int depth, Kind column, boolean isRow) {
+  private void write(Schema schema, ByteBuffer in, int depth, Kind column, Role role) {
     check(depth < MAX_DEPTH && text.size() < limit, "it is too deep or too large");
     switch (schema.getType()) {
       case NULL -> json.writeNull();
@@ -238,16 +251,16 @@ public final class AvroToJson {
       case DOUBLE -> writeDouble(logicalType(schema), in.getDouble(), column);
       case STRING -> {
         int start = skip(readLong(in), in);
-        json.writeUTF8String(in.array(), start, in.position() - start);
+        writeString(schema, in.array(), start, in.position() - start, column);
       }
       case BYTES -> writeBytes(logicalType(schema), take(readLong(in), in), column);
       case FIXED -> writeBytes(logicalType(schema), take(schema.getFixedSize(), in), column);
       case ENUM -> json.writeString(pick(schema.getEnumSymbols(), in));
-      case UNION -> write(pick(schema.getTypes(), in), in, depth + 1, column, isRow);
-      case RECORD -> writeRecord(schema, in, depth, isRow);
+      case UNION -> write(pick(schema.getTypes(), in), in, depth + 1, column, role);
+      case RECORD -> writeRecord(schema, in, depth, role);
       case ARRAY -> {
         json.writeStartArray();
-        forEachItem(in, () -> write(schema.getElementType(), in, depth + 1, column, false));
+        forEachItem(in, () -> write(schema.getElementType(), in, depth + 1, column, Role.NESTED));
         json.writeEndArray();
       }
       case MAP -> {
@@ -256,56 +269,66 @@ public final class AvroToJson {
             in,
             () -> {
               json.writeName(readKey(in));
-              write(schema.getValueType(), in, depth + 1, Kind.UNKNOWN, false);
+              write(schema.getValueType(), in, depth + 1, Kind.UNKNOWN, Role.NESTED);
             });
         json.writeEndObject();
       }
     }
   }
 
-  private void writeRecord(Schema schema, ByteBuffer in, int depth, boolean isRow) {
+  private void writeRecord(Schema schema, ByteBuffer in, int depth, Role role) {
     if (logicalTypes.computeIfAbsent(schema, LogicalType::of) instanceof LogicalType.ScaledRecord) {
       int scale = readInt(in);
       writeDecimal(take(readLong(in), in), scale);
       return;
     }
     json.writeStartObject();
-    for (Field field : fields.computeIfAbsent(schema, this::fieldsOf)) {
-      if (isRow && field.isDuration) {
-        durations.add(field.name.getValue());
+    int start = in.position();
+    for (Field field : fields.of(schema, role)) {
+      if (field.isDuration()) {
+        durations.add(field.name().getValue());
       }
-      json.writeName(field.name);
-      write(
-          field.schema,
-          in,
-          depth + 1,
-          isRow ? field.column : Kind.UNKNOWN,
-          isRow && field.holdsRow);
+      start = field.repeats() ? start : in.position();
+      json.writeName(field.name());
+      String earlier = ambiguity;
+      write(field.schema(), in.position(start), depth + 1, field.column(), field.inner());
+      ByteBuffer ambiguous = field.ambiguous();
+      if (field.inner() != Role.NESTED && field.name().getValue().equals("before")) {
+        // Of the old row, at most the key is used.
+        ambiguity = earlier;
+      } else if (ambiguous != null
+          && ambiguous.remaining() <= in.position() - start
+          && ambiguous.equals(in.slice(start, ambiguous.remaining()))) {
+        ambiguity = DecodingRules.whyDefaultIsAmbiguous(field.name().getValue());
+      }
     }
     json.writeEndObject();
   }
 
-  private Field[] fieldsOf(Schema record) {
-    return record.getFields().stream()
-        .map(field -> {
-          String name = field.name();
-          Kind column =
-              columns.getOrDefault(name, columnsIgnoringCase.getOrDefault(name, Kind.UNKNOWN));
-          return new Field(
-              new SerializedString(name),
-              field.schema(),
-              column,
-              ROW_FIELDS.contains(name),
-              column == Kind.INTERVAL && isConnectDuration(field.schema()));
-        })
-        .toArray(Field[]::new);
+  private void writeString(Schema schema, byte[] bytes, int start, int length, Kind column) {
+    if ((column == Kind.JSON || column == Kind.JSONB)
+        && logicalType(schema) instanceof LogicalType.JsonText) {
+      String document = new String(bytes, start, length, UTF_8);
+      if (!document.equals(BinaryText.PLACEHOLDER)) {
+        checkJson(bytes, start, length);
+        json.writeRawValue(document.strip().equals("null") ? JSON_NULL : document);
+        return;
+      }
+    } else if (column == Kind.BYTEA
+        && rules.rejectsAmbiguous()
+        && rules.binaryText().isAmbiguous(new String(bytes, start, length, UTF_8))) {
+      ambiguity = BinaryText.WHY_AMBIGUOUS;
+    }
+    json.writeUTF8String(bytes, start, length);
   }
 
-  private static boolean isConnectDuration(Schema schema) {
-    return schema.isUnion()
-        ? schema.getTypes().stream().anyMatch(AvroToJson::isConnectDuration)
-        : schema.getProp("logicalType") == null
-            && LogicalType.of(schema) instanceof LogicalType.Elapsed;
+  private static void checkJson(byte[] bytes, int start, int length) {
+    check(Utf8.isValid(bytes, start, start + length), "a string is not valid UTF-8");
+    try {
+      JsonParser.check(bytes, start, start + length);
+    } catch (SqlException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
   }
 
   private LogicalType logicalType(Schema schema) {
@@ -344,7 +367,7 @@ public final class AvroToJson {
   }
 
   /** Rewrites a year that ISO 8601 gives a sign, or calls 0, as PostgreSQL reads it. */
-  private static String withEra(String iso) {
+  public static String withEra(String iso) {
     if (iso.charAt(0) == '+') {
       return iso.substring(1);
     }
@@ -405,66 +428,6 @@ public final class AvroToJson {
         digits.length <= MAX_DECIMAL_BYTES && Math.abs((long) scale) <= MAX_DECIMAL_BYTES,
         "a decimal is too long");
     json.writeNumber(new BigDecimal(new BigInteger(digits), scale).toPlainString());
-  }
-
-  private static void forEachItem(ByteBuffer in, Runnable item) {
-    for (long count = readLong(in); count != 0; count = readLong(in)) {
-      if (count < 0) {
-        check(readLong(in) >= 0, "a block has a negative size");
-      }
-      for (long left = Math.absExact(count); left > 0; left--) {
-        item.run();
-      }
-    }
-  }
-
-  private static String readKey(ByteBuffer in) {
-    byte[] key = take(readLong(in), in);
-    String name = new String(key, UTF_8);
-    check(Arrays.equals(key, name.getBytes(UTF_8)), "a map's key is not valid UTF-8");
-    return name;
-  }
-
-  private static <T> T pick(List<T> choices, ByteBuffer in) {
-    int index = readInt(in);
-    check(index >= 0 && index < choices.size(), "a union or an enum has no such choice");
-    return choices.get(index);
-  }
-
-  private static int readInt(ByteBuffer in) {
-    int start = in.position();
-    long value = readLong(in);
-    check(
-        value == (int) value && in.position() - start <= MAX_INT_BYTES, "an int has over 32 bits");
-    return (int) value;
-  }
-
-  private static long readLong(ByteBuffer in) {
-    int start = in.position();
-    long value = ByteUtils.readVarlong(in);
-    check(
-        in.position() - start < MAX_LONG_BYTES || in.get(in.position() - 1) <= 1,
-        "a long has over 64 bits");
-    return value;
-  }
-
-  private static byte[] take(long length, ByteBuffer in) {
-    int start = skip(length, in);
-    return Arrays.copyOfRange(in.array(), start, in.position());
-  }
-
-  /** Moves past some bytes, and returns where they start. */
-  private static int skip(long length, ByteBuffer in) {
-    check(length >= 0 && length <= in.remaining(), "it ends early");
-    int start = in.position();
-    in.position(start + (int) length);
-    return start;
-  }
-
-  private static void check(boolean holds, String otherwise) {
-    if (!holds) {
-      throw new IllegalArgumentException(otherwise);
-    }
   }
 
   private static final class Text extends ByteArrayOutputStream {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tidemark.connectors.decoding.TimestampCounts;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -34,6 +35,9 @@ sealed interface LogicalType {
 
   /** A record of the scale and the unscaled digits. */
   record ScaledRecord() implements LogicalType {}
+
+  /** A string that holds a JSON text. */
+  record JsonText() implements LogicalType {}
 
   record Uuid() implements LogicalType {}
 
@@ -65,17 +69,9 @@ sealed interface LogicalType {
   }
 
   record Timestamp(TimeUnit unit, boolean local) implements Temporal {
-    /** PostgreSQL's driver, and so Debezium, writes these counts in any unit. */
-    private static final long INFINITY = 9_223_372_036_825_200_000L;
-
-    private static final long MINUS_INFINITY = -9_223_372_036_832_400_000L;
-
     @Override
     public String text(long count) {
-      // Debezium also writes a local time as an end of a long's range, which no real one reaches.
-      boolean atEnd =
-          local && unit != NANOSECONDS && (count == Long.MAX_VALUE || count == Long.MIN_VALUE);
-      if (count == INFINITY || count == MINUS_INFINITY || atEnd) {
+      if (TimestampCounts.isInfinite(count, local && unit != NANOSECONDS)) {
         return count > 0 ? "infinity" : "-infinity";
       }
       long perSecond = unit.convert(1, SECONDS);
@@ -143,6 +139,7 @@ sealed interface LogicalType {
         Integer scale = parameter(schema, "scale", name.equals("decimal") ? "0" : "");
         yield scale == null ? null : new Decimal(scale);
       }
+      case AvroToJson.JSON_TYPE -> new JsonText();
       case "big-decimal" -> new ScaledBytes();
       case "io.debezium.data.VariableScaleDecimal" ->
           isScaleAndDigits(schema) ? new ScaledRecord() : null;

@@ -12,7 +12,7 @@ import tools.jackson.databind.node.ObjectNode;
  * hold such schemas, which only earlier versions of Avro's parser take.
  */
 final class NamedTypes {
-  private static final JsonMapper JSON =
+  static final JsonMapper JSON =
       JsonMapper.builder().enable(JsonReadFeature.ALLOW_JAVA_COMMENTS).build();
   private static final Set<String> WITHOUT_PARTS =
       Set.of(

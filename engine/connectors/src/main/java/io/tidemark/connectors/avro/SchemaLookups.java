@@ -1,8 +1,10 @@
 package io.tidemark.connectors.avro;
 
+import io.tidemark.connectors.avro.Framed.SchemaId;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -30,7 +32,7 @@ public final class SchemaLookups {
 
   private final SchemaRegistry registry;
   private final Clock clock;
-  private final LinkedHashMap<Integer, Entry> byId = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<SchemaId, Entry> byId = new LinkedHashMap<>(16, 0.75f, true);
 
   /** The last schema that a record waited for in vain, and when. */
   private @Nullable Entry obstacle;
@@ -43,7 +45,7 @@ public final class SchemaLookups {
   }
 
   /** Gives a schema, or why its records are rejected. Returns false if they have to wait. */
-  synchronized boolean settle(int id, Consumer<Schema> found, Consumer<String> refused) {
+  synchronized boolean settle(SchemaId id, Consumer<Schema> found, Consumer<String> refused) {
     Entry entry = byId.computeIfAbsent(id, Entry::new);
     if (byId.size() > MAX_SCHEMAS) {
       byId.pollFirstEntry();
@@ -63,8 +65,20 @@ public final class SchemaLookups {
         : Optional.empty();
   }
 
+  /** Gives each field that a later schema has renamed its new name as an alias. */
+  private static void addAliases(Schema schema, Map<String, String> newNames) {
+    if (schema.getType() == Schema.Type.RECORD) {
+      for (Schema.Field field : schema.getFields()) {
+        String newName = newNames.get(field.name());
+        if (newName != null) {
+          field.addAlias(newName);
+        }
+      }
+    }
+  }
+
   private final class Entry {
-    private final int id;
+    private final SchemaId id;
     private @Nullable Schema schema;
 
     /** Why its records are rejected. */
@@ -73,11 +87,11 @@ public final class SchemaLookups {
     /** Why its records wait. */
     private @Nullable String trouble;
 
-    private @Nullable CompletableFuture<SchemaRegistry.Texts> answer;
+    private @Nullable CompletableFuture<SchemaSearch.Texts> answer;
     private long askAtNanos = clock.nanos();
     private int denials;
 
-    Entry(int id) {
+    Entry(SchemaId id) {
       this.id = id;
     }
 
@@ -106,11 +120,11 @@ public final class SchemaLookups {
     }
 
     private void fail(Throwable failure) {
-      if (!(failure instanceof SchemaRegistry.NotFound)) {
-        trouble = "it waits for schema %d, and %s".formatted(id, registry.trouble(failure));
+      if (!(failure instanceof SchemaSearch.NotFound)) {
+        trouble = "it waits for schema %s, and %s".formatted(id, registry.trouble(failure));
       } else if (!registry.rejectsUnknown()) {
         trouble =
-            ("it waits for schema %d, which the registry lacks or hides from this login (error 40403); "
+            ("it waits for schema %s, which the registry lacks or hides from this login (error 40403); "
                     + "the option unknown_schema = 'reject' rejects such events instead")
                 .formatted(id);
       } else if (++denials >= DENIALS_BELIEVED) {
@@ -118,7 +132,7 @@ public final class SchemaLookups {
       }
     }
 
-    private void parse(SchemaRegistry.Texts texts) {
+    private void parse(SchemaSearch.Texts texts) {
       if (!texts.format().equals("AVRO")) {
         problem = "is not an Avro schema, but of the type " + texts.format();
         return;
@@ -132,6 +146,7 @@ public final class SchemaLookups {
                 .map(parser::parse)
                 .toList()
                 .getLast();
+        addAliases(schema, texts.newNames());
       } catch (RuntimeException e) {
         problem = "is not an Avro schema: " + e.getMessage();
       }

@@ -1,6 +1,5 @@
 package io.tidemark.connectors.avro;
 
-import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,7 +7,6 @@ import io.tidemark.connectors.SourceOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
-import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -17,12 +15,8 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
@@ -36,18 +30,22 @@ import tools.jackson.databind.json.JsonMapper;
 public final class SchemaRegistry {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_ANSWER_BYTES = 4 << 20;
-  private static final int SCHEMA_NOT_FOUND = 40403;
-  private static final int MAX_REFERENCES = 1000;
-  private static final CompletableFuture<?> DONE = CompletableFuture.completedFuture(null);
+  private static final String DEFAULT_CONTEXT = "/contexts/\\.$";
 
+  private final String topic;
+  private final boolean checksContexts;
   private final String url;
   private final Optional<String> authorization;
   private final Optional<SSLContext> tls;
   private final boolean rejectsUnknown;
   private @Nullable HttpClient client;
 
-  public SchemaRegistry(SourceOptions options) {
-    url = options.text("registry").replaceAll("/+$", "");
+  /** With {@code rejectsAmbiguous}, an id that may mean several schemas is not guessed at. */
+  public SchemaRegistry(SourceOptions options, boolean rejectsAmbiguous) {
+    String given = options.text("registry").replaceAll("/+$", "");
+    url = given.replaceFirst(DEFAULT_CONTEXT, "");
+    topic = options.text("topic");
+    checksContexts = rejectsAmbiguous && !given.contains("/contexts/");
     // Not quoted, since it may hold a password.
     if (!url.matches("https?://[\\w.-]+(:\\d{1,5})?(/[\\w./~-]*)?")
         || URI.create(url).getHost() == null) {
@@ -67,68 +65,14 @@ public final class SchemaRegistry {
     rejectsUnknown = options.choice("unknown_schema", "wait", "reject").equals("reject");
   }
 
-  /** A schema's text, after those of all the schemas that it refers to. */
-  record Texts(String format, List<String> inOrder) {}
-
-  /** The registry says that it has no such schema, as it also does if the login may not see it. */
-  static final class NotFound extends RuntimeException {
-    NotFound() {
-      super("it has no such schema, or this login may not read it", null, false, false);
-    }
-  }
-
-  /** Returns whether {@link NotFound} is to be believed in the end. */
+  /** Returns whether {@link SchemaSearch.NotFound} is to be believed in the end. */
   boolean rejectsUnknown() {
     return rejectsUnknown;
   }
 
-  /** Follows references itself, since only some registries can resolve them. */
-  CompletableFuture<Texts> schema(int id) {
-    return get("/schemas/ids/" + id)
-        .thenCompose(response -> {
-          if (response.statusCode() == HTTP_NOT_FOUND
-              && body(response).path("error_code").asInt(0) == SCHEMA_NOT_FOUND) {
-            throw new NotFound();
-          }
-          JsonNode entry = entry(response);
-          String format = entry.path("schemaType").asString("AVRO");
-          List<String> texts = new ArrayList<>();
-          return (format.equals("AVRO") ? collect(entry, new HashSet<>(), texts) : DONE)
-              .thenApply(_ -> new Texts(format, texts));
-        });
-  }
-
-  private CompletableFuture<?> collect(JsonNode entry, Set<String> seen, List<String> texts) {
-    CompletableFuture<?> earlier = DONE;
-    for (JsonNode reference : entry.path("references")) {
-      earlier = earlier.thenCompose(_ -> follow(reference, seen, texts));
-    }
-    return earlier.thenRun(() -> texts.add(entry.path("schema").asString()));
-  }
-
-  private CompletableFuture<?> follow(JsonNode reference, Set<String> seen, List<String> texts) {
-    String path =
-        "/subjects/%s/versions/%s"
-            .formatted(
-                URLEncoder.encode(reference.path("subject").asString(), UTF_8).replace("+", "%20"),
-                reference.path("version").asInt());
-    if (!seen.add(reference.path("name").asString(path))) {
-      return DONE;
-    }
-    if (seen.size() > MAX_REFERENCES) {
-      throw new IllegalStateException("the schema has over " + MAX_REFERENCES + " references");
-    }
-    // Old records outlive the subjects that they were written under.
-    return get(path + "?deleted=true")
-        .thenCompose(response -> collect(entry(response), seen, texts));
-  }
-
-  private static JsonNode entry(HttpResponse<String> response) {
-    JsonNode entry = body(succeeded(response));
-    if (!entry.path("schema").isString()) {
-      throw new IllegalStateException("its answer holds no schema");
-    }
-    return entry;
+  CompletableFuture<SchemaSearch.Texts> schema(Framed.SchemaId id) {
+    return CompletableFuture.supplyAsync(
+        () -> new SchemaSearch(this, topic, id).run(checksContexts), Thread::startVirtualThread);
   }
 
   /** Fails if the registry cannot be asked. */
@@ -144,7 +88,7 @@ public final class SchemaRegistry {
             cause.getMessage() == null ? cause.getClass().getSimpleName() : cause.getMessage());
   }
 
-  private CompletableFuture<HttpResponse<String>> get(String path) {
+  CompletableFuture<HttpResponse<String>> get(String path) {
     HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path)).timeout(TIMEOUT);
     authorization.ifPresent(value -> request.header("Authorization", value));
     return client()
@@ -165,7 +109,7 @@ public final class SchemaRegistry {
     return client;
   }
 
-  private static HttpResponse<String> succeeded(HttpResponse<String> response) {
+  static HttpResponse<String> succeeded(HttpResponse<String> response) {
     if (response.statusCode() != HTTP_OK) {
       throw new IllegalStateException(
           "it answers %s with status %d"
@@ -174,7 +118,7 @@ public final class SchemaRegistry {
     return response;
   }
 
-  private static JsonNode body(HttpResponse<String> response) {
+  static JsonNode body(HttpResponse<String> response) {
     try {
       return JsonMapper.shared().readTree(response.body());
     } catch (JacksonException _) {

@@ -2,7 +2,7 @@ package io.tidemark.connectors.avro;
 
 /** Says why one record cannot be read. */
 public final class UnreadableAvro extends Exception {
-  UnreadableAvro(String reason) {
+  public UnreadableAvro(String reason) {
     super(reason, null, false, false);
   }
 }

@@ -5,7 +5,7 @@ import io.tidemark.types.SqlType;
 /** Passes the braces that close the objects inside an event's last field. */
 final class Brackets extends FieldReader {
   Brackets(byte[] text) {
-    super(new Lead(text, new ColumnNames.Match(-1, false, 0), true, true), SqlType.TEXT, null);
+    super(new Lead(text, new ColumnNames.Match(-1, 0), true, true), SqlType.TEXT, null);
   }
 
   @Override

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** Opens Debezium's change events, one at a time, with or without Kafka Connect's wrapper. */
 public final class ChangeEvents {
   private final ConnectJson connect;
+  private final MongoDocuments mongo;
+  private final UnsentArrays arrays;
   private final boolean decimalsAreText;
   private final boolean spelled;
   private final boolean stopsAtTruncate;
@@ -16,13 +18,17 @@ public final class ChangeEvents {
   private JsonValue after = JsonValue.NULL;
   private boolean typed;
   private boolean updates;
+  private boolean isDocument;
+  private @Nullable String ambiguity;
 
   /** Events are {@code spelled} if their values were already rewritten by an Avro schema. */
   public ChangeEvents(
-      List<Column> columns, boolean decimalsAreText, boolean spelled, boolean stopsAtTruncate) {
-    this.decimalsAreText = decimalsAreText;
+      List<Column> columns, ValueParser values, boolean spelled, boolean stopsAtTruncate) {
+    decimalsAreText = values.decimalsAreText();
     this.stopsAtTruncate = stopsAtTruncate;
-    connect = new ConnectJson(columns);
+    connect = new ConnectJson(columns, values.rules());
+    mongo = new MongoDocuments(columns, values.rules());
+    arrays = new UnsentArrays(columns, values.rules());
     this.spelled = spelled;
   }
 
@@ -47,9 +53,11 @@ public final class ChangeEvents {
     JsonValue event = JsonValue.ofEvent(bytes, RegistryHeader.skip(bytes, from, end), end);
     Envelope members = event.envelope();
     typed = spelled;
+    ambiguity = null;
     if (members != null && members.isConnects()) {
       typed |= members.field("schema").startsWith('{');
       event = connect.unwrap(members);
+      ambiguity = connect.ambiguity();
       members = event.envelope();
     }
     before = JsonValue.NULL;
@@ -67,10 +75,17 @@ public final class ChangeEvents {
     String op = members.field("op").text();
     updates = op.equals("u");
     truncates = op.equals("t");
+    isDocument = before.startsWith('"') || after.startsWith('"');
+    if (isDocument) {
+      typed = true;
+      before = mongo.rowOf(before);
+      after = mongo.rowOf(after);
+    }
     return switch (op) {
       case "c", "r", "u" -> {
         if (!after.startsWith('{')) {
-          throw new UnreadableEvent("the change event has no object under \"after\"");
+          throw new UnreadableEvent(
+              "the change event has no object under \"after\": for MongoDB, set Debezium's capture.mode to change_streams_update_full");
         }
         yield false;
       }
@@ -89,6 +104,11 @@ public final class ChangeEvents {
 
   /** Adds the new row of an event that is no delete. Returns null, or why it cannot be read. */
   public @Nullable String addAfter(JsonDecoder rows) throws UnreadableEvent {
+    if (ambiguity != null) {
+      return ambiguity;
+    } else if (updates && !isDocument) {
+      arrays.checkUpdate(before, after);
+    }
     JsonValue row = plain(after);
     return rows.addUnwrapped(row.bytes, row.from, row.end);
   }

@@ -1,9 +1,12 @@
 package io.tidemark.connectors.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.avro.UnreadableAvro;
+import io.tidemark.connectors.decoding.BinaryText;
+import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.json.JsonValue.Envelope;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
@@ -56,6 +59,9 @@ final class ConnectJson {
 
   private record Pair(Plan key, Plan value) implements Plan {}
 
+  /** An optional field with a default, which the converter may have written for a NULL. */
+  private record Defaulted(String field, JsonNode value, Plan plan) implements Plan {}
+
   /** An object whose fields come with no schema. */
   private record Untyped(boolean decimalsAreText) implements Plan {}
 
@@ -74,14 +80,23 @@ final class ConnectJson {
 
   private final List<Column> columns;
   private final ColumnNames names;
-  private final AvroToJson out = new AvroToJson(List.of());
+  private final DecodingRules rules;
+  private final AvroToJson out;
+  private @Nullable String ambiguity;
 
   /** The newest first. */
   private final Deque<Known> known = new ArrayDeque<>();
 
-  ConnectJson(List<Column> columns) {
+  ConnectJson(List<Column> columns, DecodingRules rules) {
     this.columns = columns;
-    names = new ColumnNames(columns);
+    this.rules = rules;
+    names = new ColumnNames(columns, rules);
+    out = new AvroToJson(List.of(), rules);
+  }
+
+  /** Returns why the last result may not mean what it says, or else null. */
+  @Nullable String ambiguity() {
+    return ambiguity;
   }
 
   /** Returns a wrapper's payload. One that is no struct is meant for the first column. */
@@ -96,6 +111,7 @@ final class ConnectJson {
   }
 
   private JsonValue rewritten(JsonValue value, Plan plan) throws UnreadableEvent {
+    ambiguity = null;
     if (plan.equals(AS_IT_IS)) {
       return value;
     }
@@ -116,8 +132,8 @@ final class ConnectJson {
     JsonNode tree = schema.tree();
     Plan plan =
         isStruct(tree)
-            ? structPlan(tree)
-            : columns.isEmpty() ? AS_IT_IS : valuePlan(tree, columns.getFirst().type());
+            ? structPlan(tree, true)
+            : columns.isEmpty() ? AS_IT_IS : columnPlan(tree, columns.getFirst(), true);
     if (known.size() == MAX_SCHEMAS) {
       known.removeLast();
     }
@@ -126,7 +142,7 @@ final class ConnectJson {
     return plan;
   }
 
-  private Plan structPlan(JsonNode struct) {
+  private Plan structPlan(JsonNode struct, boolean isRow) {
     Map<String, Plan> fields = new HashMap<>();
     for (JsonNode field : struct.path("fields")) {
       String name = field.path("field").asString("");
@@ -134,13 +150,23 @@ final class ConnectJson {
       boolean holdsRow = (name.equals("before") || name.equals("after")) && isStruct(field);
       Plan plan =
           holdsRow
-              ? structPlan(field)
-              : column >= 0 ? valuePlan(field, columns.get(column).type()) : AS_IT_IS;
+              ? structPlan(field, rules.debezium() && name.equals("after"))
+              : column >= 0 ? columnPlan(field, columns.get(column), isRow) : AS_IT_IS;
       if (!plan.equals(AS_IT_IS)) {
         fields.put(name, plan);
       }
     }
     return new Struct(fields);
+  }
+
+  private Plan columnPlan(JsonNode field, Column column, boolean ofRow) {
+    Plan plan = valuePlan(field, rules.spellingFor(column, ofRow, field.has("items")));
+    return ofRow
+            && rules.distrustsDefaultOf(column)
+            && field.path("optional").booleanValue(false)
+            && field.hasNonNull("default")
+        ? new Defaulted(column.name(), field.path("default"), plan)
+        : plan;
   }
 
   private static Plan valuePlan(JsonNode field, SqlType column) {
@@ -171,6 +197,13 @@ final class ConnectJson {
                   ? named(Schema.Type.DOUBLE, name)
                   : null;
           case "bytes" -> named(Schema.Type.BYTES, name);
+          case "string" ->
+              switch (requireNonNullElse(column.element(), column).kind()) {
+                case BYTEA -> Schema.create(Schema.Type.STRING);
+                case JSON, JSONB ->
+                    name.equals(AvroToJson.JSON_TYPE) ? named(Schema.Type.STRING, name) : null;
+                default -> null;
+              };
           case "struct" -> name.equals(SCALED_DECIMAL) ? SCALED : null;
           default -> null;
         };
@@ -201,6 +234,13 @@ final class ConnectJson {
   private void write(JsonValue value, Plan plan) throws UnreadableEvent {
     if (plan instanceof Stored stored) {
       writeStored(value, stored);
+      return;
+    } else if (plan instanceof Defaulted(String field, JsonNode otherwise, Plan inner)) {
+      // A tree takes much memory, and no default is longer than its schema.
+      if (value.end - value.from <= MAX_SCHEMA_BYTES && otherwise.equals(value.tree())) {
+        ambiguity = DecodingRules.whyDefaultIsAmbiguous(field);
+      }
+      var _ = writePart(value.from, value, inner);
       return;
     }
     int[] copied = {value.from};
@@ -254,7 +294,7 @@ final class ConnectJson {
     return column < 0 ? null : impliedPlan(columns.get(column).type(), field, row);
   }
 
-  private static @Nullable Plan impliedPlan(SqlType type, JsonValue value, Untyped row)
+  private @Nullable Plan impliedPlan(SqlType type, JsonValue value, Untyped row)
       throws UnreadableEvent {
     SqlType elementType = type.element();
     if (elementType != null) {
@@ -267,7 +307,7 @@ final class ConnectJson {
         switch (type.kind()) {
           case DATE -> DAYS;
           case INTERVAL -> MICROS;
-          case BYTEA -> BYTES;
+          case BYTEA -> isBase64(value) ? BYTES : null;
           case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> {
             if (value.startsWith('"')) {
               checkIsNoBase64(value.text(), row.decimalsAreText);
@@ -277,6 +317,16 @@ final class ConnectJson {
           default -> null;
         };
     return schema == null ? null : new Stored(schema, type);
+  }
+
+  /** Debezium sends bytes in base64 unless it is told otherwise. Hexadecimal is base64 too. */
+  private boolean isBase64(JsonValue value) throws UnreadableEvent {
+    if (rules.binaryText() != BinaryText.UNKNOWN) {
+      return false;
+    } else if (rules.rejectsAmbiguous() && BinaryText.isHex(value.text())) {
+      throw new UnreadableEvent(BinaryText.WHY_AMBIGUOUS);
+    }
+    return true;
   }
 
   /** Some strings, such as "1200", are both a number and base64. Only the user knows which. */
@@ -305,6 +355,7 @@ final class ConnectJson {
             case LONG -> value.startsWith('"') || value.isNull() ? null : encodeCount(value);
             case DOUBLE -> value.isNumber() ? encodeDouble(value) : null;
             case BYTES -> value.startsWith('"') ? encodeBytes(null, value) : null;
+            case STRING -> value.startsWith('"') ? sized(null, value.text().getBytes(UTF_8)) : null;
             default -> {
               Envelope parts = value.envelope();
               yield parts == null ? null : encodeBytes(parts.field("scale"), parts.field("value"));
@@ -316,6 +367,7 @@ final class ConnectJson {
         @SuppressWarnings("ByteBufferBackingArray") // It was allocated here.
         byte[] bytes = avro.array();
         out.add(stored.schema, bytes, 0, avro.position(), stored.column);
+        ambiguity = ambiguity != null ? ambiguity : out.ambiguity();
       }
     } catch (IllegalArgumentException _) {
       throw new UnreadableEvent(
@@ -342,7 +394,10 @@ final class ConnectJson {
     if (!base64.startsWith('"')) {
       throw new IllegalArgumentException();
     }
-    byte[] bytes = Base64.getDecoder().decode(base64.text());
+    return sized(scale, Base64.getDecoder().decode(base64.text()));
+  }
+
+  private static ByteBuffer sized(@Nullable JsonValue scale, byte[] bytes) {
     ByteBuffer avro = ByteBuffer.allocate(2 * MAX_VARINT_BYTES + bytes.length);
     if (scale != null) {
       ByteUtils.writeVarint(Integer.parseInt(scale.text()), avro);

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.json;
 
+import io.tidemark.connectors.decoding.FieldMatcher.Likeness;
 import java.util.Arrays;
 
 /** Where the text of each column's value lies, for one event. */
@@ -19,6 +20,9 @@ final class FieldTexts {
   /** The last event in which each column's exact name occurred. */
   private final long[] namedExactlyIn;
 
+  /** The last event in which each column's name occurred in another case. */
+  private final long[] namedInOtherCaseIn;
+
   /** The last event that had a field for each column. */
   private final long[] seenIn;
 
@@ -28,6 +32,7 @@ final class FieldTexts {
     starts = new int[columns];
     ends = new int[columns];
     seenIn = new long[columns];
+    namedInOtherCaseIn = new long[columns];
     namedExactlyIn = new long[columns];
   }
 
@@ -42,11 +47,22 @@ final class FieldTexts {
     return seenIn[column] != event;
   }
 
-  /** Of several fields for one column the last wins, but an exact name beats any other. */
-  void set(int column, boolean exactName, int start, int end) {
-    if (exactName) {
+  /** Returns whether a column that is not missing has its text from a field of another spelling. */
+  boolean isRespelled(int column) {
+    return namedExactlyIn[column] != event && namedInOtherCaseIn[column] != event;
+  }
+
+  /**
+   * Of several fields for one column, the one whose name is most like it wins, and then the last.
+   */
+  void set(int column, Likeness name, int start, int end) {
+    if (name == Likeness.EXACT) {
       namedExactlyIn[column] = event;
-    } else if (column < 0 || namedExactlyIn[column] == event) {
+    } else if (namedExactlyIn[column] == event) {
+      return;
+    } else if (name == Likeness.OTHER_CASE) {
+      namedInOtherCaseIn[column] = event;
+    } else if (namedInOtherCaseIn[column] == event) {
       return;
     }
     seenIn[column] = event;

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.json;
 
+import io.tidemark.connectors.decoding.FieldMatcher.Likeness;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetEncoder;
@@ -54,9 +55,11 @@ final class GeneralParser {
         ColumnNames.Match match = names.find(name);
         texts.signs |= match.signs();
         JsonToken token = parser.nextToken();
-        if (match.column() < 0 || token == JsonToken.VALUE_NULL) {
+        if (match.column() < 0) {
           parser.skipChildren();
-          texts.set(match.column(), match.exact(), FieldTexts.NULL, 0);
+          continue;
+        } else if (token == JsonToken.VALUE_NULL) {
+          texts.set(match.column(), match.likeness(), FieldTexts.NULL, 0);
           continue;
         }
         int start = values.position();
@@ -66,7 +69,7 @@ final class GeneralParser {
             .isError()) {
           return "field \"" + name + "\" holds half of a surrogate pair";
         }
-        texts.set(match.column(), match.exact(), start, values.position());
+        texts.set(match.column(), match.likeness(), start, values.position());
       }
       return parser.nextToken() == null ? null : "invalid JSON: text follows the object";
     } catch (JacksonException e) {
@@ -86,7 +89,7 @@ final class GeneralParser {
       boolean read =
           parser.nextToken() == JsonToken.VALUE_STRING
               && !encoder.reset().encode(textOf(parser, event, false), values, true).isError();
-      texts.set(0, true, 0, values.position());
+      texts.set(0, Likeness.EXACT, 0, values.position());
       return read && parser.nextToken() == null;
     } catch (JacksonException _) {
       return false;

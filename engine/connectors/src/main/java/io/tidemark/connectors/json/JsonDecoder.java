@@ -1,5 +1,6 @@
 package io.tidemark.connectors.json;
 
+import io.tidemark.connectors.decoding.FieldMatcher.Likeness;
 import io.tidemark.connectors.json.JsonValue.Envelope;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.Batch;
@@ -52,6 +53,7 @@ public final class JsonDecoder {
   private final FieldTexts texts;
   private final ShapeLearner shapes;
   private final ValueParser values;
+  private final List<ValueParser> columnParsers;
   private final Wrappers wrappers;
   private final ColumnNames names;
   private final List<Integer> primaryKey;
@@ -100,7 +102,7 @@ public final class JsonDecoder {
     this.primaryKey = primaryKey;
     int firstAdded =
         (int) columns.stream().filter(column -> !values.added().contains(column.name())).count();
-    names = new ColumnNames(columns, primaryKey, firstAdded);
+    names = new ColumnNames(columns, values.rules(), primaryKey, firstAdded);
     wrappers = new Wrappers(columns, names, firstAdded - primaryKey.size());
     scanner = new PredictingScanner(names);
     parser = new GeneralParser(names);
@@ -110,8 +112,13 @@ public final class JsonDecoder {
     Map<Integer, PathTree> documents = PathTree.byColumn(columns, wanted);
     // A document that is not built would be taken for a missing one.
     documents.keySet().removeAll(defaults.keySet());
+    columnParsers =
+        IntStream.range(0, types.length)
+            .mapToObj(i -> i < columns.size() ? values.of(columns.get(i).name(), false) : values)
+            .toList();
     shapes =
-        new ShapeLearner(new ShapeDraft.Target(names, types, vectors, skipped, documents, values));
+        new ShapeLearner(
+            new ShapeDraft.Target(names, types, vectors, skipped, documents, columnParsers));
   }
 
   /** Adds the event as a row and returns null, or returns why it cannot be read. */
@@ -125,10 +132,15 @@ public final class JsonDecoder {
     if (members == null || !members.isConnects()) {
       return addIfRow(bytes, start, end);
     }
-    connect = connect != null ? connect : new ConnectJson(columns);
+    connect = connect != null ? connect : new ConnectJson(columns, values.rules());
     try {
       JsonValue payload = connect.unwrap(members);
-      return addUnwrapped(payload.bytes, payload.from, payload.end);
+      String ambiguity = connect.ambiguity();
+      return ambiguity != null
+              && !wasCounted
+              && !isMarkedAsDelete(payload.bytes, payload.from, payload.end)
+          ? ambiguity
+          : addUnwrapped(payload.bytes, payload.from, payload.end);
     } catch (UnreadableEvent e) {
       return e.reason();
     }
@@ -140,14 +152,16 @@ public final class JsonDecoder {
     return problem != null ? problem : addIfRow(bytes, from, end);
   }
 
+  /** Returns whether an event is a delete that Debezium has flattened. Only its key is real. */
+  public static boolean isMarkedAsDelete(byte[] bytes, int from, int end) {
+    Envelope members = JsonValue.ofEvent(bytes, from, end).envelope();
+    return members != null && members.field(Wrappers.DELETED_FIELD).text().equals("true");
+  }
+
   private @Nullable String addIfRow(byte[] bytes, int from, int end) {
-    if ((texts.signs & Wrappers.MAY_DELETE) != 0) {
-      JsonValue event = JsonValue.ofEvent(bytes, from, end);
-      Envelope members = event.envelope();
-      if (members != null && members.field(Wrappers.DELETED_FIELD).text().equals("true")) {
-        markedDelete = event;
-        return NULL_EVENT;
-      }
+    if ((texts.signs & Wrappers.MAY_DELETE) != 0 && isMarkedAsDelete(bytes, from, end)) {
+      markedDelete = JsonValue.ofEvent(bytes, from, end);
+      return NULL_EVENT;
     }
     String problem =
         !wasCounted && Wrappers.inDoubt(texts.signs)
@@ -245,6 +259,18 @@ public final class JsonDecoder {
     return (texts.signs & Wrappers.ROW) != 0;
   }
 
+  /** Returns whether the object that was scanned last has a field that is no column. */
+  boolean foundOtherField() {
+    return (texts.signs & Wrappers.FOREIGN) != 0;
+  }
+
+  /** Returns the quoted name of such a field. */
+  String otherFieldOf(JsonValue object) {
+    String[] last = {""};
+    object.forEachField((name, _) -> last[0] = names.find(name).column() < 0 ? name : last[0]);
+    return Wrappers.quoted(last[0]);
+  }
+
   /** Adds the events that can be read, in order, and empties the list. */
   public void addAll(Events events, Events.Rejections rejections) {
     EventShape shape = events.size == 0 ? null : shapes.next(events);
@@ -314,7 +340,7 @@ public final class JsonDecoder {
   @Nullable String addText(byte[] bytes, int from, int end) {
     checkedText = false;
     texts.bytes = bytes;
-    texts.set(0, true, from, end);
+    texts.set(0, Likeness.EXACT, from, end);
     return addScanned();
   }
 
@@ -416,12 +442,25 @@ public final class JsonDecoder {
       return;
     }
     try {
-      values.parse(types[column], texts.bytes, start, length, vector);
+      columnParsers.get(column).parse(types[column], texts.bytes, start, length, vector);
     } catch (SqlException e) {
-      if (!wasCounted || !names.isAdded(column)) {
-        throw e;
-      }
+      addRefused(column, e);
+    }
+  }
+
+  /** Throws the refusal of a value, unless the source has accepted such an event before. */
+  private void addRefused(int column, SqlException refusal) {
+    // Older sources used to pass over a field of another spelling, whatever it held.
+    if ((wasCounted && names.isAdded(column))
+        || (!values.rules().rejectsAmbiguous() && texts.isRespelled(column))) {
       addDefaultOrNull(column, true);
+    } else if (wasCounted) {
+      int start = texts.starts[column];
+      values
+          .of(columns.get(column).name(), true)
+          .parse(types[column], texts.bytes, start, texts.ends[column] - start, vectors[column]);
+    } else {
+      throw refusal;
     }
   }
 

@@ -133,6 +133,10 @@ final class JsonValue {
     }
   }
 
+  boolean isWellFormed() {
+    return new Tokens().valueEnd(bytes, from, end, FIRST_DEPTH) == end || isNumber();
+  }
+
   boolean isNumber() {
     return !startsWith('{') && !startsWith('[') && tree().isNumber();
   }

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.json;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tidemark.connectors.json.JsonValue.Envelope;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
@@ -36,6 +38,9 @@ public final class KeyDecoder {
   private final boolean decimalsAreText;
   private final Style style;
   private final boolean primary;
+  private final boolean rejectsAmbiguous;
+  private final MongoDocuments mongo;
+  private @Nullable String surplusField;
 
   /** The kind of the one column, or null if there are several. */
   private final SqlType.@Nullable Kind only;
@@ -45,7 +50,9 @@ public final class KeyDecoder {
     BitSet all = new BitSet();
     all.set(0, columns.size());
     rows = new JsonDecoder(columns, all, List.of(), values);
-    connect = new ConnectJson(columns);
+    connect = new ConnectJson(columns, values.rules());
+    mongo = new MongoDocuments(columns, values.rules());
+    rejectsAmbiguous = values.rules().rejectsAmbiguous();
     decimalsAreText = values.decimalsAreText();
     this.style = style;
     this.primary = primary;
@@ -60,6 +67,7 @@ public final class KeyDecoder {
    *     taken for a binary number, even if they look like a header and three digits.
    */
   public @Nullable String add(byte[] bytes, int from, int length, boolean bareValue) {
+    surplusField = null;
     if (length < 0) {
       rows.addNulls();
       return null;
@@ -103,6 +111,11 @@ public final class KeyDecoder {
     return problem != null && isBinary(bytes, from, end)
         ? "it is binary, and only a bytea column takes a key's own bytes"
         : problem;
+  }
+
+  /** Returns the quoted name of a field that the key just added has beside the key's columns. */
+  public @Nullable String surplusField() {
+    return surplusField;
   }
 
   /**
@@ -173,11 +186,25 @@ public final class KeyDecoder {
   private @Nullable String addScanned(JsonValue object) throws UnreadableEvent {
     Envelope members = rows.foundColumn() ? null : object.envelope();
     if (members != null && members.isConnects()) {
-      return addPlain(connect.unwrap(members));
+      JsonValue key = connect.unwrap(members);
+      String ambiguity = connect.ambiguity();
+      return ambiguity != null ? ambiguity : addPlain(requireNonNullElse(mongo.keyOf(key), key));
+    }
+    JsonValue document = mongo.keyOf(object);
+    if (document != null) {
+      return addPlain(document);
     }
     return style == Style.DEBEZIUM
         ? addPlain(connect.withoutSchema(object, decimalsAreText))
-        : rows.addScanned();
+        : addFields(object);
+  }
+
+  /** Adds the object that was scanned last. */
+  private @Nullable String addFields(JsonValue object) {
+    if (rejectsAmbiguous && primary && rows.foundOtherField()) {
+      surplusField = rows.otherFieldOf(object);
+    }
+    return rows.addScanned();
   }
 
   private @Nullable String addPlain(JsonValue key) {
@@ -187,7 +214,7 @@ public final class KeyDecoder {
     } else if (key.startsWith('{') || only == null) {
       String problem = rows.scan(key.bytes, key.from, key.end);
       if (problem != null || primary || rows.foundColumn()) {
-        return problem != null ? problem : rows.addScanned();
+        return problem != null ? problem : addFields(key);
       }
     } else if (rows.scanString(key.bytes, key.from, key.end)) {
       return rows.addScanned();

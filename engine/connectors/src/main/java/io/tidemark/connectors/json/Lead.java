@@ -1,5 +1,6 @@
 package io.tidemark.connectors.json;
 
+import io.tidemark.connectors.decoding.FieldMatcher.Likeness;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Lead {
   final int length;
   final int column;
-  final boolean exactName;
+  final Likeness likeness;
   final int signs;
 
   /** Whether the column takes the value's JSON, and not its text. */
@@ -43,7 +44,7 @@ final class Lead {
     this.text = text;
     length = text.length;
     column = match.column();
-    exactName = match.exact();
+    likeness = match.likeness();
     signs = match.signs();
     firstMask = length >= Long.BYTES ? -1 : (1L << (Byte.SIZE * length)) - 1;
     firstWord = ByteTests.at(text, 0);

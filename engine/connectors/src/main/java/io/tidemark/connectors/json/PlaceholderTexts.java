@@ -2,8 +2,10 @@ package io.tidemark.connectors.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.connectors.decoding.BinaryText;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -16,9 +18,13 @@ import tools.jackson.databind.JsonNode;
  * found in a field's text, since its column may change or refuse them.
  */
 final class PlaceholderTexts {
-  private static final String TEXT = "__debezium_unavailable_value";
+  private static final String TEXT = BinaryText.PLACEHOLDER;
   private static final byte[] BYTES = TEXT.getBytes(UTF_8);
-  private static final String BYTEA = "\\x" + HexFormat.of().formatHex(BYTES);
+  private static final String HEX = HexFormat.of().formatHex(BYTES);
+
+  /** The text, and its bytes in each spelling. */
+  private static final List<String> STRINGS =
+      List.of(TEXT, "\\x" + HEX, HEX, Base64.getEncoder().encodeToString(BYTES));
 
   /** The one element of an unchanged array of UUIDs. */
   private static final String AS_UUID = UUID.nameUUIDFromBytes(BYTES).toString();
@@ -28,7 +34,7 @@ final class PlaceholderTexts {
 
   /** How each form begins, after any punctuation. */
   private static final List<byte[]> STARTS =
-      Stream.of("__deb", "x5f5f", "95", dayOf(BYTES[0]), AS_UUID.substring(0, 8))
+      Stream.of("__deb", "x5f5f", "5f5f", "X19k", "95", dayOf(BYTES[0]), AS_UUID.substring(0, 8))
           .map(start -> start.getBytes(UTF_8))
           .toList();
 
@@ -46,9 +52,7 @@ final class PlaceholderTexts {
     for (byte[] start : STARTS) {
       if (Arrays.equals(start, 0, start.length, bytes, at, Math.min(end, at + start.length))) {
         String text = new String(bytes, from, end - from, UTF_8);
-        return text.equals(TEXT)
-            || text.equals(BYTEA)
-            || matches(new JsonValue(bytes, from, end).tree());
+        return STRINGS.contains(text) || matches(new JsonValue(bytes, from, end).tree());
       }
     }
     return false;

@@ -24,7 +24,7 @@ final class PredictingScanner {
   private final ColumnNames names;
   private final Tokens tokens = new Tokens();
   private final StrictUtf8 utf8 = new StrictUtf8();
-  private final Lead start = new Lead(new byte[0], new ColumnNames.Match(-1, false, 0));
+  private final Lead start = new Lead(new byte[0], new ColumnNames.Match(-1, 0));
   private final @Nullable Lead[] known = new Lead[KNOWN_LEADS];
 
   PredictingScanner(ColumnNames names) {
@@ -69,14 +69,14 @@ final class PredictingScanner {
     byte first = bytes[at];
     if (first == '"' && !lead.takesJson) {
       int quote = tokens.closingQuote(bytes, at + 1, end);
-      texts.set(lead.column, lead.exactName, at + 1, quote);
+      texts.set(lead.column, lead.likeness, at + 1, quote);
       return quote == DECLINED ? DECLINED : quote + 1;
     }
     int after =
         (first <= '9' && first != '"')
             ? Tokens.numberEnd(bytes, at, end)
             : tokens.valueEnd(bytes, at, end, 0);
-    texts.set(lead.column, lead.exactName, first == 'n' ? FieldTexts.NULL : at, after);
+    texts.set(lead.column, lead.likeness, first == 'n' ? FieldTexts.NULL : at, after);
     return after;
   }
 

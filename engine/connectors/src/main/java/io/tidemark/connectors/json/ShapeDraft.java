@@ -26,6 +26,7 @@ final class ShapeDraft {
    *
    * @param skipped the columns that are only checked, and need no rows
    * @param documents by column
+   * @param parsers one for each vector
    */
   record Target(
       ColumnNames names,
@@ -33,7 +34,7 @@ final class ShapeDraft {
       Vector[] vectors,
       BitSet skipped,
       Map<Integer, PathTree> documents,
-      ValueParser values) {}
+      List<ValueParser> parsers) {}
 
   private final Target target;
   private final byte[] event;
@@ -97,7 +98,7 @@ final class ShapeDraft {
 
   private boolean addPaths(PathTree wanted, int signs) {
     if (wanted.fields.isEmpty()) {
-      return addValue(new ColumnNames.Match(wanted.column, true, signs, false), true);
+      return addValue(new ColumnNames.Match(wanted.column, signs), true);
     } else if (tokens.valueEnd(event, at, event.length, 0) == DECLINED) {
       return false;
     }
@@ -121,7 +122,9 @@ final class ShapeDraft {
     if (column < 0 || target.skipped.get(column)) {
       fields.add(new FieldSkipper(lead));
     } else {
-      fields.add(FieldReader.of(lead, target.types[column], target.vectors[column], target.values));
+      fields.add(
+          FieldReader.of(
+              lead, target.types[column], target.vectors[column], target.parsers.get(column)));
       filled.set(column);
     }
     at = tokens.valueEnd(event, at, event.length, 0);

@@ -2,6 +2,12 @@ package io.tidemark.connectors.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.tidemark.connectors.avro.AvroToJson;
+import io.tidemark.connectors.decoding.BinaryText;
+import io.tidemark.connectors.decoding.DecodingRules;
+import io.tidemark.connectors.decoding.TimestampCounts;
+import io.tidemark.connectors.decoding.TimestampUnits;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.Decimals;
 import io.tidemark.types.InputLimit;
 import io.tidemark.types.Json;
@@ -11,11 +17,10 @@ import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.Timestamps;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -26,21 +31,24 @@ import org.jspecify.annotations.Nullable;
  * Reads a field's text as PostgreSQL reads the column's type, and numbers as JSON means them: a
  * whole number may have a point or an exponent, and a timestamp may be a count since 1970.
  *
- * @param timestampUnit what such a count is of, or null if the source does not say
  * @param defaults by column, the text of its value in an event that lacks the field
- * @param jsonInStrings whether a string for a json or a jsonb holds its text, as Debezium's does
  * @param added the names of the columns that came by ADD COLUMN
  * @param decimalsAreText whether Debezium is said to send decimals as text, and not in base64
  * @param knowsAnyEnvelope whether an event may be rejected for the columns in an unknown field
+ * @param counts how the column at hand reads such a count, or null if the source does not say
+ * @param isLenient whether the column at hand takes each value as it stands, as older releases did
  */
 public record ValueParser(
-    @Nullable TimeUnit timestampUnit,
+    DecodingRules rules,
     Map<String, String> defaults,
-    boolean jsonInStrings,
     Set<String> added,
     boolean decimalsAreText,
-    boolean knowsAnyEnvelope) {
+    boolean knowsAnyEnvelope,
+    @Nullable TimestampCounts counts,
+    boolean isLenient) {
   public static final ValueParser DEFAULT = new ValueParser(null);
+
+  private static final byte[] JSON_NULL = AvroToJson.JSON_NULL.getBytes(ISO_8859_1);
 
   /** The limits keep arithmetic on a number cheap. */
   private static final Pattern NUMBER =
@@ -48,10 +56,35 @@ public record ValueParser(
 
   private static final int MAX_LONG_DIGITS = 18;
   private static final int COMPACT_DATE_DIGITS = "20300131".length();
-  private static final int NANO_DIGITS = 3;
 
   public ValueParser(@Nullable TimeUnit timestampUnit) {
-    this(timestampUnit, Map.of(), false, Set.of(), false, true);
+    this(
+        new DecodingRules(new TimestampUnits(timestampUnit, Map.of())),
+        Map.of(),
+        Set.of(),
+        false,
+        true);
+  }
+
+  public ValueParser(
+      DecodingRules rules,
+      Map<String, String> defaults,
+      Set<String> added,
+      boolean decimalsAreText,
+      boolean knowsAnyEnvelope) {
+    this(rules, defaults, added, decimalsAreText, knowsAnyEnvelope, null, false);
+  }
+
+  /** Returns the parser of one column. An event that {@code wasCounted} must stay counted. */
+  ValueParser of(String column, boolean wasCounted) {
+    return new ValueParser(
+        rules,
+        defaults,
+        added,
+        decimalsAreText,
+        knowsAnyEnvelope,
+        rules.timestampUnits().countsOf(column),
+        wasCounted || rules.isOldKey(column));
   }
 
   /** Returns whether {@link #parse} takes a value's JSON for this type, with a string's quotes. */
@@ -71,9 +104,20 @@ public record ValueParser(
     Decimals.checkCheap(type, text, from, length);
     SqlType.Kind kind = type.kind();
     boolean timestamp = kind == SqlType.Kind.TIMESTAMP || kind == SqlType.Kind.TIMESTAMPTZ;
-    BigDecimal count = timestamp || kind == SqlType.Kind.DATE ? number(text, from, length) : null;
-    if (count != null && timestamp && timestampUnit != null) {
-      ((LongVector) into).add(timestamp(count, timestampUnit));
+    boolean moment = timestamp || kind == SqlType.Kind.DATE;
+    String respelled =
+        moment && rules.debezium() && !isLenient
+            ? DebeziumTimes.respelled(text, from, length)
+            : null;
+    if (respelled != null) {
+      TextFormat.parse(type, respelled, into);
+      return;
+    }
+    BigDecimal count = moment ? number(text, from, length) : null;
+    if (count != null && timestamp && counts != null) {
+      addCount(type, count, counts, into);
+      return;
+    } else if (kind == SqlType.Kind.BYTEA && addedEncodedBytes(text, from, length, into)) {
       return;
     }
     try {
@@ -89,9 +133,38 @@ public record ValueParser(
     }
   }
 
+  private void addCount(SqlType type, BigDecimal count, TimestampCounts counts, Vector into) {
+    if (!isLenient && counts.isInfinite(count, rules.debezium())) {
+      TextFormat.parse(type, count.signum() > 0 ? "infinity" : "-infinity", into);
+      return;
+    }
+    long micros = counts.micros(count);
+    if (!isLenient) {
+      counts.checkPlausible(count, micros, rules.rejectsAmbiguous());
+    }
+    ((LongVector) into).add(micros);
+  }
+
+  private boolean addedEncodedBytes(byte[] text, int from, int length, Vector into) {
+    if (length >= 2 && text[from] == '\\' && text[from + 1] == 'x') {
+      return false;
+    }
+    String written = new String(text, from, length, ISO_8859_1);
+    byte[] bytes = rules.binaryText().decode(written);
+    if (bytes != null) {
+      ((BytesVector) into).add(bytes);
+    } else if (!isLenient && rules.rejectsAmbiguous() && rules.binaryText().looksEncoded(written)) {
+      throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, BinaryText.WHY_AMBIGUOUS);
+    }
+    return bytes != null;
+  }
+
   private void parseNested(SqlType type, byte[] text, int from, int length, Vector into) {
     SqlType element = type.element();
-    if (element == null && !jsonInStrings) {
+    if (Arrays.equals(JSON_NULL, 0, JSON_NULL.length, text, from, from + length)) {
+      TextFormat.parse(type, "null", into);
+      return;
+    } else if (element == null && !rules.debezium()) {
       TextFormat.parse(type, text, from, length, into);
       return;
     }
@@ -155,19 +228,6 @@ public record ValueParser(
     }
     String written = new String(text, from, length, ISO_8859_1);
     return NUMBER.matcher(written).matches() ? new BigDecimal(written) : null;
-  }
-
-  private static long timestamp(BigDecimal count, TimeUnit unit) {
-    BigDecimal exact =
-        unit == TimeUnit.NANOSECONDS
-            ? count.movePointLeft(NANO_DIGITS)
-            : count.multiply(BigDecimal.valueOf(unit.toMicros(1)));
-    try {
-      long micros = exact.setScale(0, RoundingMode.HALF_EVEN).longValueExact();
-      return Timestamps.timestamp(Timestamps.dayOf(micros), Timestamps.microsOfDay(micros));
-    } catch (ArithmeticException _) {
-      throw Timestamps.outOfRange("timestamp");
-    }
   }
 
   private static SqlException notAMoment(BigDecimal count, boolean timestamp) {

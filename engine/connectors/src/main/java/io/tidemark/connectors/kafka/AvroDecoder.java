@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.avro.AvroToJson;
+import io.tidemark.connectors.avro.Framed;
 import io.tidemark.connectors.avro.Schemas;
 import io.tidemark.connectors.avro.UnreadableAvro;
+import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.types.Batch;
-import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.avro.Schema;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class AvroDecoder implements RecordDecoder {
   private static final int SETTLE_AT_BYTES = 256 << 10;
+  private static final ByteBuffer KEY_HEADER = US_ASCII.encode("__key_schema_id");
+  private static final ByteBuffer VALUE_HEADER = US_ASCII.encode("__value_schema_id");
 
   private final Schemas schemas;
   private final boolean keysHaveLengths;
@@ -36,13 +39,13 @@ final class AvroDecoder implements RecordDecoder {
 
   AvroDecoder(
       Schemas schemas,
-      List<Column> columns,
+      AvroToJson text,
       boolean avroKeys,
       boolean keysHaveLengths,
       boolean stopsAtTruncate,
       @Nullable SqlType keyType,
       RecordDecoder json) {
-    text = new AvroToJson(columns);
+    this.text = text;
     this.keyType = keyType;
     this.keysHaveLengths = keysHaveLengths;
     this.schemas = schemas;
@@ -53,8 +56,9 @@ final class AvroDecoder implements RecordDecoder {
 
   @Override
   public boolean isReadyFor(RecordCursor record) {
-    return schemas.isSettled(record.bytes, record.valueStart, record.valueLength)
-        && (!avroKeys || schemas.isSettled(record.bytes, record.keyStart, record.keyLength));
+    Framed value = valueOf(record);
+    Framed key = keyOf(record);
+    return (value == null || schemas.isSettled(value)) && (key == null || schemas.isSettled(key));
   }
 
   @Override
@@ -64,19 +68,12 @@ final class AvroDecoder implements RecordDecoder {
 
   @Override
   public int spelledBytes(RecordCursor record) {
-    return measure(record.bytes, record.valueStart, record.valueLength)
-        + (avroKeys ? measure(record.bytes, record.keyStart, record.keyLength) : 0);
+    return measure(record, valueOf(record)) + measure(record, keyOf(record));
   }
 
-  private int measure(byte[] bytes, int start, int length) {
+  private int measure(RecordCursor record, @Nullable Framed part) {
     try {
-      return length < Schemas.HEADER_BYTES
-          ? 0
-          : text.weigh(
-              schemas.of(bytes, start, length),
-              bytes,
-              start + Schemas.HEADER_BYTES,
-              start + length);
+      return part == null ? 0 : text.weigh(schemas.of(part), record.bytes, part.from, part.end);
     } catch (UnreadableAvro e) {
       return 0;
     }
@@ -92,8 +89,7 @@ final class AvroDecoder implements RecordDecoder {
     } catch (UnreadableAvro badKey) {
       try {
         rewritten.valueStart = text.size();
-        rewritten.valueLength =
-            rewrite(true, null, record.bytes, record.valueStart, record.valueLength);
+        rewritten.valueLength = rewriteValue(record);
       } catch (UnreadableAvro badValue) {
         return;
       }
@@ -119,8 +115,7 @@ final class AvroDecoder implements RecordDecoder {
     }
     try {
       rewritten.valueStart = text.size();
-      rewritten.valueLength =
-          rewrite(true, null, record.bytes, record.valueStart, record.valueLength);
+      rewritten.valueLength = rewriteValue(record);
       rewritten.bytes = text.bytes();
       return json.isTruncate(rewritten);
     } catch (UnreadableAvro e) {
@@ -138,19 +133,29 @@ final class AvroDecoder implements RecordDecoder {
       rewritten.keyLength = rewriteKey(record);
       part = "";
       rewritten.valueStart = text.size();
-      rewritten.valueLength =
-          rewrite(true, null, record.bytes, record.valueStart, record.valueLength);
+      rewritten.valueLength = rewriteValue(record);
     } catch (UnreadableAvro e) {
-      settle(partition, record, sink);
       String hex = "\\x" + HexFormat.of().formatHex(record.copyOfValue());
-      sink.rejected(partition, record.offset, part + e.getMessage(), hex.getBytes(US_ASCII));
-      addUnread(partition, record);
+      reject(partition, record, part + e.getMessage(), hex.getBytes(US_ASCII), sink);
       return;
     }
-    json.add(partition, standIn(record), sink);
+    String ambiguity = rewritten.valueLength < 0 || record.wasCounted ? null : text.ambiguity();
+    if (ambiguity == null
+        || JsonDecoder.isMarkedAsDelete(text.bytes(), rewritten.valueStart, text.size())) {
+      json.add(partition, standIn(record), sink);
+    } else {
+      reject(partition, record, ambiguity, standIn(record).copyOfValue(), sink);
+    }
     if (text.size() > SETTLE_AT_BYTES) {
       settle(partition, record, sink);
     }
+  }
+
+  private void reject(
+      int partition, RecordCursor record, String reason, byte[] payload, SourceReader.Sink sink) {
+    settle(partition, record, sink);
+    sink.rejected(partition, record.offset, reason, payload);
+    addUnread(partition, record);
   }
 
   @Override
@@ -166,44 +171,64 @@ final class AvroDecoder implements RecordDecoder {
     json.flush(receiver);
   }
 
-  /** A key with no header is text, unless it may be any bytes. Avro's null is no key. */
-  private int rewriteKey(RecordCursor record) throws UnreadableAvro {
-    boolean avro =
-        avroKeys
-            && (SqlType.BYTEA.equals(keyType)
-                || (record.keyLength > 0 && record.bytes[record.keyStart] == 0));
-    int start = text.size();
-    if (avro && record.keyLength >= 0) {
-      Schema schema = schemas.of(record.bytes, record.keyStart, record.keyLength);
-      int from = record.keyStart + Schemas.HEADER_BYTES;
-      int end = record.keyStart + record.keyLength;
-      if (schema.getType() == Schema.Type.BYTES
-          && !(keysHaveLengths && AvroToJson.startsWithLength(record.bytes, from, end))) {
-        text.addBareBytes(schema, record.bytes, from, end, keyType);
-        return text.size() - start;
-      }
-    }
-    int length = rewrite(avro, keyType, record.bytes, record.keyStart, record.keyLength);
-    return avro && length > 0 && text.bytes()[start] == 'n' ? -1 : length;
+  private static @Nullable Framed valueOf(RecordCursor record) {
+    return record.valueLength < 0
+        ? null
+        : Framed.of(
+            record.bytes,
+            record.valueStart,
+            record.valueLength,
+            record.header(VALUE_HEADER),
+            false);
   }
 
-  /** Returns the new length, which stays negative for a part that the record lacks. */
-  private int rewrite(boolean avro, @Nullable SqlType whole, byte[] bytes, int start, int length)
-      throws UnreadableAvro {
-    if (length < 0) {
-      return length;
+  /**
+   * Returns the key if it is Avro. One that names no schema is text, unless it may be any bytes.
+   */
+  private @Nullable Framed keyOf(RecordCursor record) {
+    if (!avroKeys || record.keyLength < 0) {
+      return null;
     }
-    int before = text.size();
-    if (avro) {
-      text.add(
-          schemas.of(bytes, start, length),
-          bytes,
-          start + Schemas.HEADER_BYTES,
-          start + length,
-          whole);
+    ByteBuffer header = record.header(KEY_HEADER);
+    Framed key = Framed.of(record.bytes, record.keyStart, record.keyLength, header, true);
+    boolean isAvro =
+        header != null
+            || key.namesSchema()
+            || SqlType.BYTEA.equals(keyType)
+            || (record.keyLength > 0 && record.bytes[record.keyStart] == 0);
+    return isAvro ? key : null;
+  }
+
+  /** Returns the new length, which is negative if the record has no key, or Avro's null. */
+  private int rewriteKey(RecordCursor record) throws UnreadableAvro {
+    Framed key = keyOf(record);
+    if (key == null) {
+      text.addAsItIs(record.bytes, record.keyStart, Math.max(0, record.keyLength));
+      return record.keyLength;
+    }
+    int start = text.size();
+    Schema schema = schemas.of(key);
+    if (schema.getType() == Schema.Type.BYTES
+        && !(keysHaveLengths && AvroToJson.startsWithLength(record.bytes, key.from, key.end))) {
+      text.addBareBytes(schema, record.bytes, key.from, key.end, keyType);
     } else {
-      text.addAsItIs(bytes, start, length);
+      text.add(schema, record.bytes, key.from, key.end, keyType);
     }
-    return text.size() - before;
+    String ambiguity = text.ambiguity();
+    if (ambiguity != null) {
+      throw new UnreadableAvro(ambiguity);
+    }
+    return text.bytes()[start] == 'n' ? -1 : text.size() - start;
+  }
+
+  /** Returns the new length, which stays negative if the record has no value. */
+  private int rewriteValue(RecordCursor record) throws UnreadableAvro {
+    Framed value = valueOf(record);
+    if (value == null) {
+      return record.valueLength;
+    }
+    int start = text.size();
+    text.add(schemas.of(value), record.bytes, value.from, value.end, null);
+    return text.size() - start;
   }
 }

@@ -1,8 +1,11 @@
 package io.tidemark.connectors.kafka;
 
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Walks, in place, the records in a piece of a decompressed batch. */
@@ -127,6 +130,40 @@ final class RecordCursor {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns the value of the last header of a name, or null if there is none. The headers lie
+   * between the record's value and the next record.
+   */
+  @Nullable ByteBuffer header(ByteBuffer name) {
+    int start = valueStart + Math.max(0, valueLength);
+    if (at - start <= 1) {
+      return null;
+    }
+    ByteBuffer in = ByteBuffer.wrap(bytes, start, at - start);
+    ByteBuffer last = null;
+    try {
+      for (int left = ByteUtils.readVarint(in); left > 0; left--) {
+        boolean wanted = name.equals(sized(in));
+        ByteBuffer value = sized(in);
+        last = wanted ? value : last;
+      }
+      return last;
+    } catch (BufferUnderflowException | IllegalArgumentException | IndexOutOfBoundsException _) {
+      // Brokers refuse damaged headers. An empty value gets the record rejected.
+      return ByteBuffer.allocate(0);
+    }
+  }
+
+  private static @Nullable ByteBuffer sized(ByteBuffer in) {
+    int length = ByteUtils.readVarint(in);
+    if (length < 0) {
+      return null;
+    }
+    ByteBuffer part = in.slice(in.position(), length);
+    in.position(in.position() + length);
+    return part;
   }
 
   byte[] copyOfValue() {

@@ -2,10 +2,12 @@ package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
+import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.avro.RegistryMonitor;
 import io.tidemark.connectors.avro.SchemaLookups;
 import io.tidemark.connectors.avro.SchemaRegistry;
 import io.tidemark.connectors.avro.Schemas;
+import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.json.ChangeEvents;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.KeyDecoder;
@@ -20,11 +22,10 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -44,8 +45,8 @@ final class SourceFormat {
   private final boolean stopsAtTruncate;
   private final ValueParser parser;
 
-  /** The type of {@code key_column}, if there is one. */
-  private final @Nullable SqlType keyColumnType;
+  /** The column that {@code key_column} names. */
+  private final @Nullable Column keyColumn;
 
   /** Whether keys are read as in 0.1.0, because rows may be stored under the keys that it gave. */
   private final boolean firstKeyVersion;
@@ -75,7 +76,6 @@ final class SourceFormat {
             .filter(column -> !parts.containsKey(column))
             .toList();
     this.primaryKey = primaryKey.stream().map(fields::indexOf).toList();
-    registry = format.equals("avro") ? new SchemaRegistry(options) : null;
     debezium = options.optionalText("envelope").orElse("").equals("debezium");
     // Ignoring keeps the source running; no other gain was measured. It is off because the
     // truncated rows then stay.
@@ -92,44 +92,35 @@ final class SourceFormat {
             .skip(columns.size() - source.addedValues().size())
             .map(Column::name)
             .collect(Collectors.toSet());
-    String keyVersion = options.choice("key_version", "1", "2", "3");
+    int keyVersion = Integer.parseInt(options.choice("key_version", "1", "2", "3", "4"));
     boolean decimalsAreText =
         debezium && options.choice("decimal_handling_mode", "unknown", "string").equals("string");
-    parser =
-        new ValueParser(
-            timestampUnit(options),
-            defaults,
-            debezium,
-            added,
-            decimalsAreText,
-            // A source of an earlier release goes on reading the events that it has always read.
-            keyVersion.equals("3"));
-    keyColumnType =
+    keyColumn =
         parts.keySet().stream()
             .filter(column -> parts.get(column) == RecordColumns.Part.KEY)
-            .map(column -> columns.get(column).type())
+            .map(columns::get)
             .findAny()
             .orElse(null);
-    firstKeyVersion = keyVersion.equals("1");
-    keysHaveLengths = !keyVersion.equals("3");
+    Set<String> keyColumns = new HashSet<>();
+    primaryKey.forEach(column -> keyColumns.add(columns.get(column).name()));
+    if (keyColumn != null) {
+      keyColumns.add(keyColumn.name());
+    }
+    DecodingRules rules = DecodingRules.of(options, columns, keyColumns, debezium, keyVersion);
+    // A source of an earlier release goes on reading the events that it has always read.
+    parser = new ValueParser(rules, defaults, added, decimalsAreText, keyVersion >= 3);
+    registry = format.equals("avro") ? new SchemaRegistry(options, rules.rejectsAmbiguous()) : null;
+    firstKeyVersion = keyVersion == 1;
+    keysHaveLengths = keyVersion < 3;
     boolean avroKeys =
         registry != null && options.choice("key_format", "avro", "text").equals("avro");
     avroPrimaryKey = avroKeys && !primaryKey.isEmpty();
     avroKeyColumn =
         avroKeys
-            && keyColumnType != null
+            && keyColumn != null
             && !firstKeyVersion
-            && (!keyColumnType.equals(SqlType.BYTEA)
+            && (!keyColumn.type().equals(SqlType.BYTEA)
                 || options.optionalText("key_format").isPresent());
-  }
-
-  private static @Nullable TimeUnit timestampUnit(SourceOptions options) {
-    String option = "timestamp_unit";
-    if (options.optionalText(option).isEmpty()) {
-      return null;
-    }
-    String unit = options.choice(option, "seconds", "milliseconds", "microseconds", "nanoseconds");
-    return TimeUnit.valueOf(unit.toUpperCase(Locale.ROOT));
   }
 
   /** Returns what makes the decoders of one reader. They share the schemas that it has fetched. */
@@ -147,12 +138,12 @@ final class SourceFormat {
               columns, parts, KeyDecoder.Style.SPELLED, parser, !primaryKey.isEmpty(), decoder);
     }
     if (lookups != null) {
-      SqlType keyType =
-          primaryKey.size() == 1 ? read.get(primaryKey.getFirst()).type() : keyColumnType;
+      Column key = primaryKey.size() == 1 ? read.get(primaryKey.getFirst()) : keyColumn;
+      SqlType keyType = key == null ? null : parser.rules().spellingFor(key, true, false);
       decoder =
           new AvroDecoder(
               new Schemas(lookups),
-              columns,
+              new AvroToJson(columns, parser.rules()),
               avroPrimaryKey || avroKeyColumn,
               keysHaveLengths,
               stopsAtTruncate,
@@ -188,9 +179,7 @@ final class SourceFormat {
       style = firstKeyVersion ? KeyDecoder.Style.SPELLED_OR_BINARY : KeyDecoder.Style.ANY;
     }
     ChangeEvents changes =
-        debezium
-            ? new ChangeEvents(read, parser.decimalsAreText(), registry != null, stopsAtTruncate)
-            : null;
+        debezium ? new ChangeEvents(read, parser, registry != null, stopsAtTruncate) : null;
     return new UpsertDecoder(read, primaryKey, style, parser, changes);
   }
 

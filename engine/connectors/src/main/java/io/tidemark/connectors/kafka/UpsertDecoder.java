@@ -116,9 +116,15 @@ final class UpsertDecoder implements RecordDecoder {
     values.beginUpsert();
     try {
       check(RecordColumns.addKey(record, keys));
+      String surplus = keys.surplusField();
       boolean deletes = addValue(record, row);
       for (int position = 0; position < keyColumns.length; position++) {
         check(completeKey(position, row, record.keyLength >= 0));
+      }
+      if (surplus != null) {
+        throw new UnreadableEvent(
+            "the record's key also has the field %s, so different keys would share a row: create the source with that field in its PRIMARY KEY"
+                .formatted(surplus));
       }
       if (!deletes && record.keyLength < 0) {
         checkKeyIsKept(row);

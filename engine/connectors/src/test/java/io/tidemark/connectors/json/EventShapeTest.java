@@ -116,7 +116,7 @@ class EventShapeTest {
                 Batch.vectorsOf(TYPES),
                 new BitSet(),
                 Map.of(),
-                ValueParser.DEFAULT));
+                Collections.nCopies(COLUMNS.size(), ValueParser.DEFAULT)));
     byte[] full = bytes("{'id': 1, 'name': '\\u00e9', 'n': 2}");
     byte[] partial = bytes("{'id': 1, 'n': 2}");
     Events first = new Events().in(full);

@@ -52,8 +52,7 @@ class UpsertDecoderTest {
 
   @Test
   void aKeyOfOneColumnIsAnObjectAJsonStringOrBareText() {
-    for (String key :
-        List.of("é-1", "\"\\u00e9-1\"", "{\"sku\": \"é-1\"}", " {\"SKU\":\"é-1\", \"x\": 1}")) {
+    for (String key : List.of("é-1", "\"\\u00e9-1\"", "{\"sku\": \"é-1\"}", " {\"SKU\":\"é-1\"}")) {
       assertThat(read(List.of(1), key, "{\"id\": 7, \"price\": 2.50}")).isEqualTo("(7, é-1, 2.50)");
       assertThat(read(List.of(1), key, null)).isEqualTo("delete (null, é-1, null)");
     }

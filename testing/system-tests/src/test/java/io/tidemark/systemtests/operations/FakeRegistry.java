@@ -25,7 +25,7 @@ import org.apache.avro.io.EncoderFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The two calls of a schema registry that readers make. */
+/** A schema registry that has ids, but no subjects. */
 public final class FakeRegistry implements AutoCloseable {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -90,7 +90,7 @@ public final class FakeRegistry implements AutoCloseable {
       answer(exchange, down ? 503 : 401, Map.of());
     } else if (last.equals("types")) {
       answer(exchange, 200, List.of("AVRO"));
-    } else if (Integer.parseInt(last) < schemas.size()) {
+    } else if (last.matches("\\d+") && Integer.parseInt(last) < schemas.size()) {
       answer(exchange, 200, Map.of("schema", schemas.get(Integer.parseInt(last))));
     } else {
       answer(exchange, 404, Map.of("error_code", 40403));

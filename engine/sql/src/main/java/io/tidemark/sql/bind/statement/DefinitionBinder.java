@@ -29,6 +29,7 @@ import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,14 @@ final class DefinitionBinder {
   /** Those that say how to reach a source's events, and not which they are or what they mean. */
   private static final Pattern CONNECTION_OPTION =
       Pattern.compile(
-          "brokers|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema|on_truncate|decimal_handling_mode");
+          "brokers|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema|on_truncate|decimal_handling_mode"
+              + "|on_default_value|on_null_array|binary_handling_mode|timestamp_unit");
+
+  /** The options among those that change how values are read, with the types of the values. */
+  private static final Map<String, Set<SqlType.Kind>> KINDS_READ_BY_OPTION =
+      Map.of(
+          "binary_handling_mode", Set.of(SqlType.Kind.BYTEA),
+          "timestamp_unit", Set.of(SqlType.Kind.TIMESTAMP, SqlType.Kind.TIMESTAMPTZ));
 
   private static final List<String> SYSTEM_SCHEMAS =
       List.of("tidemark", "pg_catalog", "information_schema");
@@ -124,7 +132,7 @@ final class DefinitionBinder {
     Map<String, String> options = new LinkedHashMap<>(Options.of(create.withOptions()));
     if ("kafka".equals(options.get("connector"))) {
       // A stored source that lacks this option reads keys and envelopes as version 1 did.
-      options.putIfAbsent("key_version", "3");
+      options.putIfAbsent("key_version", "4");
     }
     return new Relation.Source(
             UNASSIGNED,
@@ -159,6 +167,13 @@ final class DefinitionBinder {
         .forEach((option, value) -> {
           if (!CONNECTION_OPTION.matcher(option).matches()) {
             throw SqlException.unsupported("changing the option " + option + " of a source");
+          }
+          Set<SqlType.Kind> kinds = KINDS_READ_BY_OPTION.getOrDefault(option, Set.of());
+          if (source.primaryKey().stream()
+              .anyMatch(key -> kinds.contains(source.columns().get(key).type().kind()))) {
+            // New records would no longer find the stored rows.
+            throw SqlException.unsupported(
+                "changing the option " + option + " of a source whose primary key is read by it");
           }
           options.compute(option, (_, _) -> value.isEmpty() ? null : value);
         });

@@ -1,0 +1,180 @@
+package io.tidemark.connectors.avro;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidemark.connectors.decoding.DecodingRules;
+import io.tidemark.connectors.decoding.FieldMatcher;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.SqlType.Kind;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.JsonProperties;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.io.EncoderFactory;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.SerializedString;
+
+/** Works out, once for each record's schema, which column each of its fields feeds. */
+final class RecordFields {
+  /** What a record is to the source. */
+  enum Role {
+    /** A key, a row, or Debezium's envelope. */
+    ROW,
+    /** A "before" or "after" in a source of plain rows. Its values are spelled as a row's are. */
+    LIKE_ROW,
+    /** A part of some value. */
+    NESTED
+  }
+
+  /**
+   * A field as it is written in JSON.
+   *
+   * @param column the kind of column that it feeds, or {@code UNKNOWN}
+   * @param inner the role of a record that it holds
+   * @param repeats whether it is the field before once more, under another name
+   * @param ambiguous how a value starts that may stand for a NULL, if any may
+   */
+  record Field(
+      SerializedString name,
+      Schema schema,
+      Kind column,
+      Role inner,
+      boolean isDuration,
+      boolean repeats,
+      @Nullable ByteBuffer ambiguous) {}
+
+  private final List<Column> columns;
+  private final DecodingRules rules;
+  private final FieldMatcher matcher;
+
+  /** By identity, since schemas that differ only in their aliases are equal. */
+  private final IdentityHashMap<Schema, Map<Role, List<Field>>> known = new IdentityHashMap<>();
+
+  RecordFields(List<Column> columns, DecodingRules rules) {
+    this.columns = columns;
+    this.rules = rules;
+    matcher = new FieldMatcher(columns, rules);
+  }
+
+  /** An array's elements are spelled as a column of their type would be. */
+  static Kind kindOf(SqlType column) {
+    return requireNonNullElse(column.element(), column).kind();
+  }
+
+  List<Field> of(Schema record, Role role) {
+    if (known.size() > SchemaLookups.MAX_SCHEMAS) {
+      known.clear();
+    }
+    return known
+        .computeIfAbsent(record, _ -> new HashMap<>())
+        .computeIfAbsent(role, _ -> bind(record, role));
+  }
+
+  private List<Field> bind(Schema record, Role role) {
+    Map<Column, Schema.Field> byAlias = role == Role.ROW ? fieldsByAlias(record) : Map.of();
+    List<Field> fields = new ArrayList<>();
+    for (Schema.Field field : record.getFields()) {
+      int first = fields.size();
+      Column own = role == Role.NESTED ? null : columnOf(field.name());
+      if (own != null || !byAlias.containsValue(field)) {
+        fields.add(feeding(own, field.name(), field, role, false));
+      }
+      for (Column column : byAlias.isEmpty() ? List.<Column>of() : columns) {
+        if (field.equals(byAlias.get(column))) {
+          fields.add(feeding(column, column.name(), field, role, fields.size() > first));
+        }
+      }
+    }
+    return fields;
+  }
+
+  /** Returns the field of each column that only an alias names. */
+  private Map<Column, Schema.Field> fieldsByAlias(Schema record) {
+    List<Column> unnamed = new ArrayList<>(columns);
+    record.getFields().forEach(field -> unnamed.remove(columnOf(field.name())));
+    Map<Column, Schema.Field> fields = new HashMap<>();
+    for (Schema.Field field : record.getFields()) {
+      for (String alias : field.aliases()) {
+        Column column = columnOf(alias);
+        if (column != null && unnamed.contains(column) && !rules.isOldKey(column.name())) {
+          Schema.Field other = fields.put(column, field);
+          if (other != null && !other.equals(field)) {
+            throw new IllegalArgumentException(
+                "two fields have an alias for column \"" + column.name() + "\"");
+          }
+        }
+      }
+    }
+    return fields;
+  }
+
+  private @Nullable Column columnOf(String name) {
+    FieldMatcher.Found found = matcher.find(name);
+    return found == null ? null : columns.get(found.column());
+  }
+
+  private Field feeding(
+      @Nullable Column column, String name, Schema.Field field, Role role, boolean repeats) {
+    List<Schema> branches =
+        field.schema().isUnion() ? field.schema().getTypes() : List.of(field.schema());
+    Kind kind = Kind.UNKNOWN;
+    ByteBuffer ambiguous = null;
+    if (column != null) {
+      boolean isArray = branches.stream().anyMatch(each -> each.getType() == Schema.Type.ARRAY);
+      kind = kindOf(rules.spellingFor(column, role == Role.ROW, isArray));
+      if (role == Role.ROW && field.schema().isNullable() && rules.distrustsDefaultOf(column)) {
+        ambiguous = connectsDefault(field, branches);
+      }
+    }
+    boolean holdsRow = role != Role.NESTED && (name.equals("before") || name.equals("after"));
+    return new Field(
+        new SerializedString(name),
+        field.schema(),
+        kind,
+        !holdsRow ? Role.NESTED : rules.debezium() ? Role.ROW : Role.LIKE_ROW,
+        kind == Kind.INTERVAL && branches.stream().anyMatch(RecordFields::isConnectDuration),
+        repeats,
+        ambiguous);
+  }
+
+  private static boolean isConnectDuration(Schema schema) {
+    return schema.getProp("logicalType") == null
+        && LogicalType.of(schema) instanceof LogicalType.Elapsed;
+  }
+
+  /** Returns the bytes of an optional field's default, if it has one from Kafka Connect. */
+  private @Nullable ByteBuffer connectsDefault(Schema.Field field, List<Schema> branches) {
+    for (Schema branch : branches) {
+      Object marked = branch.getObjectProp("connect.default");
+      if (branch.getType() == Schema.Type.NULL || (marked == null && !rules.debezium())) {
+        continue;
+      }
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      try {
+        var encoder = EncoderFactory.get().directBinaryEncoder(bytes, null);
+        encoder.writeIndex(branches.indexOf(branch));
+        Object own = field.defaultVal();
+        Object value = own == null || own.equals(JsonProperties.NULL_VALUE) ? marked : own;
+        if (value == null) {
+          return null;
+        }
+        Schema.Field alone = new Schema.Field("default", branch, null, value);
+        new GenericDatumWriter<>(branch).write(new GenericData().getDefaultValue(alone), encoder);
+      } catch (IOException | AvroRuntimeException _) {
+        // A default that does not fit its type may be any value, so the branch's index is enough.
+      }
+      return ByteBuffer.wrap(bytes.toByteArray());
+    }
+    return null;
+  }
+}

@@ -1,0 +1,191 @@
+package io.tidemark.connectors.avro;
+
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_CLIENT_TIMEOUT;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.connectors.avro.Framed.SchemaId;
+import java.net.URLEncoder;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/** The calls to a registry that find one schema. They block, so they have a virtual thread. */
+final class SchemaSearch {
+  private static final int SCHEMA_NOT_FOUND = 40403;
+  private static final int MAX_REFERENCES = 1000;
+
+  /**
+   * A schema's text, after those of all the schemas that it refers to.
+   *
+   * @param newNames by each alias in the subject's latest schema, the name of its field there
+   */
+  record Texts(String format, List<String> inOrder, Map<String, String> newNames) {}
+
+  /** The registry says that it has no such schema, as it also does if the login may not see it. */
+  static final class NotFound extends RuntimeException {
+    NotFound() {
+      super("it has no such schema, or this login may not read it", null, false, false);
+    }
+  }
+
+  private final SchemaRegistry registry;
+  private final SchemaId id;
+  private final String subject;
+  private final Set<String> followed = new HashSet<>();
+  private final List<String> texts = new ArrayList<>();
+
+  SchemaSearch(SchemaRegistry registry, String topic, SchemaId id) {
+    this.registry = registry;
+    this.id = id;
+    subject = topic + (id.ofKey() ? "-key" : "-value");
+  }
+
+  /** With {@code checksContexts}, fails if nothing tells which of several schemas has the id. */
+  Texts run(boolean checksContexts) {
+    JsonNode entry =
+        id.guid() == null ? byNumber(checksContexts) : found(get("/schemas/guids/" + id));
+    String format = entry.path("schemaType").asString("AVRO");
+    if (!format.equals("AVRO")) {
+      return new Texts(format, texts, Map.of());
+    }
+    String owner = entry.path("subject").stringValue(subject);
+    if (id.guid() != null && !entry.path("references").isEmpty()) {
+      JsonNode ids = bodyUnlessRefused("/schemas/guids/" + id + "/ids");
+      owner = prefixOf(ids.path(0).path("context").stringValue(".")) + subject;
+    }
+    collect(entry, contextOf(owner));
+    return new Texts(format, texts, newNames(owner));
+  }
+
+  /** The topic's subject lets the registry find the context. Other naming strategies have none. */
+  private JsonNode byNumber(boolean checksContexts) {
+    HttpResponse<String> answer = getUnder(subject);
+    JsonNode entry = found(isRefusal(answer) ? get("/schemas/ids/" + id) : answer);
+    // Confluent's registry falls back on the default context by itself, and names another subject.
+    String owner = entry.path("subject").stringValue(subject);
+    if (checksContexts && (isRefusal(answer) || !owner.equals(contextOf(owner) + subject))) {
+      checkOtherContexts(entry);
+    }
+    return entry;
+  }
+
+  private void checkOtherContexts(JsonNode entry) {
+    for (JsonNode context : bodyUnlessRefused("/contexts")) {
+      String prefix = prefixOf(context.stringValue("."));
+      if (prefix.isEmpty()) {
+        continue;
+      }
+      HttpResponse<String> other = getUnder(prefix);
+      if (!isRefusal(other) && !entry(other).path("schema").equals(entry.path("schema"))) {
+        throw new IllegalStateException(
+            ("the subject %s lacks the id, which means another schema in the context %s: end the"
+                    + " option registry with /contexts/%2$s, or with /contexts/. for the default")
+                .formatted(subject, context.asString()));
+      }
+    }
+  }
+
+  /** Follows references itself, since only some registries can resolve them. */
+  private void collect(JsonNode entry, String context) {
+    for (JsonNode reference : entry.path("references")) {
+      String name = reference.path("subject").asString();
+      String qualified = contextOf(name).isEmpty() ? context + name : name;
+      String path = versionsOf(qualified) + reference.path("version").asInt();
+      if (followed.add(reference.path("name").asString(path))) {
+        if (followed.size() > MAX_REFERENCES) {
+          throw new IllegalStateException("the schema has over " + MAX_REFERENCES + " references");
+        }
+        // Old records outlive the subjects that they were written under.
+        collect(entry(get(path + "?deleted=true")), contextOf(qualified));
+      }
+    }
+    texts.add(entry.path("schema").asString());
+  }
+
+  /** Only a later schema can tell that a field of this one has been renamed since. */
+  private Map<String, String> newNames(String owner) {
+    Map<String, String> names = new HashMap<>();
+    JsonNode latest;
+    try {
+      latest = bodyUnlessRefused(versionsOf(owner) + "latest");
+    } catch (CompletionException _) {
+      // A proxy may drop the calls that consumers do not make. In an outage, this one fails too.
+      var _ = registry.probe().join();
+      return names;
+    }
+    if (latest.path("schemaType").asString("AVRO").equals("AVRO")) {
+      for (JsonNode field :
+          NamedTypes.JSON.readTree(latest.path("schema").stringValue("{}")).path("fields")) {
+        for (JsonNode alias : field.path("aliases")) {
+          names.put(alias.asString(""), field.path("name").asString(""));
+        }
+      }
+    }
+    return names;
+  }
+
+  /** Returns what a subject in a context starts with, which is nothing in the default one. */
+  private static String prefixOf(String context) {
+    return context.length() > 1 && context.startsWith(".") ? ":" + context + ":" : "";
+  }
+
+  /** Returns that prefix of a subject. */
+  private static String contextOf(String subject) {
+    return subject.startsWith(":.") ? subject.substring(0, subject.indexOf(':', 1) + 1) : "";
+  }
+
+  private static String versionsOf(String subject) {
+    return "/subjects/" + encoded(subject) + "/versions/";
+  }
+
+  private static String encoded(String subject) {
+    return URLEncoder.encode(subject, UTF_8).replace("+", "%20");
+  }
+
+  private HttpResponse<String> getUnder(String subject) {
+    return get("/schemas/ids/" + id + "?subject=" + encoded(subject));
+  }
+
+  private HttpResponse<String> get(String path) {
+    return registry.get(path).join();
+  }
+
+  private JsonNode bodyUnlessRefused(String path) {
+    HttpResponse<String> answer = get(path);
+    return isRefusal(answer)
+        ? MissingNode.getInstance()
+        : SchemaRegistry.body(SchemaRegistry.succeeded(answer));
+  }
+
+  /**
+   * Returns whether the registry lacks or forbids what was asked, as opposed to being in trouble.
+   */
+  private static boolean isRefusal(HttpResponse<String> answer) {
+    return answer.statusCode() >= HTTP_BAD_REQUEST && answer.statusCode() < HTTP_CLIENT_TIMEOUT;
+  }
+
+  private static JsonNode found(HttpResponse<String> answer) {
+    if (answer.statusCode() == HTTP_NOT_FOUND
+        && SchemaRegistry.body(answer).path("error_code").asInt(0) == SCHEMA_NOT_FOUND) {
+      throw new NotFound();
+    }
+    return entry(answer);
+  }
+
+  private static JsonNode entry(HttpResponse<String> answer) {
+    JsonNode entry = SchemaRegistry.body(SchemaRegistry.succeeded(answer));
+    if (!entry.path("schema").isString()) {
+      throw new IllegalStateException("its answer holds no schema");
+    }
+    return entry;
+  }
+}

@@ -1,0 +1,81 @@
+package io.tidemark.connectors.decoding;
+
+import io.tidemark.connectors.SourceOptions;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** How a string holds the bytes for a {@code bytea}, unless it starts with PostgreSQL's "\x". */
+public enum BinaryText {
+  /** The source does not say. */
+  UNKNOWN,
+  /** As PostgreSQL reads it, so that most characters stand for themselves. */
+  TEXT,
+  /** In base64, as Kafka Connect's JSON has the values that Debezium hands it as bytes. */
+  BYTES,
+  /** In either alphabet. */
+  BASE64,
+  HEX;
+
+  /** What Debezium sends for a large value that an update has left as it was. */
+  public static final String PLACEHOLDER = "__debezium_unavailable_value";
+
+  public static final String WHY_AMBIGUOUS =
+      "a string for a bytea may be base64, hexadecimal or the bytes themselves: give the source"
+          + " binary_handling_mode = 'base64', 'hex' or 'text', or 'bytes' for Debezium's default";
+
+  private static final Pattern HEX_DIGITS = Pattern.compile("[0-9a-f]+|[0-9A-F]+");
+  private static final Pattern BASE64_DIGITS =
+      Pattern.compile("([A-Za-z0-9+/]+|[A-Za-z0-9_-]+)={0,2}");
+
+  // Shorter strings are too often words that only happen to be valid in these encodings.
+  private static final int TELLING_HEX_CHARS = 8;
+  private static final int TELLING_BASE64_CHARS = 16;
+
+  static BinaryText of(SourceOptions options) {
+    // All but the first two are the words of Debezium's binary.handling.mode.
+    String word =
+        options.choice(
+            "binary_handling_mode", "unknown", "text", "bytes", "base64", "base64-url-safe", "hex");
+    return valueOf(word.replace("-url-safe", "").toUpperCase(Locale.ROOT));
+  }
+
+  /** Returns whether a string is ambiguous, given that its schema could have said "bytes". */
+  public boolean isAmbiguous(String text) {
+    return this == UNKNOWN && (isHex(text) || isBase64(text)) && !text.equals(PLACEHOLDER);
+  }
+
+  public static boolean isHex(String text) {
+    return text.length() % 2 == 0 && HEX_DIGITS.matcher(text).matches();
+  }
+
+  private static boolean isBase64(String text) {
+    return text.length() % 4 == 0 && BASE64_DIGITS.matcher(text).matches();
+  }
+
+  /** Returns whether a string with no schema is ambiguous, and more likely encoded than not. */
+  public boolean looksEncoded(String text) {
+    return isAmbiguous(text)
+        && (text.endsWith("=")
+            || text.length() >= (isHex(text) ? TELLING_HEX_CHARS : TELLING_BASE64_CHARS));
+  }
+
+  /** Returns a string's bytes, or null if it is to be read as PostgreSQL would. */
+  public byte @Nullable [] decode(String text) {
+    try {
+      return switch (this) {
+        case UNKNOWN, TEXT -> null;
+        case HEX -> HexFormat.of().parseHex(text);
+        case BYTES, BASE64 -> Base64.getDecoder().decode(text.replace('-', '+').replace('_', '/'));
+      };
+    } catch (IllegalArgumentException _) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "the string is not encoded as the option binary_handling_mode says");
+    }
+  }
+}

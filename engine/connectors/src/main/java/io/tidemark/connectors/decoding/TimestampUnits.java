@@ -1,0 +1,60 @@
+package io.tidemark.connectors.decoding;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidemark.connectors.SourceOptions;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The option {@code timestamp_unit}, such as {@code 'milliseconds, scanned = microseconds'}.
+ *
+ * @param common the unit of the columns that have none of their own
+ */
+public record TimestampUnits(@Nullable TimeUnit common, Map<String, TimeUnit> byColumn) {
+  static final TimestampUnits NONE = new TimestampUnits(null, Map.of());
+  private static final String OPTION = "timestamp_unit";
+
+  static TimestampUnits of(SourceOptions options, List<Column> columns) {
+    if (options.optionalText(OPTION).isEmpty()) {
+      return NONE;
+    }
+    Map<String, TimeUnit> units = new HashMap<>();
+    for (String entry : options.text(OPTION).split(",", -1)) {
+      int sign = entry.lastIndexOf('=');
+      String name = entry.substring(0, Math.max(0, sign)).strip();
+      String word = entry.substring(sign + 1).strip();
+      TimeUnit unit =
+          TimestampCounts.UNITS.stream()
+              .filter(each -> each.name().equalsIgnoreCase(word))
+              .findAny()
+              .orElse(null);
+      if (unit == null
+          || units.put(name, unit) != null
+          || (sign >= 0 && columns.stream().noneMatch(column -> isTimestamp(column, name)))) {
+        throw options.invalid(
+            OPTION,
+            "one of seconds, milliseconds, microseconds, nanoseconds, or a list that also names"
+                + " timestamp columns, such as 'milliseconds, scanned = microseconds'");
+      }
+    }
+    return new TimestampUnits(units.remove(""), units);
+  }
+
+  private static boolean isTimestamp(Column column, String name) {
+    SqlType.Kind kind = requireNonNullElse(column.type().element(), column.type()).kind();
+    return column.name().equals(name)
+        && (kind == SqlType.Kind.TIMESTAMP || kind == SqlType.Kind.TIMESTAMPTZ);
+  }
+
+  /** Returns how a column reads numbers, or null if the source does not say. */
+  public @Nullable TimestampCounts countsOf(String column) {
+    TimeUnit unit = byColumn.getOrDefault(column, common);
+    return unit == null ? null : new TimestampCounts(unit, byColumn.containsKey(column));
+  }
+}

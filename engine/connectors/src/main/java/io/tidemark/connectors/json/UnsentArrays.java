@@ -1,0 +1,56 @@
+package io.tidemark.connectors.json;
+
+import io.tidemark.connectors.decoding.BinaryText;
+import io.tidemark.connectors.decoding.DecodingRules;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Notices updates in which a null may stand for a large array that has not changed. Debezium has a
+ * placeholder for arrays of only some types, and sends null for the others. It does the same for a
+ * bytea that it is told to send in base64.
+ */
+final class UnsentArrays {
+  private final List<Column> columns;
+  private final ColumnNames names;
+  private final BitSet atRisk = new BitSet();
+
+  UnsentArrays(List<Column> columns, DecodingRules rules) {
+    this.columns = columns;
+    names = new ColumnNames(columns, rules);
+    for (int column = 0; rules.rejectsNullArrays() && column < columns.size(); column++) {
+      atRisk.set(column, lacksPlaceholder(columns.get(column).type(), rules.binaryText()));
+    }
+  }
+
+  private static boolean lacksPlaceholder(SqlType type, BinaryText binary) {
+    SqlType element = type.element();
+    if (element == null) {
+      return type.kind() == SqlType.Kind.BYTEA && binary == BinaryText.BASE64;
+    }
+    return switch (element.kind()) {
+      case TEXT, VARCHAR, JSON, JSONB, INTEGER, BIGINT, DATE, UUID -> false;
+      case BYTEA -> binary != BinaryText.UNKNOWN && binary != BinaryText.BYTES;
+      default -> true;
+    };
+  }
+
+  void checkUpdate(JsonValue before, JsonValue after) throws UnreadableEvent {
+    // An update has its old row under REPLICA IDENTITY FULL, and then no value is left out.
+    if (atRisk.isEmpty() || before.startsWith('{')) {
+      return;
+    }
+    after.forEachField((name, value) -> {
+      int column = names.find(name).column();
+      if (column >= 0 && atRisk.get(column) && value.isNull()) {
+        throw new UnreadableEvent(
+            ("column \"%s\": Debezium also sends null for a large value of this type that has not"
+                    + " changed: set the table's REPLICA IDENTITY to FULL, or if its rows stay under"
+                    + " 2 kB, give the source on_null_array = 'accept'")
+                .formatted(columns.get(column).name()));
+      }
+    });
+  }
+}

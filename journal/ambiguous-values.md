@@ -1,0 +1,55 @@
+# Values that an event does not settle
+
+**Problem.** A comparison with the sources of Kafka Connect, Debezium and Confluent's registry found ten ways in which a decoder gave a
+wrong value and rejected nothing. In one, deleting key 25 deleted key 2. In the likeliest, every NULL of a column with a default became
+that default.
+
+**Today.** A decoder reads whatever the event, its headers or its schema settle. It rejects a value that has two readings, and the reason
+names the option that chooses one. `DecodingRules` holds those options for both formats.
+
+## Sources of earlier releases
+
+| option | what goes wrong |
+| --- | --- |
+| All new rules for every source | A `key_column` that held `{"shopId":1}` would now hold `1`, and split its groups. A row whose key lies in the year 58142 could not be deleted. A correctly configured connector would lose events at the upgrade. |
+| New rules only for new sources | Plain bugs stay until a source is created again, which can cost its views' history. |
+| **Corrected values for all; keys as before; rejections of ambiguous values only from `key_version = '4'`** | An older source needs an option to get the rejections. |
+
+An upsert source retracts the row that it has stored, so a changed value is safe. An event that was counted once stays counted in a backfill,
+even with an implausible time.
+
+## What real Debezium showed
+
+Debezium 3.7.1 ran on PostgreSQL 15 with Kafka Connect's JSON converter, under 13 sets of settings.
+
+- A NULL became the column's default, and 1970 for `DEFAULT now()`. **A wrong guess** was that the converter's setting ends this.
+  `ExtractNewRecordState` has a setting of the same name, which must be off too. Its rewritten deletes are full of defaults, so they are exempt.
+- Unchanged large arrays of `float8`, `smallint`, `numeric` and `timestamp` came as null. So did `bytea[]` under `hex`, and a plain `bytea` under
+  either form of base64. With `REPLICA IDENTITY FULL` the four arrays were sent, and only then did an update have its old row.
+- Infinity has another spelling under each `time.precision.mode`. Under `nanoseconds` it was read as the year 2262, and times outside 1677 to 2262 come as null.
+
+Confluent's registry and Avro converter, and Debezium's connector for MongoDB, were only read. MongoDB's own library wrote the test's documents.
+
+## The single choices
+
+**Defaults.** The schema is the same whether or not the converter replaces NULLs. Rejecting every event with such a schema would also reject
+those that are certainly right, so only a value that equals the default is rejected.
+
+**Null arrays.** If the stored array is NULL, the null is certainly real. Using that needs the operator that holds the row, and was not built.
+
+**Units.** The unit could be guessed from a number's size, but a birthday in 1970 would then turn into a recent time. So size only rejects: past
+the year 9999, or where a larger unit gives a time from 1980 to 2100. A midnight passes, and a column's own unit is never doubted.
+
+**Bytes.** Every word of four letters is base64. With a schema, which could have said `bytes`, any string that decodes is rejected. Plain JSON has always
+taken PostgreSQL's text, so there only padding or length counts as a sign.
+
+**Names.** Dropping all underscores would read `_id` as `id`, and `__deleted` as `deleted`. Only a single separator between words is dropped.
+
+**Aliases.** Avro applies the reader's aliases, and a source has no reader's schema. The writer's aliases fill a column of the old name. Those of the
+subject's latest schema fill a column of the new name from older events. Avro's library calls schemas equal that differ only in aliases, so they are cached by identity.
+
+**Contexts.** Asking with the topic's subject is not enough, since the registry falls back on the default context by itself. If its answer names
+another subject, the other contexts are asked too, and the source waits if one has another schema for the id.
+
+**MongoDB's keys.** A tombstone has only `{"id": "\"a\""}`, which a table could have sent as well. A primary key named `_id` settles it without
+an option, and without looking at other records.
