@@ -17,7 +17,4 @@ runs, from four clients. Those strings run without any error far more often than
 
 To refuse all such strings would break `ADD COLUMN; UPDATE` and other migrations, which the manual offers.
 
-**Still open.** The early commit remains, and any later error says so with `40003`. Q23 and B15 closed the two ways in which it
-misled. A block between `BEGIN` and `COMMIT` is always atomic.
-
-**Test.** The expected failure `clients/query-after-ddl-commits-half.py`.
+**Fix.** The early commit stayed through 0.3.0. It now happens only when [nothing but queries remains](implicit-transactions.md).

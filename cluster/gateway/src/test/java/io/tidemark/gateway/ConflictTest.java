@@ -85,6 +85,16 @@ class ConflictTest extends GatewayFixture {
     assertThat(client.run("TRUNCATE notes").sync()).contains("ERROR 40001");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE notes SET label = 'mine' WHERE n = 1", "DELETE FROM notes WHERE n = 1"})
+  void aPipelineOverwritesNoRowThatChangedSinceItsFirstQuery(String write) throws IOException {
+    client.run(READ).message('H').send();
+    while (!client.next().equals("SELECT 1")) {}
+    other.query(SAVE.formatted(1, "theirs"));
+    assertThat(client.run(write).sync()).contains("ERROR 40001");
+    assertThat(client.value(READ)).isEqualTo("theirs");
+  }
+
   @Test
   void aTransactionsOwnRenameIsNoConflict() throws IOException {
     client.query("BEGIN; ALTER TABLE notes RENAME TO old; UPDATE old SET label = 'b' WHERE n = 1");

@@ -16,13 +16,29 @@ class EpochTest extends GatewayFixture {
   private static final String EPOCH = "SELECT current_epoch()";
 
   @Test
-  void eachStatementConfirmsItsEpoch() throws IOException {
+  void aPipelineReadsOneEpochUntilItsSync() throws IOException {
+    client.run("SELECT current_epoch()").message('H');
+    String first = List.of(client.next(), client.next(), client.next(), client.next()).get(2);
+    assertThat(client.run("SELECT current_epoch()").sync()).contains(first);
+    assertThat(client.run("SELECT current_epoch()").sync()).doesNotContain(first);
+  }
+
+  @Test
+  void aStringMayResetItsReadEpochButReadsNoOther() throws IOException {
+    String pin = client.value("SELECT pin_epoch()");
+    String read = "SELECT set_config('read_epoch', '%s', false); SELECT current_epoch(); RESET read_epoch; ".formatted(pin);
+    assertThat(client.query(read + "SELECT current_epoch()")).contains("ERROR 25001");
+    assertThat(client.query(read + "SELECT release_epoch(" + pin + ")")).endsWith("row t", "SELECT 1", "ready I");
+  }
+
+  @Test
+  void eachTransactionConfirmsItsEpoch() throws IOException {
     client.parse("s", EPOCH).sync();
     for (int i = 0; i < 3; i++) {
       long next = cluster.epoch.get() + 1;
       assertThat(client.bind("", "s").execute("", 0).message('H').next()).isEqualTo("bound");
       assertThat(client.next()).isEqualTo("row " + next);
-      assertThat(client.next()).isEqualTo("SELECT 1");
+      assertThat(client.sync()).startsWith("SELECT 1");
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.gateway;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.types.SqlException;
@@ -13,7 +15,8 @@ import org.junit.jupiter.api.Test;
 class TransactionTest extends GatewayFixture {
   private static final String INSERT_1 = "INSERT INTO notes VALUES (1, 'a')";
   private static final String INSERT_2 = "INSERT INTO notes VALUES (2, 'b')";
-  private static final String CREATE = "CREATE TABLE more (n int)";
+  private static final String READ = "SELECT * FROM numbers WHERE n = 1";
+ private static final String CREATE = "CREATE TABLE more (n int)";
 
   @Test
   void aBlockWritesOnceAtCommit() throws IOException {
@@ -143,9 +146,64 @@ class TransactionTest extends GatewayFixture {
 
   @Test
   void anErrorAfterDdlThatAQueryCommittedDoesNotClaimThatNothingChanged() throws IOException {
-    assertThat(client.query(CREATE + "; SELECT relname FROM pg_class; SELECT 1 / 0"))
+    assertThat(client.query(CREATE + "; " + READ + "; SELECT 1 / (n - n) FROM numbers WHERE n = 1"))
         .contains("ERROR 40003");
     assertThat(cluster.ddl).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', value = {
+    "DELETE FROM notes | 0A000",
+    "COPY notes FROM STDIN | 0A000",
+    "DROP TABLE IF EXISTS nothing | 0A000",
+    "ROLLBACK | 0A000",
+    "BEGIN | 0A000",
+    "SELECT misspelled FROM more | 42703",
+    "SELECT 1 / 0 | 22012"
+  })
+  void aQueryAfterDdlCommitsNothingThatALaterStatementWouldExtendOrUndo(String later, String state)
+      throws IOException {
+    assertThat(client.query(String.join(";", INSERT_1, CREATE, READ, READ, later)))
+        .endsWith("ERROR " + state, "ready I");
+    assertThat(client.run(INSERT_1).run(CREATE).run(READ).run(READ).run(later).sync())
+        .endsWith("ERROR " + state, "ready I");
+    assertThat(cluster.ddl).isEmpty();
+    assertThat(cluster.writes).isEmpty();
+  }
+
+  @Test
+  void queriesMayEndATransactionThatHasDdl() throws IOException {
+    assertThat(client.query(String.join(";", CREATE, READ, "SELECT 2", "COMMIT", INSERT_1)))
+        .contains("row 2", "INSERT 0 1");
+    client.parse("read", READ).sync();
+    client.run("CREATE TABLE most (n int)").run(READ).bind("", "read").execute("", 0).run("SELECT 3");
+    client.message('S').sendByteByByte();
+    assertThat(client.untilReady()).endsWith("row 3", "SELECT 1", "ready I");
+    assertThat(cluster.ddl).hasSize(2);
+  }
+
+  @Test
+  void aQueryAfterDdlIsRefusedIfMoreMayFollowOrAnOlderEpochWasSeen() throws IOException {
+    client.run(CREATE).run(READ).message('H');
+    while (!client.next().equals("ERROR 0A000")) {}
+    client.sync();
+    assertThat(client.query(String.join(";", READ, CREATE, READ))).contains("ERROR 0A000");
+    assertThat(cluster.ddl).isEmpty();
+  }
+
+  @Test
+  void aWriteAfterAddColumnCommitsNothing() throws IOException {
+    assertThat(client.query("ALTER TABLE notes ADD COLUMN extra int; UPDATE notes SET extra = 1"))
+        .contains("ERROR 0A000");
+    assertThat(cluster.ddl).isEmpty();
+  }
+
+  @Test
+  void queriesOfTheCatalogOrTheSessionNeedNoCommit() throws IOException {
+    String queries = "SELECT relname FROM pg_class WHERE relname = 'more'; SELECT current_user";
+    assertThat(client.query(String.join(";", CREATE, queries, "ROLLBACK")))
+        .contains("row more", "row tidemark", "ROLLBACK");
+    assertThat(cluster.ddl).isEmpty();
   }
 
   @Test
@@ -155,19 +213,9 @@ class TransactionTest extends GatewayFixture {
   }
 
   @Test
-  void beginDoesNotHideThatPartOfItsStringHasCommitted() throws IOException {
-    String start = CREATE + "; SELECT relname FROM pg_class; BEGIN";
-    assertThat(client.query(start + "; SELECT 1 / 0")).endsWith("ERROR 40003", "ready E");
-    client.query("ROLLBACK");
-    client.query(start);
-    assertThat(client.query("ROLLBACK")).containsExactly("ERROR 40003", "ready I");
-    assertThat(client.query(start + "; COMMIT; SELECT 1 / 0")).contains("ERROR 22012");
-  }
-
-  @Test
   void setLocalOutlastsACommitInTheMiddleOfItsString() throws IOException {
     String start = "SET LOCAL application_name = 'local'; " + CREATE;
-    assertThat(client.query(start + "; SELECT relname FROM pg_class; SHOW application_name"))
+    assertThat(client.query(start + "; " + READ + "; SHOW application_name"))
         .anyMatch(message -> message.contains("local"));
     assertThat(cluster.ddl).hasSize(1);
     assertThat(client.value("SHOW application_name")).isNotEqualTo("local");

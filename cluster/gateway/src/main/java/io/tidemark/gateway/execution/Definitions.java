@@ -8,12 +8,12 @@ import io.tidemark.plan.Statement;
 final class Definitions {
   private Definitions() {}
 
-  static Execution start(Session session, Planning planning, Statement.Ddl bound, boolean last) {
+  static Execution start(Session session, Planning planning, Statement.Ddl bound, boolean alone) {
     Writes.checkWritable(session);
     Statement.Ddl ddl =
         Defaults.filledIn(
             bound, planning.snapshot().timeMicros(), session.variables().current().zone());
-    if (last && !session.inBlock() && session.transaction().leavesAlone(ddl)) {
+    if (alone) {
       planning.close();
       return Pending.after(
           session.changes().apply(ddl),

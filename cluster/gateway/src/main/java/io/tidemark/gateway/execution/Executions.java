@@ -39,6 +39,11 @@ public final class Executions {
     if (plan.query() == null || !plan.calls().isEmpty()) {
       session.confirmations().expire();
     }
+    // A query that is a whole transaction has no use for a hold on its epoch.
+    boolean alone = last && !session.inBlock() && session.transaction().snapshot() == null;
+    if (!alone && isQuery(plan)) {
+      session.transaction().keepForQuery(planning.snapshot());
+    }
     return switch (plan.statement()) {
       case Statement.Query _ when plan.calls().isEmpty() ->
           new Reading(Reads.open(session, planning, parameters), false);
@@ -58,10 +63,10 @@ public final class Executions {
           Subscribing.start(session, planning, subscribe, parameters);
       case Statement.Write write -> {
         Reads.checkStaleness(session, write, planning.snapshot());
-        yield Writes.start(session, planning, write, parameters, last);
+        yield Writes.start(session, planning, write, parameters, alone);
       }
       case Statement.CopyIn copy -> Writes.copyIn(session, planning, copy);
-      case Statement.Ddl ddl -> Definitions.start(session, planning, ddl, last);
+      case Statement.Ddl ddl -> Definitions.start(session, planning, ddl, alone);
       case Statement.Begin begin -> {
         change(session, variables -> variables.set(begin.modes(), false));
         session.begin();
@@ -73,7 +78,7 @@ public final class Executions {
           commit(
               session,
               () -> {
-                session.changes().setPartlyCommitted(false);
+                session.changes().setCommittedEarly(false);
                 return Execution.done("COMMIT");
               });
       case Statement.Rollback _ -> rollBack(session);
@@ -88,6 +93,12 @@ public final class Executions {
       case Statement.DiscardAll _ -> discardAll(session);
       case Statement.Nothing(var tag) -> Execution.done(tag);
     };
+  }
+
+  private static boolean isQuery(Plan plan) {
+    return plan.query() != null
+        && !(plan.statement() instanceof Statement.Subscribe)
+        && !plan.onlyCommands();
   }
 
   /**
@@ -137,9 +148,6 @@ public final class Executions {
 
   private static Execution rollBack(Session session) {
     session.rollBack();
-    if (session.changes().isPartlyCommitted()) {
-      throw SqlException.unsupported("rolling back CREATE, ALTER or DROP after a query");
-    }
     return Execution.done("ROLLBACK");
   }
 
@@ -169,7 +177,6 @@ public final class Executions {
   /** A change that is refused is undone with its transaction. */
   private static void change(Session session, Consumer<Variables> change) {
     Variables variables = session.variables();
-    OptionalLong readEpoch = variables.current().readEpoch();
     boolean readOnly = variables.isReadOnly();
     change.accept(variables);
     boolean hasRead = session.transaction().snapshot() != null;
@@ -178,10 +185,9 @@ public final class Executions {
           SqlState.ACTIVE_SQL_TRANSACTION,
           "transaction read-write mode must be set before any query");
     }
-    if (hasRead && !variables.current().readEpoch().equals(readEpoch)) {
-      throw new SqlException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          "read_epoch must be set before a transaction's first query");
+    // A query string may end by setting it for later ones.
+    if (hasRead && session.inBlock()) {
+      session.transaction().requireSameReadEpoch();
     }
     variables.requireIsolation();
   }

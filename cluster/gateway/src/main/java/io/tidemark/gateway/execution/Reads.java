@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.gateway.session.OpenTransaction;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.CostlyCursor;
@@ -36,14 +37,11 @@ final class Reads {
     Snapshot snapshot = planning.snapshot();
     if (session.transaction().hasWritten()
         && !query.reads().stream().allMatch(id -> CatalogSchema.find(id).isPresent())) {
-      throw SqlException.unsupported("a read after a write in the same transaction");
+      throw OpenTransaction.needsCommit("a read after a write");
     }
     checkStaleness(query.reads(), snapshot, session.variables().current().maxStaleness());
     if (query.scans()) {
       planning.startScan();
-    }
-    if (session.inBlock()) {
-      session.transaction().keep(snapshot);
     }
     session.transaction().reads().note(query.reads(), snapshot.catalog(), snapshot.epoch());
     Restriction restriction =

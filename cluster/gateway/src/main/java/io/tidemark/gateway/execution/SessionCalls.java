@@ -60,10 +60,6 @@ final class SessionCalls {
 
   static Execution start(Session session, Planning planning, Vector[] parameters) {
     List<SessionCall> calls = planning.plan().calls();
-    if (session.inBlock()
-        && calls.stream().noneMatch(call -> call.kind() == SessionCall.Kind.WAIT_FOR_OFFSET)) {
-      session.transaction().keep(planning.snapshot());
-    }
     return new SessionCalls(session, planning, parameters).goOn(calls.iterator());
   }
 
@@ -228,9 +224,9 @@ final class SessionCalls {
 
   /** Each argument names nodes, separated by commas. The wait can be long, so it holds no epoch. */
   private CompletableFuture<Boolean> administer(SessionCall.Kind verb, Vector[] arguments) {
-    if (session.inBlock()) {
+    if (session.inBlock() || session.transaction().snapshot() != null) {
       throw new SqlException(
-          SqlState.ACTIVE_SQL_TRANSACTION, "nodes cannot be changed inside a transaction block");
+          SqlState.ACTIVE_SQL_TRANSACTION, "nodes cannot be changed inside a transaction; add COMMIT before this statement");
     }
     List<NodeId> nodes =
         Arrays.stream(arguments)
@@ -248,7 +244,7 @@ final class SessionCalls {
     if (session.transaction().snapshot() != null) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
-          "wait_for_offset() must come before a transaction's first query, which fixes its epoch");
+          "wait_for_offset() must come before a transaction's first query, which fixes its epoch; add COMMIT before it");
     }
     planning.close();
     String source = text(arguments[0]);

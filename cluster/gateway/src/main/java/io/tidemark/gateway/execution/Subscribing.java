@@ -54,7 +54,8 @@ public record Subscribing(
           SqlState.ACTIVE_SQL_TRANSACTION,
           "SUBSCRIBE cannot follow a write in the same transaction");
     }
-    if (statement.copy() != null) {
+    session.transaction().requireSameReadEpoch();
+ if (statement.copy() != null) {
       CopyOptions.of(statement.copy());
     }
     List<SqlType> types = planning.plan().parameterTypes();

@@ -29,10 +29,10 @@ final class Writes {
       Planning planning,
       Statement.Write write,
       Vector[] parameters,
-      boolean last) {
+      boolean alone) {
     checkWritable(session);
     OpenTransaction transaction = session.transaction();
-    if (last && !session.inBlock() && transaction.leavesAlone(write)) {
+    if (alone) {
       return new LoneWrite(session, planning, parameters);
     }
     Snapshot snapshot = planning.snapshot();

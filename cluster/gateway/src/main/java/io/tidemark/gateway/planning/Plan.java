@@ -233,6 +233,16 @@ public record Plan(
         && query.reads().stream().allMatch(id -> CatalogSchema.find(id).isPresent());
   }
 
+  /**
+   * Returns whether it is a SELECT that gives a command and reads nothing. That leaves the choice
+   * of the transaction's epoch to the next statement.
+   */
+  public boolean onlyCommands() {
+    return statement instanceof Statement.Query select
+        && calls.stream().anyMatch(call -> call.kind().isCommand())
+        && Rels.expressions(select.plan()).stream().noneMatch(Plan::usesEpoch);
+  }
+
   public boolean endsTransaction() {
     return statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
   }

@@ -50,6 +50,23 @@ public record SessionCall(
     PG_CANCEL_BACKEND,
     PG_TERMINATE_BACKEND;
 
+    /** Returns whether it needs nothing of the cluster. */
+    public boolean staysInSession() {
+      return switch (this) {
+        case CURRENT_SETTING, SET_CONFIG, CURRENT_USER, VERSION, PG_BACKEND_PID -> true;
+        default -> false;
+      };
+    }
+
+    /** Returns whether it is a command in the form of a function, as {@code set_config} is SET. */
+    boolean isCommand() {
+      return switch (this) {
+        case SET_CONFIG, WAIT_FOR_OFFSET, RELEASE_EPOCH -> true;
+        case ADD_NODES, DRAIN_NODES, REMOVE_NODES, REPLACE_NODE, SET_COORDINATORS -> true;
+        default -> false;
+      };
+    }
+
     private static Optional<Kind> of(Expr.Call call) {
       return Stream.of(values())
           .filter(kind -> kind.name().equalsIgnoreCase(call.function()))

@@ -18,7 +18,7 @@ public final class ChangeSender {
   private @Nullable CompletableFuture<?> latest;
   private @Nullable CompletableFuture<Boolean> cancel;
   private boolean hasWrites;
-  private boolean partlyCommitted;
+  private boolean committedEarly;
 
   ChangeSender(Services services, Principal user, Variables variables) {
     this.variables = variables;
@@ -65,13 +65,9 @@ public final class ChangeSender {
     }
   }
 
-  /** Returns whether a query has made the DDL before it, in an implicit transaction, commit. */
-  public boolean isPartlyCommitted() {
-    return partlyCommitted;
-  }
-
-  public void setPartlyCommitted(boolean partly) {
-    partlyCommitted = partly;
+  /** Notes whether the transaction's changes have committed although it has queries left to run. */
+  public void setCommittedEarly(boolean committed) {
+    committedEarly = committed;
   }
 
   public CompletableFuture<byte[]> write(byte[] request) {
@@ -101,13 +97,19 @@ public final class ChangeSender {
 
   /** Returns what the client must be told of an error, given what may have taken effect. */
   public SqlException asReported(SqlException error) {
-    return partlyCommitted || (isInDoubt() && error.state() == SqlState.INTERNAL_ERROR)
-        ? afterPartialCommit(error)
+    if (committedEarly) {
+      return new SqlException(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "%s (%s); all of the transaction's changes had been committed before this error"
+              .formatted(error.getMessage(), error.state().code()));
+    }
+    return isInDoubt() && error.state() == SqlState.INTERNAL_ERROR
+        ? withUnknownOutcome(error)
         : error;
   }
 
   /** Returns an error as 40003, the only code that does not promise that nothing has changed. */
-  public static SqlException afterPartialCommit(SqlException error) {
+  public static SqlException withUnknownOutcome(SqlException error) {
     return error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN
         ? error
         : new SqlException(

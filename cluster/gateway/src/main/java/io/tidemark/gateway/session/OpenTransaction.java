@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Capacity;
@@ -26,10 +27,16 @@ public final class OpenTransaction implements AutoCloseable {
 
   private final Services services;
   private final Capacity capacity;
+ private final Variables variables;
   private @Nullable WriteMemory memory;
   private @Nullable CompletableFuture<Snapshot> snapshot;
   private Snapshot.@Nullable Hold hold;
   private long heldEpoch;
+
+  /** The setting {@code read_epoch} as it was when the transaction got its epoch. */
+  private OptionalLong readEpoch = OptionalLong.empty();
+
+  private boolean queried;
   private @Nullable Transaction writes;
   private TablesRead reads = new TablesRead();
   private @Nullable Upload loneUpload;
@@ -40,7 +47,8 @@ public final class OpenTransaction implements AutoCloseable {
 
   private final List<String> savepoints = new ArrayList<>();
 
-  OpenTransaction(Services services) {
+  OpenTransaction(Services services, Variables variables) {
+ this.variables = variables;
     this.services = services;
     capacity = services.capacity();
   }
@@ -52,11 +60,32 @@ public final class OpenTransaction implements AutoCloseable {
 
   /** Makes this the epoch of all further statements, unless there is one already. */
   public void keep(Snapshot epoch) {
+    requireSameReadEpoch();
     if (snapshot == null) {
+      readEpoch = variables.current().readEpoch();
       capacity.enterEpoch(epoch.epoch());
       heldEpoch = epoch.epoch();
       hold = epoch.hold();
       snapshot = CompletableFuture.completedFuture(epoch);
+    }
+  }
+
+  /** Works as {@link #keep} does, for a statement that shows the client something of the epoch. */
+  public void keepForQuery(Snapshot epoch) {
+    keep(epoch);
+    queried = true;
+  }
+
+  public boolean hasQueried() {
+    return queried;
+  }
+
+  /** Throws if {@code read_epoch} has changed since the transaction got its epoch. */
+  public void requireSameReadEpoch() {
+    if (snapshot != null && !variables.current().readEpoch().equals(readEpoch)) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "read_epoch must be set before a transaction's first query; add COMMIT before changing it");
     }
   }
 
@@ -142,9 +171,11 @@ public final class OpenTransaction implements AutoCloseable {
     return ddl == null ? epoch.catalog() : ddl.catalogForWrites();
   }
 
-  /** Returns whether a statement, if it is the last, can run as if nothing had come before it. */
-  public boolean leavesAlone(Statement statement) {
-    return writes == null && ddl == null && !reads.bearOn(statement);
+  /** Returns the refusal of a statement that cannot see what its transaction has changed. */
+  public static SqlException needsCommit(String statement) {
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        statement + " in the same transaction is not supported, and the transaction has changed nothing; add COMMIT before this statement");
   }
 
   /** Only notes the name: nothing can roll back to it. */
@@ -184,7 +215,8 @@ public final class OpenTransaction implements AutoCloseable {
       loneUpload.abandon();
     }
     loneUpload = null;
-    memory = null;
+ queried = false;
+ memory = null;
     snapshot = null;
     hold = null;
     writes = null;

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Principal;
@@ -88,19 +89,26 @@ public final class PendingDdl {
         catalog.views().map(Relation.View::id).filter(this::isProvisional).toList());
   }
 
-  /** Returns whether a statement's result would depend on these statements having taken effect. */
-  boolean mustPrecede(Plan plan) {
-    if (needsNewColumns(plan.statement()) || meetsAlteredSource(plan.statement())) {
-      return true;
+  /** Describes a statement that needs these to have taken effect, and returns null for others. */
+  @Nullable String whyMustPrecede(Plan plan) {
+    if (needsNewColumns(plan.statement())) {
+      return "the use of a relation after its ADD COLUMN";
     }
+    if (meetsAlteredSource(plan.statement())) {
+      return "a view beside ALTER SOURCE";
+    }
+    return readsCluster(plan) ? "a query after CREATE, ALTER or DROP" : null;
+  }
+
+  private boolean readsCluster(Plan plan) {
     if (plan.statement() instanceof Statement.Insert insert) {
       return RelationsRead.all(insert.rows(), catalog).stream()
           .anyMatch(id ->
               catalog.get(id) instanceof Relation.Virtual
                   || (isProvisional(id) && !(catalog.get(id) instanceof Relation.Table)));
     }
-    return (plan.statement() instanceof Statement.Query && !plan.calls().isEmpty())
-        || (plan.query() != null && !plan.query().reads().isEmpty());
+    return !plan.calls().stream().allMatch(call -> call.kind().staysInSession())
+        || (plan.query() != null && !plan.query().reads().isEmpty() && !plan.onlyDescribes());
   }
 
   /** Workers know a relation's new columns only once those are committed. */

@@ -43,7 +43,7 @@ public final class Planning implements AutoCloseable {
 
   private OptionalLong cutOffNanos = OptionalLong.empty();
   private @Nullable CompletableFuture<?> turn;
-  private @Nullable CompletableFuture<?> earlyCommit;
+  
 
   /** Plans a statement that is about to run. */
   public Planning(Session session, SqlText text, int index) {
@@ -131,41 +131,10 @@ public final class Planning implements AutoCloseable {
     session.confirmations().expire();
   }
 
-  /**
-   * Works as {@link #advance} does, for a statement that is about to run. If that needs the DDL
-   * before it to have taken effect, an implicit transaction commits first.
-   */
-  public boolean advanceToRun() {
-    if (earlyCommit == null) {
-      if (!advance()) {
-        return false;
-      }
-      PendingDdl ddl = session.transaction().ddl();
-      if (ddl == null || statementCount == 0 || !ddl.mustPrecede(plan())) {
-        return true;
-      }
-      if (session.inBlock()) {
-        if (plan().onlyDescribes()) {
-          return true;
-        }
-        throw new SqlException(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "a query after CREATE, ALTER or DROP, the use of a relation after ADD COLUMN, or a view"
-                + " beside ALTER SOURCE, in the same transaction block is not supported; commit first, or"
-                + " turn on autocommit");
-      }
-      close();
-      earlyCommit = session.commit();
-    }
-    if (!session.waiter().isReady(earlyCommit)) {
-      return false;
-    }
-    var _ = ClientFutures.result(earlyCommit);
-    session.committedEarly();
-    earlyCommit = null;
-    snapshot = null;
-    plan = null;
-    return advance();
+  /** Returns why the planned statement cannot run until the DDL before it has committed, if so. */
+  public @Nullable String whyCommitMustPrecede() {
+    PendingDdl ddl = session.transaction().ddl();
+    return ddl == null || statementCount == 0 ? null : ddl.whyMustPrecede(plan());
   }
 
   /** Returns the text that was planned, which has its constants back if lifting them failed. */

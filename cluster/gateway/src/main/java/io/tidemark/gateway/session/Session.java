@@ -59,7 +59,7 @@ public final class Session implements AutoCloseable {
     variables = new Variables(settings);
     changes = new ChangeSender(services, principal, variables);
     statements = new PreparedStatements(services.capacity());
-    transaction = new OpenTransaction(services);
+    transaction = new OpenTransaction(services, variables);
     pins = new OwnPins(services.cluster());
     texts = services.capacity().newAccount();
   }
@@ -193,10 +193,10 @@ public final class Session implements AutoCloseable {
     changes.settle();
   }
 
-  /** Notes a commit in the middle of an implicit transaction, whose settings then last on. */
-  void committedEarly() {
+  /** Notes a commit ahead of an implicit transaction's last queries. Its settings last on. */
+ public void committedEarly() {
     changes.settle();
-    changes.setPartlyCommitted(true);
+    changes.setCommittedEarly(true);
   }
 
   /** Only notes the name: nothing can roll back to it. */
@@ -234,7 +234,7 @@ public final class Session implements AutoCloseable {
         refusedToRecover || (couldRecover && error.state() == SqlState.FEATURE_NOT_SUPPORTED);
     rollBack();
     changes.settle();
-    changes.setPartlyCommitted(false);
+    changes.setCommittedEarly(false);
     if (wasInBlock) {
       status = Status.FAILED;
       hadSavepoint = couldRecover;

@@ -55,6 +55,11 @@ final class ClientInput {
     return nextType() == NONE ? null : take();
   }
 
+  /** Returns the same messages, to be taken without taking them from here. */
+  ClientInput peek() {
+    return new ClientInput(bytes.duplicate());
+  }
+
   boolean isEmpty() {
     return !bytes.isReadable();
   }

@@ -25,7 +25,7 @@ final class ImplicitCommit implements Task {
     }
     var _ = ClientFutures.result(commit);
     session.committed();
-    session.changes().setPartlyCommitted(false);
+    session.changes().setCommittedEarly(false);
     return true;
   }
 }

@@ -76,7 +76,7 @@ final class MessageHandler implements AutoCloseable {
   /** Returns what the client must be told of an error that ends the connection. */
   SqlException asFatal(SqlException error) {
     return session.changes().isInDoubt()
-        ? ChangeSender.afterPartialCommit(error)
+        ? ChangeSender.withUnknownOutcome(error)
         : session.changes().asReported(error);
   }
 

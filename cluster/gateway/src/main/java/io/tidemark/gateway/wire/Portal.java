@@ -83,7 +83,8 @@ final class Portal implements Task {
     private final Prepared statement;
     private final Runnable releaseStatement;
     private Planning planning;
-    private @Nullable ResultSender running;
+    private @Nullable EarlyCommit early;
+ private @Nullable ResultSender running;
     private long limit;
     private boolean replanned;
 
@@ -95,7 +96,7 @@ final class Portal implements Task {
 
     boolean advance() {
       if (running == null) {
-        if (!planning.advanceToRun()) {
+        if (!plan()) {
           return false;
         }
         if (planning.statementCount() == 0) {
@@ -108,12 +109,13 @@ final class Portal implements Task {
           return advanceWithPromisedTypes(plan);
         }
         statement.checkResultOf(plan);
-        // Whether a change is a transaction of its own depends on what the client sends next.
+        // Whether a statement is a transaction of its own depends on what the client sends next.
+// A query need not wait to learn that: in doubt, it keeps its epoch.
         boolean changes =
             plan.statement() instanceof Statement.Write
                 || plan.statement() instanceof Statement.Ddl;
-        int next = changes ? client.in().nextCommandType() : 0;
-        if (next == ClientInput.NONE) {
+        int next = client.in().nextCommandType();
+ if (changes && next == ClientInput.NONE) {
           planning.holdEpoch();
           return false;
         }
@@ -132,7 +134,25 @@ final class Portal implements Task {
       return true;
     }
 
-    void end() {
+    /** Returns true once the statement can run. */
+  private boolean plan() {
+    if (early != null && !early.advance()) {
+      return false;
+    }
+    early = null;
+    if (!planning.advance()) {
+      return false;
+    }
+    String reason = planning.whyCommitMustPrecede();
+    if (reason == null) {
+      return true;
+    }
+    early = new EarlyCommit(client.session(), planning, reason, unknown -> PipelineLookahead.statements(client, unknown));
+    return plan();
+  }
+
+ void end() {
+ if (early != null) { early.close(); }
       if (running != null) {
         running.close();
       }

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.wire;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.planning.Plan;
@@ -17,7 +19,8 @@ final class SimpleQuery implements Task {
   private final Client client;
   private int index;
   private Planning planning;
-  private @Nullable ResultSender running;
+  private @Nullable EarlyCommit early;
+ private @Nullable ResultSender running;
   private @Nullable ImplicitCommit commit;
   private @Nullable String lastTag;
 
@@ -59,12 +62,13 @@ final class SimpleQuery implements Task {
       running.close();
       running = null;
     }
-    planning.close();
+    if (early != null) { early.close(); }
+ planning.close();
   }
 
   private boolean runStatement() {
     if (running == null) {
-      if (!planning.advanceToRun()) {
+      if (!plan()) {
         return false;
       }
       if (planning.statementCount() == 0) {
@@ -77,6 +81,29 @@ final class SimpleQuery implements Task {
     }
     lastTag = running.tag();
     return true;
+  }
+
+  /** Returns true once the statement can run. */
+  private boolean plan() {
+    if (early != null && !early.advance()) {
+      return false;
+    }
+    early = null;
+    if (!planning.advance()) {
+      return false;
+    }
+    String reason = planning.whyCommitMustPrecede();
+    if (reason == null) {
+      return true;
+    }
+    early = new EarlyCommit(client.session(), planning, reason, _ -> laterStatements());
+    return plan();
+  }
+
+  private List<EarlyCommit.Later> laterStatements() {
+    return IntStream.range(index + 1, planning.statementCount())
+        .mapToObj(later -> new EarlyCommit.Later(planning.text(), later))
+        .toList();
   }
 
   private ResultSender start(Plan plan) {

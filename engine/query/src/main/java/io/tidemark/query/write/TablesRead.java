@@ -40,19 +40,6 @@ public final class TablesRead {
     }
   }
 
-  /** Returns whether a statement could throw away changes that came after these readings. */
-  public boolean bearOn(Statement statement) {
-    return switch (statement) {
-      case Statement.Truncate truncate -> truncate.tables().stream().anyMatch(tables::containsKey);
-      case Statement.Insert insert ->
-          insert.onConflict() != null
-              && insert.onConflict().updates()
-              && tables.containsKey(insert.table());
-      case Statement.Drop _ -> !tables.isEmpty();
-      default -> false;
-    };
-  }
-
   Map<RelationId, Reading> all() {
     return tables;
   }
