@@ -1,5 +1,6 @@
 package io.tidemark.gateway.copy;
 
+import java.nio.charset.Charset;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.nio.charset.StandardCharsets;
@@ -11,7 +12,7 @@ import java.util.TreeSet;
 
 /** The options of one COPY, with PostgreSQL's defaults. */
 public record CopyOptions(
-    boolean csv, Header heading, byte delimiter, byte quote, byte escape, byte[] nullText) {
+    boolean csv, Header heading, byte delimiter, byte quote, byte escape, byte[] nullText, Charset encoding) {
   private static final List<String> KNOWN =
       List.of("format", "header", "delimiter", "null", "quote", "escape", "encoding", "freeze");
 
@@ -29,9 +30,6 @@ public record CopyOptions(
       if (!KNOWN.contains(name)) {
         throw SqlException.unsupported("the COPY option " + name);
       }
-    }
-    if (!options.getOrDefault("encoding", "utf8").matches("(?i)utf-?8")) {
-      throw SqlException.unsupported("COPY in an encoding other than UTF8");
     }
     boolean csv = isCsv(options.getOrDefault("format", "text"));
     if (!csv && (options.containsKey("quote") || options.containsKey("escape"))) {
@@ -52,10 +50,15 @@ public record CopyOptions(
         delimiter,
         quote,
         character(options, "escape", quote),
-        nullText.getBytes(StandardCharsets.UTF_8));
+        nullText.getBytes(StandardCharsets.UTF_8),
+ Encodings.named(options.getOrDefault("encoding", "utf8")));
   }
 
-  boolean header() {
+  boolean isUtf8() {
+ return encoding.equals(StandardCharsets.UTF_8);
+ }
+
+ boolean header() {
     return heading == Header.PRESENT || heading == Header.MATCH;
   }
 

@@ -1,5 +1,12 @@
 package io.tidemark.gateway.copy;
 
+import java.nio.charset.Charset;
+import io.tidemark.types.Utf8;
+import java.util.stream.Collectors;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.Map;
 import io.tidemark.plan.Relation;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.types.Batch;
@@ -22,6 +29,11 @@ public final class CopyReader {
   private static final int MAX_LINE_BYTES = 16 << 20;
   static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
+  /** Each encoding's byte-order mark. Those of UTF-32 begin with a NUL, or as UTF-16's does. */
+  private static final Map<Charset, byte[]> MARKS =
+      Stream.of(StandardCharsets.UTF_8, StandardCharsets.UTF_16LE, StandardCharsets.UTF_16BE)
+          .collect(Collectors.toUnmodifiableMap(encoding -> encoding, "\uFEFF"::getBytes));
+
   /** A title and a few notes may stand above a spreadsheet's header. */
   private static final int ROWS_THAT_MAY_BE_HEADERS = 10;
 
@@ -32,6 +44,8 @@ public final class CopyReader {
   private final Consumer<Batch> sink;
   private final FieldSplitter splitter;
   private final Headings headings;
+  private final @Nullable Transcoder transcoder;
+  private final ByteBuffer firstBytes = ByteBuffer.allocate(BYTE_ORDER_MARK.length);
   private final Vector[] vectors;
   private List<Vector> defaults = List.of();
   private int batchRows;
@@ -43,6 +57,8 @@ public final class CopyReader {
   private long linesRead;
   private int breaksInQuotes;
   private boolean sawHeader;
+ private boolean headerIsOdd;
+ private boolean finishing;
   private boolean quoted;
   private boolean escaped;
   private boolean afterCarriageReturn;
@@ -67,6 +83,7 @@ public final class CopyReader {
     this.zone = zone;
     this.sink = sink;
     splitter = new FieldSplitter(options);
+ transcoder = options.isUtf8() ? null : new Transcoder(options.encoding(), this::readUtf8);
     headings = new Headings(columns.stream().map(i -> table.columns().get(i).name()).toList());
     vectors = Batch.vectorsOf(table.types());
   }
@@ -90,6 +107,40 @@ public final class CopyReader {
   }
 
   public void read(byte[] chunk) {
+    for (int i = 0; i < chunk.length && firstBytes.hasRemaining(); i++) {
+      firstBytes.put(chunk[i]);
+      MARKS.forEach(this::checkMark);
+    }
+    decode(chunk, false);
+  }
+
+  private void checkMark(Charset encoding, byte[] mark) {
+    if (!encoding.equals(options.encoding())
+        && Arrays.equals(firstBytes.array(), 0, firstBytes.position(), mark, 0, mark.length)) {
+      throw badLine(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "the data starts with the byte-order mark of %s; load it as a UTF-8 file, without ENCODING".formatted(encoding),
+          1);
+    }
+  }
+
+  private void decode(byte[] chunk, boolean last) {
+    if (transcoder == null) {
+      readUtf8(chunk);
+    } else if (!transcoder.read(chunk, last)) {
+      throw badEncoding(linesRead + 1);
+    }
+  }
+
+  private SqlException badEncoding(long lineNumber) {
+    return badLine(
+        SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+        "invalid byte sequence for encoding \"%s\"; save the file as UTF-8, or name its encoding, as in ENCODING 'WIN1252'"
+            .formatted(options.isUtf8() ? "UTF8" : options.encoding()),
+        lineNumber);
+  }
+
+  private void readUtf8(byte[] chunk) {
     for (byte b : chunk) {
       boolean breaksLine = (b == '\n' || b == '\r') && !quoted && !escaped;
       if (afterCarriageReturn || (breaksLine && b == '\n')) {
@@ -106,11 +157,24 @@ public final class CopyReader {
 
   /** Reads a last line that has no line break, and hands over the remaining rows. */
   public void finish() {
+ decode(new byte[0], true);
+ finishing = true;
     if (quoted) {
       throw badLine(SqlState.BAD_COPY_FILE_FORMAT, "unterminated CSV quoted field", linesRead + 1);
     }
     if (length > 0) {
       endLine(!options.csv());
+    }
+    if (options.header() && !sawHeader) {
+      // A failed export leaves such a file, and psql sends no more of one in UTF-16BE.
+      throw badLine(SqlState.BAD_COPY_FILE_FORMAT, "the data is empty and lacks even its header; to load no rows, leave HEADER out", 1);
+    }
+    if (headerIsOdd && rowCount == 0) {
+      // A file of another format or with unknown line ends would otherwise load as no rows.
+      throw badLine(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "all of the data was taken for its header, which does not fit the columns; check the file's format, delimiter and line ends, and that it is not UTF-16",
+          1);
     }
     flush();
   }
@@ -154,6 +218,9 @@ public final class CopyReader {
   /** In CSV, only a line that has its line break can be the end marker. */
   private void endLine(boolean mayBeMarker) {
     linesRead++;
+    if (!Utf8.isValid(line, 0, length)) {
+      throw badEncoding(linesRead);
+    }
     if (sawEndMarker && length > 0) {
       // PostgreSQL drops the rest in silence.
       throw badLine(
@@ -184,6 +251,7 @@ public final class CopyReader {
     }
     if (options.header() && !sawHeader) {
       sawHeader = true;
+ headerIsOdd = fields.size != columns.size() || (finishing && !headings.namesAColumn(fields));
       headings.checkHeader(fields, options.heading() == CopyOptions.Header.MATCH);
       return;
     }

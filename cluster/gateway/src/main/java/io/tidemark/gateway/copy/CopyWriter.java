@@ -1,5 +1,10 @@
 package io.tidemark.gateway.copy;
 
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import io.tidemark.types.SqlException;
+import java.nio.charset.StandardCharsets;
+import io.tidemark.types.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.types.Batch;
@@ -61,6 +66,22 @@ public final class CopyWriter {
   }
 
   private void writeLine(ByteBuf out) {
+    int start = out.writerIndex();
+    writeUtf8Line(out);
+    if (options.isUtf8()) {
+      return;
+    }
+    String line = out.toString(start, out.writerIndex() - start, StandardCharsets.UTF_8);
+    try {
+      out.writerIndex(start).writeBytes(options.encoding().newEncoder().encode(CharBuffer.wrap(line)));
+    } catch (CharacterCodingException _) {
+      throw new SqlException(
+          SqlState.UNTRANSLATABLE_CHARACTER,
+          "a row has a character with no equivalent in encoding \"%s\"".formatted(options.encoding()));
+    }
+  }
+
+  private void writeUtf8Line(ByteBuf out) {
     for (int i = 0; i < fields.size; i++) {
       if (i > 0) {
         out.writeByte(options.delimiter());

@@ -46,6 +46,8 @@ final class FieldSplitter {
 
   private void readCsvField() {
     boolean quoted = false;
+    boolean spansLines = false;
+    boolean hasUnquotedText = false;
     while (at < end && (quoted || line[at] != options.delimiter())) {
       byte b = line[at++];
       if (quoted && b == options.escape() && at < end && canBeEscaped(line[at])) {
@@ -54,7 +56,15 @@ final class FieldSplitter {
         quoted = !quoted;
       } else {
         emit(b);
+        spansLines |= b == '\n' || b == '\r';
+        hasUnquotedText |= !quoted && b != ' ';
       }
+    }
+    if (spansLines && hasUnquotedText) {
+      // PostgreSQL makes one value of all the rows between two such quotes.
+      throw new SqlException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "a quote inside a value, as in 12\" pipe, joins this line to the next; put the whole value in quotes, and double each quote in it");
     }
   }
 

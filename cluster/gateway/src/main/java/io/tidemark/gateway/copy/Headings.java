@@ -12,24 +12,29 @@ final class Headings {
   private static final String USUAL_DELIMITERS = ",;\t|";
 
   private final List<String> names;
+ private final List<String> nameLetters;
 
   Headings(List<String> columnNames) {
     names = columnNames.stream().map(Headings::plain).toList();
-  }
+ nameLetters = names.stream().map(Headings::letters).toList(); }
 
   /** A header may use any names, unless it must match, but not one column's name for another. */
   void checkHeader(BytesVector fields, boolean mustMatch) {
     List<String> found = texts(fields);
     boolean reordered =
         found.size() == names.size()
-            && IntStream.range(0, found.size())
-                .anyMatch(i -> !found.get(i).equals(names.get(i)) && names.contains(found.get(i)));
+            && (isReordered(found, names)
+                || isReordered(found.stream().map(Headings::letters).toList(), nameLetters));
     if (reordered || (mustMatch && !found.equals(names))) {
       throw new SqlException(
           SqlState.BAD_COPY_FILE_FORMAT,
           "the header has (%s), but the columns to fill are (%s); list them after the table's name in the file's order"
               .formatted(String.join(", ", found), String.join(", ", names)));
     }
+  }
+
+  boolean namesAColumn(BytesVector fields) {
+    return texts(fields).stream().map(Headings::letters).anyMatch(nameLetters::contains);
   }
 
   void checkIsData(BytesVector fields) {
@@ -66,6 +71,16 @@ final class Headings {
     return IntStream.range(0, fields.size)
         .mapToObj(i -> fields.isNull(i) ? "" : plain(fields.text(i)))
         .toList();
+  }
+
+  private static boolean isReordered(List<String> found, List<String> wanted) {
+    return IntStream.range(0, found.size())
+        .anyMatch(i -> !found.get(i).equals(wanted.get(i)) && wanted.contains(found.get(i)));
+  }
+
+  /** Makes "Unit Price", "unitPrice" and "unit_price" the same, once they are in lower case. */
+  private static String letters(String name) {
+    return name.replaceAll("[ _-]", "");
   }
 
   private static String plain(String name) {

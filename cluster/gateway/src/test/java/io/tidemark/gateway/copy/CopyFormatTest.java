@@ -1,5 +1,9 @@
 package io.tidemark.gateway.copy;
 
+import java.util.HexFormat;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.tidemark.types.BytesVector;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -107,6 +111,57 @@ class CopyFormatTest {
     assertThat(read(CSV, "x,y\rz,w\r")).containsExactly("x", "y", "z", "w");
   }
 
+  @Test
+  void aFileOfAnotherKindNeverLoadsAsNoRows() {
+    Map<String, String> header = withHeader("true");
+    // psql sends a line only up to its first NUL.
+    assertThatThrownBy(() -> read(header, HexFormat.of().parseHex("fffe73"))).hasMessageContaining("UTF-16");
+    assertThatThrownBy(() -> read(header, "a,b".getBytes(StandardCharsets.UTF_16LE))).hasMessageStartingWith("invalid byte sequence");
+    for (String data : List.of("s", "[{\"a\": 1, \"b\": 2}]", "a,b\u2028x,y\u2028")) {
+      assertThatThrownBy(() -> read(header, data)).hasMessageContaining("taken for its header");
+    }
+    assertThatThrownBy(() -> read(header, "")).hasMessageContaining("lacks even its header");
+ for (String empty : List.of( "a,b", "first,second\n")) {
+      assertThat(read(header, empty)).isEmpty();
+    }
+  }
+
+  @Test
+  void strayQuotesJoinNoRows() {
+    for (String data : List.of("x,12\" pipe\ny,6\" pipe\n", "x,\"open\ny,\"again\n")) {
+      assertThatThrownBy(() -> read(CSV, data)).hasMessageContainingAll("joins this line", "line 1");
+    }
+    assertThat(read(CSV, "x, \"y\nz\"")).containsExactly("x", " y\nz");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"WIN1252, 80f6, €ö", "iso-8859-15, a4, €", "Shift_JIS, 955c, 表"})
+  void readsAndWritesADeclaredEncoding(String encoding, String hex, String text) {
+    Map<String, String> options = Map.of("encoding", encoding);
+    byte[] data = HexFormat.of().parseHex(hex + "09" + hex + "0a");
+    assertThat(read(options, data)).containsExactly(text, text);
+    Vector value = TextFormat.parse(SqlType.TEXT, text);
+    assertThat(write(options, new Batch(new Vector[] {value, value}, 1))).isEqualTo(data);
+  }
+
+  @Test
+  void whatAnEncodingLacksIsAnError() {
+    Map<String, String> western = Map.of("encoding", "win1252");
+    assertThatThrownBy(() -> read(western, HexFormat.of().parseHex("090a81090a"))).hasMessageContainingAll("invalid byte sequence", "line 2");
+    assertThatThrownBy(() -> read(Map.of("encoding", "sjis"), HexFormat.of().parseHex("0995"))).hasMessageStartingWith("invalid byte sequence");
+    assertThatThrownBy(() -> read(western, "\uFEFFx\ty")).hasMessageContaining("mark of UTF-8");
+    Vector value = TextFormat.parse(SqlType.TEXT, "表");
+    assertThatThrownBy(() -> write(western, new Batch(new Vector[] {value, value}, 1))).hasMessageContaining("no equivalent");
+  }
+
+  @Test
+  void aRespelledHeaderIsCheckedForItsOrder() {
+    BytesVector header = new BytesVector();
+    List.of("Last Name", "firstName").forEach(header::add);
+    assertThatThrownBy(() -> new Headings(List.of("first_name", "last_name")).checkHeader(header, false))
+        .hasMessageStartingWith("the header has");
+  }
+
   private static Map<String, String> withHeader(String value) {
     return Map.of("format", "csv", "header", value);
   }
@@ -143,7 +198,7 @@ class CopyFormatTest {
     }
   }
 
-  private static String write(Map<String, String> options, Batch rows) {
+  private static byte[] write(Map<String, String> options, Batch rows) {
     CopyWriter writer = new CopyWriter(CopyOptions.of(options), COLUMNS, Zone.UTC);
     ByteBuf out = Unpooled.buffer();
     if (writer.hasHeader()) {
@@ -152,15 +207,18 @@ class CopyFormatTest {
     for (int row = 0; row < rows.size(); row++) {
       writer.writeRow(rows, row, out);
     }
-    return new String(ByteBufUtil.getBytes(out), StandardCharsets.UTF_8);
+    return ByteBufUtil.getBytes(out); }
+
+  private static List<String> read(Map<String, String> options, String data) {
+    return read(options, data.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Feeds the data one byte at a time, and returns all fields row by row. */
-  private static List<String> read(Map<String, String> options, String data) {
+ private static List<String> read(Map<String, String> options, byte[] data) {
     List<String> values = new ArrayList<>();
     CopyReader reader =
         new CopyReader(CopyOptions.of(options), TABLE, List.of(0, 1), Zone.UTC, addingTo(values));
-    for (byte b : data.getBytes(StandardCharsets.UTF_8)) {
+    for (byte b : data) {
       reader.read(new byte[] {b});
     }
     reader.finish();

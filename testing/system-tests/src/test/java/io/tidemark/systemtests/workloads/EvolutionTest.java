@@ -235,7 +235,7 @@ class EvolutionTest {
       assertThat(all.executeQuery().getMetaData().getColumnCount()).isEqualTo(4);
     }
     run(
-        "ALTER TABLE items ADD seen timestamptz DEFAULT now(); UPDATE items SET note = 'n' WHERE id = 2");
+        "ALTER TABLE items ADD seen timestamptz DEFAULT now(); COMMIT; UPDATE items SET note = 'n' WHERE id = 2");
     run(
         "DELETE FROM items WHERE id = 1; INSERT INTO items (id, tag) VALUES (5, 'c'), (6, DEFAULT)");
     String shown = "SELECT concat_ws(' ', id, price, tag, note, (seen <= now())::int) FROM items";
