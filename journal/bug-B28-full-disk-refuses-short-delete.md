@@ -19,7 +19,11 @@ worker stayed faulty. Such a table now takes only 384 KiB of rows by their keys.
 **Test.** `FullDiskWritesTest`, `StagedWritesTest.aFullDiskTakesTheKeysOfADeletionThatIsTooLargeForAnEpoch` and
 `aDeletionByKeysIsRefusedIfAnIndexWouldHaveToStoreMuch`.
 
-**Left.** A transaction's `DELETE` may have to be taken back, and a row without a primary key is its own key. Both still need room,
-and so do the deletions in an index or a view.
+**Second fix.** A transaction that only deletes falls back to its keys in the same way, over any number of tables. The 384 KiB now
+count what views read of a row, by their `RowCost`, so a view that counts or sums wide rows no longer stands in the way.
+
+**Left.** A row without a primary key is its own key, and an index or a view may store as much to remove a row as it read of it. So
+such a deletion needs room, and must be made in parts. The limit is an upper bound: an index that stores only a short key to
+remove a wide row is counted with the whole row.
 
 **Cost.** A new kind of piece in the staging area. The statement finds its rows twice.

@@ -42,6 +42,8 @@ class StagedWritesTest {
               CREATE TABLE bag (id int, n int);
               CREATE TABLE other (id int PRIMARY KEY, n int);
               CREATE TABLE wide (id int PRIMARY KEY, n int, pad text);
+              CREATE TABLE counted (id int PRIMARY KEY, n int, pad text);
+              CREATE MATERIALIZED VIEW counted_sum AS SELECT count(*), sum(n) FROM counted;
               CREATE TABLE indexed (id int PRIMARY KEY, n int, pad text);
               CREATE INDEX ON indexed (n);
               CREATE MATERIALIZED VIEW keyed_sum AS SELECT count(*) AS rows, sum(n) FROM keyed;
@@ -367,6 +369,14 @@ class StagedWritesTest {
         .isEqualTo(300);
     diskFull = false;
     assertThat(commit(client.scan(upload(), "DELETE FROM indexed")).number()).isEqualTo(1700);
+  }
+
+  @Test
+  void aDeletionByKeysCountsOnlyTheColumnsThatViewsRead() {
+    commit(client.request(upload(), "INSERT INTO counted SELECT n, n, repeat('x', 1000) FROM generate_series(1, 2000) n"));
+    diskFull = true;
+    assertThat(commit(client.deleteByKeys("DELETE FROM counted WHERE id > 2")).number()).isEqualTo(1998);
+    assertHolds("counted", "2|3");
   }
 
   @Test

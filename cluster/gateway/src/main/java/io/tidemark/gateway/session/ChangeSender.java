@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import java.util.function.Function;
 import io.tidemark.plan.Principal;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.write.Transaction;
@@ -77,11 +78,27 @@ public final class ChangeSender {
   public CompletableFuture<?> commit(Transaction writes) {
     CompletableFuture<?> stop = start(true);
     Duration lockTimeout = lockTimeout();
+ Function<byte[], CompletableFuture<byte[]>> send = request -> services.cluster().write(request, stop, lockTimeout);
     return track(
         DdlCommit.mayCommit(services, user, List.of(), true)
             .thenComposeAsync(_ -> writes.prepare(), services.background())
             .thenApplyAsync(_ -> writes.request(), services.background())
-            .thenCompose(request -> services.cluster().write(request, stop, lockTimeout)));
+            .thenCompose(send)
+            .exceptionallyComposeAsync(failure -> byKeysInstead(writes, failure, send), services.background()));
+  }
+
+  /** A disk that has no room for a transaction's deleted rows may have room for their keys. */
+  private static CompletableFuture<byte[]> byKeysInstead(
+      Transaction writes, Throwable failure, Function<byte[], CompletableFuture<byte[]>> send) {
+    byte[] request =
+        failure.getCause() instanceof SqlException error && error.state() == SqlState.INSUFFICIENT_RESOURCES
+            ? writes.requestByKeys()
+            : null;
+    if (request == null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    writes.close();
+    return send.apply(request);
   }
 
   /** Applies DDL that is a transaction of its own. */

@@ -1,5 +1,8 @@
 package io.tidemark.query.write;
 
+import java.util.List;
+import io.tidemark.dataflow.pipeline.RowCost;
+import java.util.ArrayList;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
@@ -40,9 +43,12 @@ record DeletedKeys(RelationId table, BytesVector keys) {
               new PlannedQuery(edit.matching(), catalog, QueryMemory.OF_PROCESS);
           StoredLayout layout = StoredLayout.of(table);
           BytesVector found = new BytesVector();
-          return run.drain(matching, context, rows -> gather(layout.keysOf(rows), found))
-              .thenApply(_ ->
-                  new DeletedKeys(table.id(), sorted(found))
+          return run.drain(matching, context, rows -> {
+                if (!gather(layout.keysOf(rows), found)) {
+                  throw new SqlException(SqlState.INSUFFICIENT_RESOURCES, "this DELETE has too many keys");
+                }
+              })
+              .thenApply(_ -> of(table.id(), found)
                       .writeTo(
                           WritePreconditions.of(table, context.epoch())
                               .begin(RequestKind.DELETE_KEYS))
@@ -56,45 +62,61 @@ record DeletedKeys(RelationId table, BytesVector keys) {
     return deleted;
   }
 
+  static List<DeletedKeys> readAll(WireReader in) {
+    List<DeletedKeys> tables = new ArrayList<>();
+    while (in.hasMore()) {
+      tables.add(readFrom(in));
+    }
+    return tables;
+  }
+
   WireWriter writeTo(WireWriter out) {
     return out.writeLong(table.value()).writeVector(keys, 0);
   }
 
   /**
-   * Throws if the table has an index or a view, and the rows are more than a short write's. What
-   * those store to remove a row may be as large as the row, and the deletion cannot be taken back.
+   * Throws if the tables' indexes and views would get more of the rows than from a short write. To
+   * remove what they get they may store as much again, and the deletion cannot be taken back.
    */
-  void requireShortIfRead(WriteTarget target) {
+  static void requireShortIfRead(List<DeletedKeys> tables, WriteTarget target) {
+    if (tables.stream().mapToLong(deleted -> deleted.bytesRead(target)).sum() > Upload.PIECE_BYTES) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES, "a worker's disk is nearly full, and this DELETE gives indexes and views over %d KiB to remove; delete fewer rows at once".formatted(Upload.PIECE_BYTES >> 10));
+    }
+  }
+
+  /** It stops counting once they are too many. */
+  private long bytesRead(WriteTarget target) {
     if (target.catalog().withDependents(table).size() == 1) {
-      return;
+      return 0;
     }
     StoredLayout layout = StoredLayout.of(TableChange.tableIn(target.catalog(), table));
     Entries rows = new Entries(target.shard(), layout.table());
+    RowCost cost = target.listener().costOf(table);
     long bytes = 0;
-    for (int row = 0; row < keys.size; row++) {
+    long read = 0;
+    for (int row = 0; row < keys.size && read <= Upload.PIECE_BYTES; row++) {
       byte[] key = keys.bytes(row);
       byte[] value = rows.get(key);
       bytes += key.length + (value == null ? 0 : value.length);
-      if (bytes > Upload.PIECE_BYTES) {
-        throw new SqlException(
-            SqlState.INSUFFICIENT_RESOURCES, "this DELETE is too long for its indexes and views");
-      }
+      read = Math.min(bytes, cost.of(row + 1, bytes));
     }
+    return read;
   }
 
-  private static void gather(BytesVector keys, BytesVector found) {
+  /** Adds keys to those that have been found, and returns whether all still fit. */
+  static boolean gather(BytesVector keys, BytesVector found) {
     IntStream.range(0, keys.size).forEach(row -> found.addFrom(keys, row));
-    if (found.size > Upload.PIECE_ROWS || found.used > Upload.PIECE_BYTES) {
-      throw new SqlException(SqlState.INSUFFICIENT_RESOURCES, "this DELETE has too many keys");
-    }
+    return found.size <= Upload.PIECE_ROWS && found.used <= Upload.PIECE_BYTES;
   }
 
-  private static BytesVector sorted(BytesVector keys) {
+  /** Takes keys in any order. */
+  static DeletedKeys of(RelationId table, BytesVector keys) {
     BytesVector sorted = new BytesVector();
     IntStream.range(0, keys.size)
         .mapToObj(keys::bytes)
         .sorted(Arrays::compareUnsigned)
         .forEach(sorted::add);
-    return sorted;
+    return new DeletedKeys(table, sorted);
   }
 }

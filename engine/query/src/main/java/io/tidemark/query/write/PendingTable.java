@@ -78,6 +78,9 @@ final class PendingTable {
 
   private final Upload upload;
 
+  /** The keys of its deleted rows, for as long as they are few and it has done nothing else. */
+  private @Nullable BytesVector deletedKeys;
+
   /** Names the table's pieces in the upload, once there are any. */
   private OptionalInt slot = OptionalInt.empty();
 
@@ -87,6 +90,7 @@ final class PendingTable {
     this.table = table;
     truncates = mode == TableWrites.Mode.TRUNCATING;
     committedName = table.name();
+ deletedKeys = mode == TableWrites.Mode.PLAIN && !table.primaryKey().isEmpty() ? new BytesVector() : null;
     this.budget = new WriteBudget(whole);
     this.constraints = new Constraints(table);
     this.rowCodec = RowCodec.of(table.types());
@@ -96,6 +100,7 @@ final class PendingTable {
   }
 
   void insert(Batch rows) {
+ deletedKeys = null;
     Constraints.checkNotNull(table, rows);
     unchecked.add(rows);
     sendAheadIfLarge();
@@ -103,6 +108,11 @@ final class PendingTable {
 
   WriteBudget budget() {
     return budget;
+  }
+
+  /** Returns the keys of its deleted rows, unless they are many or it has other changes. */
+  @Nullable BytesVector deletedKeys() {
+    return deletedKeys;
   }
 
   OptionalInt slot() {
@@ -172,7 +182,8 @@ final class PendingTable {
       Statement.Write write, Catalog catalog, QueryContext context, StatementRun run) {
     requireAllRows();
     seenEpoch = context.epoch();
-    RowEdit edit = new RowEdit(write, table, context, EvaluationSlices.unhurried());
+    deletedKeys = write instanceof Statement.Delete ? deletedKeys : null;
+ RowEdit edit = new RowEdit(write, table, context, EvaluationSlices.unhurried());
     // The old forms of the transaction's own rows are not sent, so they are not counted.
     TableChange ofOwn =
         new TableChange(table, new RowLog(table, new WriteBudget()), new RowLog(table, budget));
@@ -196,6 +207,7 @@ final class PendingTable {
    * transaction has read the table.
    */
   boolean tryToDefer(Proposals statement) {
+ deletedKeys = null;
     if (slot.isPresent() && hasRows()) {
       sendAhead();
     }
@@ -348,6 +360,9 @@ final class PendingTable {
     budget.index(rows.size());
     BytesVector encoded = encode(rows);
     BytesVector keys = constraints.keysOf(rows);
+    if (deletedKeys != null && !DeletedKeys.gather(keys, deletedKeys)) {
+      deletedKeys = null;
+    }
     for (int row = 0; row < rows.size(); row++) {
       removedRows.add(ByteBuffer.wrap(encoded.bytes(row)));
       freedKeys.add(ByteBuffer.wrap(keys.bytes(row)));

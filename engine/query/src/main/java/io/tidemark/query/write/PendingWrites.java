@@ -1,5 +1,7 @@
 package io.tidemark.query.write;
 
+import org.jspecify.annotations.Nullable;
+import io.tidemark.types.BytesVector;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
@@ -172,10 +174,28 @@ public final class PendingWrites implements Transaction {
   }
 
   @Override
-  public byte[] request() {
+  public byte @Nullable [] requestByKeys() {
+    WireWriter out = terms().begin(RequestKind.DELETE_KEYS);
+    BytesVector all = new BytesVector();
+    for (Map.Entry<RelationId, PendingTable> table : tables.entrySet()) {
+      BytesVector keys = table.getValue().deletedKeys();
+      if (keys == null || !DeletedKeys.gather(keys, all)) {
+        return null;
+      }
+      DeletedKeys.of(table.getKey(), keys).writeTo(out);
+    }
+    return out.toBytes();
+  }
+
+  private WritePreconditions terms() {
     SortedMap<RelationId, WritePreconditions.Term> byTable = new TreeMap<>(givenUp);
     tables.forEach((id, table) -> byTable.put(id, table.term(id, reads, givenUp.containsKey(id))));
-    WritePreconditions terms = new WritePreconditions(List.copyOf(byTable.values()));
+    return new WritePreconditions(List.copyOf(byTable.values()));
+  }
+
+  @Override
+  public byte[] request() {
+    WritePreconditions terms = terms();
     if (!upload.isEmpty()) {
       Map<Integer, RelationId> bySlot = new TreeMap<>();
       tables.forEach((id, table) -> bySlot.put(table.slot().orElseThrow(), id));

@@ -134,7 +134,7 @@ public final class ShardWrites {
             reservations.forEach(reservation -> reservation.take(holder));
             yield WriteResult.done(0);
           }
-          case DELETE_KEYS -> staged.deleteKeys(DeletedKeys.readFrom(in), terms);
+          case DELETE_KEYS -> staged.deleteKeys(DeletedKeys.readAll(in), terms);
           case COMMIT_STAGED -> staged.commit(in, terms, build);
           default -> throw noWrite();
         };

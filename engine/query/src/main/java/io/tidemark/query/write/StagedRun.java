@@ -59,7 +59,6 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
               SqlState.CANNOT_CONNECT_NOW,
               "the transaction was given up before its writes ended, and had no effect; try again"));
     }
-    DeletedKeys deleted = deletedKeys();
     for (boolean room = true; ; ) {
       boolean undoing = write.phase == Phase.UNDOING;
       if (undoing
@@ -74,7 +73,7 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
         room = apply(area.get(write, Entry.STEP, --write.nextStep), true, admission);
       } else if (write.nextStep < write.steps) {
         room = apply(area.get(write, Entry.STEP, write.nextStep++), false, admission);
-      } else if (deleted != null) {
+      } else if (deletedKeys() instanceof DeletedKeys deleted) {
         room =
             removeForGood((table, steps) -> removeNextOf(deleted.keys(), table, steps), admission);
       } else if (onlyTruncates()) {
@@ -142,12 +141,12 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
             });
   }
 
-  /** Returns the keys of a write that has nothing else, or null. */
+  /** Returns the next table's keys, if the write deletes by keys, or null. */
   private @Nullable DeletedKeys deletedKeys() {
-    if (write.pieces != 1 || write.nextPiece > 0 || write.steps > 0) {
+    if (write.steps > 0) {
       return null;
     }
-    WireReader piece = new WireReader(area.get(write, Entry.PIECE, 0));
+    WireReader piece = new WireReader(area.get(write, Entry.PIECE, write.nextPiece));
     var _ = piece.readInt();
     WireReader request = new WireReader(piece.readBytes());
     return RequestKind.read(request) == RequestKind.DELETE_KEYS

@@ -115,25 +115,30 @@ final class StagedWrites {
   }
 
   /** Begins to remove rows for good. Nothing can fail once they are known to be unchanged. */
-  WriteResult deleteKeys(DeletedKeys deleted, WritePreconditions terms) {
-    Relation.Table table = TableChange.tableIn(target.catalog(), deleted.table());
-    WriteHistory history = new WriteHistory(target, table.id());
-    WrittenKeys keys = WrittenKeys.vacating(deleted.keys());
-    if (history.mayBeChanged(keys.vacated(), terms.of(table.id()).sinceEpoch())) {
-      throw Constraints.conflict();
+  WriteResult deleteKeys(List<DeletedKeys> tables, WritePreconditions terms) {
+    for (DeletedKeys deleted : tables) {
+      long[] keys = WrittenKeys.vacating(deleted.keys()).vacated();
+      if (new WriteHistory(target, deleted.table()).mayBeChanged(keys, terms.of(deleted.table()).sinceEpoch())) {
+        throw Constraints.conflict();
+      }
     }
     if (givesWay(null)) {
       return WriteResult.LOCKED;
     }
-    if (!admission.admits(new WriteAdmission.Demand(deleted.keys().size, 0, 0, false))) {
+    long rowCount = tables.stream().mapToLong(deleted -> deleted.keys().size).sum();
+    if (!admission.admits(new WriteAdmission.Demand(rowCount, 0, 0, false))) {
       return WriteResult.BUSY;
     }
-    deleted.requireShortIfRead(target);
+    DeletedKeys.requireShortIfRead(tables, target);
     StagedWrite write = open();
-    write.tables = new int[] {table.id().value()};
-    write.rowCount = deleted.keys().size;
-    history.recordPart(table, keys);
-    addPiece(write, 0, 0, deleted.writeTo(RequestKind.DELETE_KEYS.begin()).toBytes());
+    write.tables = tables.stream().mapToInt(deleted -> deleted.table().value()).toArray();
+    write.rowCount = rowCount;
+    for (int slot = 0; slot < tables.size(); slot++) {
+      DeletedKeys deleted = tables.get(slot);
+      new WriteHistory(target, deleted.table())
+          .recordPart(TableChange.tableIn(target.catalog(), deleted.table()), WrittenKeys.vacating(deleted.keys()));
+      addPiece(write, slot, slot, deleted.writeTo(RequestKind.DELETE_KEYS.begin()).toBytes());
+    }
     return begin(write, terms, null);
   }
 

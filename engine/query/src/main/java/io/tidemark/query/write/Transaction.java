@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -121,6 +122,12 @@ public interface Transaction {
 
   /** Returns the request that commits all writes, once {@link #prepare} has completed. */
   byte[] request();
+
+  /**
+   * Returns a request that commits the same as {@link #deleteByKeys} does, if the transaction has
+   * only deleted so few rows, and otherwise null. It needs nothing to be sent ahead.
+   */
+  byte @Nullable [] requestByKeys();
 
   /** Frees what was sent ahead, unless its commit has begun. */
   void close();
