@@ -99,6 +99,7 @@ The [bugs](bugs.md) have a short page each.
 | [Upserts](upserts.md) | `ON CONFLICT` runs at the commit whenever its client cannot tell the difference. |
 | [Large writes](staging-large-writes.md) | Rows are staged, and then applied over several epochs under a table lock. |
 | [DDL together with writes](atomic-ddl.md) | New relations stay hidden until the commit record of their transaction's writes publishes them. |
+| [Transactions without `BEGIN`](implicit-transactions.md) | A query string or a pipeline is one transaction, and commits early only if nothing but queries remains. |
 
 ## Input
 

@@ -36,6 +36,8 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [L28: a script with `history = 'discard'` discarded again if its view was suspended](bug-L28-discard-after-suspension.md)
 - [L29: a worker on the coordinator's old disk vouched for its log](bug-L29-same-disk-vouches.md)
 - [L30: two suspended views under a third could never be resumed](bug-L30-two-suspended-views.md)
+- [F1: a query string without `BEGIN` lost an update](implicit-transactions.md)
+- [F8: a file that COPY misread loaded as fewer rows](bug-F8-misread-file-loads-as-no-rows.md)
 
 ## Wrong answers from views
 

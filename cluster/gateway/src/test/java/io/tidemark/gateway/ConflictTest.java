@@ -86,7 +86,8 @@ class ConflictTest extends GatewayFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"UPDATE notes SET label = 'mine' WHERE n = 1", "DELETE FROM notes WHERE n = 1"})
+  @ValueSource(
+      strings = {"UPDATE notes SET label = 'mine' WHERE n = 1", "DELETE FROM notes WHERE n = 1"})
   void aPipelineOverwritesNoRowThatChangedSinceItsFirstQuery(String write) throws IOException {
     client.run(READ).message('H').send();
     while (!client.next().equals("SELECT 1")) {}

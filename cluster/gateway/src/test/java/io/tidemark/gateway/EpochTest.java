@@ -26,9 +26,12 @@ class EpochTest extends GatewayFixture {
   @Test
   void aStringMayResetItsReadEpochButReadsNoOther() throws IOException {
     String pin = client.value("SELECT pin_epoch()");
-    String read = "SELECT set_config('read_epoch', '%s', false); SELECT current_epoch(); RESET read_epoch; ".formatted(pin);
+    String read =
+        "SELECT set_config('read_epoch', '%s', false); SELECT current_epoch(); RESET read_epoch; "
+            .formatted(pin);
     assertThat(client.query(read + "SELECT current_epoch()")).contains("ERROR 25001");
-    assertThat(client.query(read + "SELECT release_epoch(" + pin + ")")).endsWith("row t", "SELECT 1", "ready I");
+    assertThat(client.query(read + "SELECT release_epoch(" + pin + ")"))
+        .endsWith("row t", "SELECT 1", "ready I");
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.tidemark.gateway;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.types.SqlException;
@@ -11,12 +9,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TransactionTest extends GatewayFixture {
   private static final String INSERT_1 = "INSERT INTO notes VALUES (1, 'a')";
   private static final String INSERT_2 = "INSERT INTO notes VALUES (2, 'b')";
   private static final String READ = "SELECT * FROM numbers WHERE n = 1";
- private static final String CREATE = "CREATE TABLE more (n int)";
+  private static final String CREATE = "CREATE TABLE more (n int)";
 
   @Test
   void aBlockWritesOnceAtCommit() throws IOException {
@@ -152,15 +152,17 @@ class TransactionTest extends GatewayFixture {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {
-    "DELETE FROM notes | 0A000",
-    "COPY notes FROM STDIN | 0A000",
-    "DROP TABLE IF EXISTS nothing | 0A000",
-    "ROLLBACK | 0A000",
-    "BEGIN | 0A000",
-    "SELECT misspelled FROM more | 42703",
-    "SELECT 1 / 0 | 22012"
-  })
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "DELETE FROM notes | 0A000",
+        "COPY notes FROM STDIN | 0A000",
+        "DROP TABLE IF EXISTS nothing | 0A000",
+        "ROLLBACK | 0A000",
+        "BEGIN | 0A000",
+        "SELECT misspelled FROM more | 42703",
+        "SELECT 1 / 0 | 22012"
+      })
   void aQueryAfterDdlCommitsNothingThatALaterStatementWouldExtendOrUndo(String later, String state)
       throws IOException {
     assertThat(client.query(String.join(";", INSERT_1, CREATE, READ, READ, later)))
@@ -176,7 +178,12 @@ class TransactionTest extends GatewayFixture {
     assertThat(client.query(String.join(";", CREATE, READ, "SELECT 2", "COMMIT", INSERT_1)))
         .contains("row 2", "INSERT 0 1");
     client.parse("read", READ).sync();
-    client.run("CREATE TABLE most (n int)").run(READ).bind("", "read").execute("", 0).run("SELECT 3");
+    client
+        .run("CREATE TABLE most (n int)")
+        .run(READ)
+        .bind("", "read")
+        .execute("", 0)
+        .run("SELECT 3");
     client.message('S').sendByteByByte();
     assertThat(client.untilReady()).endsWith("row 3", "SELECT 1", "ready I");
     assertThat(cluster.ddl).hasSize(2);

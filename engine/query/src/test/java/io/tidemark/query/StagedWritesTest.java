@@ -373,10 +373,16 @@ class StagedWritesTest {
 
   @Test
   void aDeletionByKeysCountsOnlyTheColumnsThatViewsRead() {
-    commit(client.request(upload(), "INSERT INTO counted SELECT n, n, repeat('x', 1000) FROM generate_series(1, 2000) n"));
+    commit(
+        client.request(
+            upload(),
+            "INSERT INTO counted SELECT n, n, repeat('x', 1000) FROM generate_series(1, 2000) n"));
     diskFull = true;
-    assertThat(commit(client.deleteByKeys("DELETE FROM counted WHERE id > 2")).number()).isEqualTo(1998);
+    assertThat(commit(client.deleteByKeys("DELETE FROM counted WHERE id > 2")).number())
+        .isEqualTo(1998);
     assertHolds("counted", "2|3");
+    commit(client.deleteByKeys("DELETE FROM counted"));
+    diskFull = false;
   }
 
   @Test

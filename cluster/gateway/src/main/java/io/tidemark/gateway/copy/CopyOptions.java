@@ -1,8 +1,8 @@
 package io.tidemark.gateway.copy;
 
-import java.nio.charset.Charset;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +12,13 @@ import java.util.TreeSet;
 
 /** The options of one COPY, with PostgreSQL's defaults. */
 public record CopyOptions(
-    boolean csv, Header heading, byte delimiter, byte quote, byte escape, byte[] nullText, Charset encoding) {
+    boolean csv,
+    Header heading,
+    byte delimiter,
+    byte quote,
+    byte escape,
+    byte[] nullText,
+    Charset encoding) {
   private static final List<String> KNOWN =
       List.of("format", "header", "delimiter", "null", "quote", "escape", "encoding", "freeze");
 
@@ -51,14 +57,14 @@ public record CopyOptions(
         quote,
         character(options, "escape", quote),
         nullText.getBytes(StandardCharsets.UTF_8),
- Encodings.named(options.getOrDefault("encoding", "utf8")));
+        Encodings.named(options.getOrDefault("encoding", "utf8")));
   }
 
   boolean isUtf8() {
- return encoding.equals(StandardCharsets.UTF_8);
- }
+    return encoding.equals(StandardCharsets.UTF_8);
+  }
 
- boolean header() {
+  boolean header() {
     return heading == Header.PRESENT || heading == Header.MATCH;
   }
 

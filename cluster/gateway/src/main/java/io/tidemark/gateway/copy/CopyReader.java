@@ -1,12 +1,5 @@
 package io.tidemark.gateway.copy;
 
-import java.nio.charset.Charset;
-import io.tidemark.types.Utf8;
-import java.util.stream.Collectors;
-import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.Map;
 import io.tidemark.plan.Relation;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.types.Batch;
@@ -14,13 +7,20 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.Utf8;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.text.Zone;
+import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the data of COPY FROM, in chunks that may end anywhere, into batches of a table's rows. */
 public final class CopyReader {
@@ -57,8 +57,8 @@ public final class CopyReader {
   private long linesRead;
   private int breaksInQuotes;
   private boolean sawHeader;
- private boolean headerIsOdd;
- private boolean finishing;
+  private boolean headerIsOdd;
+  private boolean finishing;
   private boolean quoted;
   private boolean escaped;
   private boolean afterCarriageReturn;
@@ -83,7 +83,7 @@ public final class CopyReader {
     this.zone = zone;
     this.sink = sink;
     splitter = new FieldSplitter(options);
- transcoder = options.isUtf8() ? null : new Transcoder(options.encoding(), this::readUtf8);
+    transcoder = options.isUtf8() ? null : new Transcoder(options.encoding(), this::readUtf8);
     headings = new Headings(columns.stream().map(i -> table.columns().get(i).name()).toList());
     vectors = Batch.vectorsOf(table.types());
   }
@@ -119,7 +119,8 @@ public final class CopyReader {
         && Arrays.equals(firstBytes.array(), 0, firstBytes.position(), mark, 0, mark.length)) {
       throw badLine(
           SqlState.CHARACTER_NOT_IN_REPERTOIRE,
-          "the data starts with the byte-order mark of %s; load it as a UTF-8 file, without ENCODING".formatted(encoding),
+          "the data starts with the byte-order mark of %s; load it as a UTF-8 file, without ENCODING"
+              .formatted(encoding),
           1);
     }
   }
@@ -157,8 +158,8 @@ public final class CopyReader {
 
   /** Reads a last line that has no line break, and hands over the remaining rows. */
   public void finish() {
- decode(new byte[0], true);
- finishing = true;
+    decode(new byte[0], true);
+    finishing = true;
     if (quoted) {
       throw badLine(SqlState.BAD_COPY_FILE_FORMAT, "unterminated CSV quoted field", linesRead + 1);
     }
@@ -167,7 +168,10 @@ public final class CopyReader {
     }
     if (options.header() && !sawHeader) {
       // A failed export leaves such a file, and psql sends no more of one in UTF-16BE.
-      throw badLine(SqlState.BAD_COPY_FILE_FORMAT, "the data is empty and lacks even its header; to load no rows, leave HEADER out", 1);
+      throw badLine(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "the data is empty and lacks even its header; to load no rows, leave HEADER out",
+          1);
     }
     if (headerIsOdd && rowCount == 0) {
       // A file of another format or with unknown line ends would otherwise load as no rows.
@@ -251,7 +255,7 @@ public final class CopyReader {
     }
     if (options.header() && !sawHeader) {
       sawHeader = true;
- headerIsOdd = fields.size != columns.size() || (finishing && !headings.namesAColumn(fields));
+      headerIsOdd = fields.size != columns.size() || (finishing && !headings.namesAColumn(fields));
       headings.checkHeader(fields, options.heading() == CopyOptions.Header.MATCH);
       return;
     }

@@ -1,17 +1,17 @@
 package io.tidemark.gateway.copy;
 
-import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
-import io.tidemark.types.SqlException;
-import java.nio.charset.StandardCharsets;
-import io.tidemark.types.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.text.Zone;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 
@@ -73,11 +73,13 @@ public final class CopyWriter {
     }
     String line = out.toString(start, out.writerIndex() - start, StandardCharsets.UTF_8);
     try {
-      out.writerIndex(start).writeBytes(options.encoding().newEncoder().encode(CharBuffer.wrap(line)));
+      out.writerIndex(start)
+          .writeBytes(options.encoding().newEncoder().encode(CharBuffer.wrap(line)));
     } catch (CharacterCodingException _) {
       throw new SqlException(
           SqlState.UNTRANSLATABLE_CHARACTER,
-          "a row has a character with no equivalent in encoding \"%s\"".formatted(options.encoding()));
+          "a row has a character with no equivalent in encoding \"%s\""
+              .formatted(options.encoding()));
     }
   }
 

@@ -1,13 +1,14 @@
 package io.tidemark.gateway.copy;
 
-import java.nio.charset.Charset;
-import java.util.function.BiConsumer;
-import io.tidemark.types.SqlState;
-import java.util.Map;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.nio.charset.Charset;
 import java.util.HashMap;
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
 /** The encodings of COPY data, by PostgreSQL's names. */
 final class Encodings {
   private static final Map<String, String> JAVA_NAMES = javaNames();
@@ -20,7 +21,8 @@ final class Encodings {
     if (javaName == null) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
-          "COPY does not know the encoding \"%s\"; use one such as UTF8, WIN1252 or LATIN1".formatted(name));
+          "COPY does not know the encoding \"%s\"; use one such as UTF8, WIN1252 or LATIN1"
+              .formatted(name));
     }
     return Charset.forName(javaName);
   }
@@ -28,7 +30,8 @@ final class Encodings {
   private static Map<String, String> javaNames() {
     Map<String, String> names = new HashMap<>();
     BiConsumer<String, String> add =
-        (javaName, aliases) -> List.of(aliases.split(" ")).forEach(alias -> names.put(alias, javaName));
+        (javaName, aliases) ->
+            List.of(aliases.split(" ")).forEach(alias -> names.put(alias, javaName));
     // SQL_ASCII asks for no conversion.
     add.accept("UTF-8", "utf8 unicode sqlascii");
     int latin = 1;

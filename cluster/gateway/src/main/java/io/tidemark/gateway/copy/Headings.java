@@ -12,11 +12,12 @@ final class Headings {
   private static final String USUAL_DELIMITERS = ",;\t|";
 
   private final List<String> names;
- private final List<String> nameLetters;
+  private final List<String> nameLetters;
 
   Headings(List<String> columnNames) {
     names = columnNames.stream().map(Headings::plain).toList();
- nameLetters = names.stream().map(Headings::letters).toList(); }
+    nameLetters = names.stream().map(Headings::letters).toList();
+  }
 
   /** A header may use any names, unless it must match, but not one column's name for another. */
   void checkHeader(BytesVector fields, boolean mustMatch) {

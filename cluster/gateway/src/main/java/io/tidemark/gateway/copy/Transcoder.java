@@ -1,12 +1,13 @@
 package io.tidemark.gateway.copy;
 
-import java.nio.CharBuffer;
-import java.nio.charset.CoderResult;
-import java.nio.charset.CharsetDecoder;
-import java.nio.charset.Charset;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.Charset;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
+
 /** Turns data of another encoding, in chunks that may end inside a character, into UTF-8. */
 final class Transcoder {
   private final CharsetDecoder decoder;

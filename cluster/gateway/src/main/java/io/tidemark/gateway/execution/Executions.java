@@ -18,7 +18,6 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

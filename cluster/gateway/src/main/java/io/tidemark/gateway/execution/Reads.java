@@ -1,9 +1,9 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.gateway.session.OpenTransaction;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.CostlyCursor;
+import io.tidemark.gateway.session.OpenTransaction;
 import io.tidemark.gateway.session.PendingDdl;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;

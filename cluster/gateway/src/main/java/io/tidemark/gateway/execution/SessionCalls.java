@@ -226,7 +226,8 @@ final class SessionCalls {
   private CompletableFuture<Boolean> administer(SessionCall.Kind verb, Vector[] arguments) {
     if (session.inBlock() || session.transaction().snapshot() != null) {
       throw new SqlException(
-          SqlState.ACTIVE_SQL_TRANSACTION, "nodes cannot be changed inside a transaction; add COMMIT before this statement");
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "nodes cannot be changed inside a transaction; add COMMIT before this statement");
     }
     List<NodeId> nodes =
         Arrays.stream(arguments)

@@ -55,7 +55,7 @@ public record Subscribing(
           "SUBSCRIBE cannot follow a write in the same transaction");
     }
     session.transaction().requireSameReadEpoch();
- if (statement.copy() != null) {
+    if (statement.copy() != null) {
       CopyOptions.of(statement.copy());
     }
     List<SqlType> types = planning.plan().parameterTypes();

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.session;
 
-import java.util.function.Function;
 import io.tidemark.plan.Principal;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.write.Transaction;
@@ -9,6 +8,7 @@ import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a session's writes and DDL to the cluster, and knows whether one is on its way. */
@@ -78,20 +78,23 @@ public final class ChangeSender {
   public CompletableFuture<?> commit(Transaction writes) {
     CompletableFuture<?> stop = start(true);
     Duration lockTimeout = lockTimeout();
- Function<byte[], CompletableFuture<byte[]>> send = request -> services.cluster().write(request, stop, lockTimeout);
+    Function<byte[], CompletableFuture<byte[]>> send =
+        request -> services.cluster().write(request, stop, lockTimeout);
     return track(
         DdlCommit.mayCommit(services, user, List.of(), true)
             .thenComposeAsync(_ -> writes.prepare(), services.background())
             .thenApplyAsync(_ -> writes.request(), services.background())
             .thenCompose(send)
-            .exceptionallyComposeAsync(failure -> byKeysInstead(writes, failure, send), services.background()));
+            .exceptionallyComposeAsync(
+                failure -> byKeysInstead(writes, failure, send), services.background()));
   }
 
   /** A disk that has no room for a transaction's deleted rows may have room for their keys. */
   private static CompletableFuture<byte[]> byKeysInstead(
       Transaction writes, Throwable failure, Function<byte[], CompletableFuture<byte[]>> send) {
     byte[] request =
-        failure.getCause() instanceof SqlException error && error.state() == SqlState.INSUFFICIENT_RESOURCES
+        failure.getCause() instanceof SqlException error
+                && error.state() == SqlState.INSUFFICIENT_RESOURCES
             ? writes.requestByKeys()
             : null;
     if (request == null) {

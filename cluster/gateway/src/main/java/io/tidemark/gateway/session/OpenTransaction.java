@@ -1,6 +1,5 @@
 package io.tidemark.gateway.session;
 
-import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Capacity;
@@ -14,6 +13,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ public final class OpenTransaction implements AutoCloseable {
 
   private final Services services;
   private final Capacity capacity;
- private final Variables variables;
+  private final Variables variables;
   private @Nullable WriteMemory memory;
   private @Nullable CompletableFuture<Snapshot> snapshot;
   private Snapshot.@Nullable Hold hold;
@@ -48,7 +48,7 @@ public final class OpenTransaction implements AutoCloseable {
   private final List<String> savepoints = new ArrayList<>();
 
   OpenTransaction(Services services, Variables variables) {
- this.variables = variables;
+    this.variables = variables;
     this.services = services;
     capacity = services.capacity();
   }
@@ -175,7 +175,8 @@ public final class OpenTransaction implements AutoCloseable {
   public static SqlException needsCommit(String statement) {
     return new SqlException(
         SqlState.FEATURE_NOT_SUPPORTED,
-        statement + " in the same transaction is not supported, and the transaction has changed nothing; add COMMIT before this statement");
+        statement
+            + " in the same transaction is not supported, and the transaction has changed nothing; add COMMIT before this statement");
   }
 
   /** Only notes the name: nothing can roll back to it. */
@@ -215,8 +216,8 @@ public final class OpenTransaction implements AutoCloseable {
       loneUpload.abandon();
     }
     loneUpload = null;
- queried = false;
- memory = null;
+    queried = false;
+    memory = null;
     snapshot = null;
     hold = null;
     writes = null;

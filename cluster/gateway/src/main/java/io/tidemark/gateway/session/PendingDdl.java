@@ -1,6 +1,5 @@
 package io.tidemark.gateway.session;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Principal;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The CREATE, ALTER and DROP statements of a transaction, and the catalog as they would leave it.

@@ -43,7 +43,6 @@ public final class Planning implements AutoCloseable {
 
   private OptionalLong cutOffNanos = OptionalLong.empty();
   private @Nullable CompletableFuture<?> turn;
-  
 
   /** Plans a statement that is about to run. */
   public Planning(Session session, SqlText text, int index) {

@@ -194,7 +194,7 @@ public final class Session implements AutoCloseable {
   }
 
   /** Notes a commit ahead of an implicit transaction's last queries. Its settings last on. */
- public void committedEarly() {
+  public void committedEarly() {
     changes.settle();
     changes.setCommittedEarly(true);
   }

@@ -1,24 +1,25 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.query.Step;
-import io.tidemark.gateway.session.Session;
-import io.tidemark.gateway.planning.Plan;
-import io.tidemark.plan.Statement;
-import io.tidemark.gateway.execution.Executions;
-import java.util.Objects;
-import java.util.ArrayDeque;
-import io.tidemark.types.SqlException;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.gateway.execution.Execution;
-import java.util.List;
-import io.tidemark.gateway.planning.SqlText;
-import java.util.Deque;
-import io.tidemark.gateway.session.Planning;
+import io.tidemark.gateway.execution.Executions;
 import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.gateway.planning.Plan;
+import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.session.OpenTransaction;
-import io.tidemark.types.Vector;
+import io.tidemark.gateway.session.Planning;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.plan.Statement;
+import io.tidemark.query.Step;
 import io.tidemark.query.planning.PreparedQuery;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.Vector;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Commits an implicit transaction ahead of the queries that end it, as in {@code CREATE VIEW v …;
  * SELECT * FROM v}. Only committed DDL can be queried.
@@ -102,7 +103,8 @@ final class EarlyCommit implements Task {
     }
     while (!unchecked.isEmpty()) {
       if (checking == null) {
-        checking = new Planning(session, unchecked.getFirst().text, unchecked.getFirst().index, false);
+        checking =
+            new Planning(session, unchecked.getFirst().text, unchecked.getFirst().index, false);
       }
       if (!checking.advance()) {
         return false;

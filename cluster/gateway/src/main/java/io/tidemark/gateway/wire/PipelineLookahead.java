@@ -1,13 +1,14 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.gateway.session.Session;
-import java.util.HashMap;
-import java.util.ArrayList;
-import java.util.Map;
-import io.tidemark.types.SqlException;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import io.tidemark.gateway.planning.SqlText;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.types.SqlException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** Finds the statements that a pipeline will execute before its Sync, without handling any. */
 final class PipelineLookahead {
   private PipelineLookahead() {}

@@ -84,7 +84,7 @@ final class Portal implements Task {
     private final Runnable releaseStatement;
     private Planning planning;
     private @Nullable EarlyCommit early;
- private @Nullable ResultSender running;
+    private @Nullable ResultSender running;
     private long limit;
     private boolean replanned;
 
@@ -110,12 +110,12 @@ final class Portal implements Task {
         }
         statement.checkResultOf(plan);
         // Whether a statement is a transaction of its own depends on what the client sends next.
-// A query need not wait to learn that: in doubt, it keeps its epoch.
+        // A query need not wait to learn that: in doubt, it keeps its epoch.
         boolean changes =
             plan.statement() instanceof Statement.Write
                 || plan.statement() instanceof Statement.Ddl;
         int next = client.in().nextCommandType();
- if (changes && next == ClientInput.NONE) {
+        if (changes && next == ClientInput.NONE) {
           planning.holdEpoch();
           return false;
         }
@@ -135,24 +135,31 @@ final class Portal implements Task {
     }
 
     /** Returns true once the statement can run. */
-  private boolean plan() {
-    if (early != null && !early.advance()) {
-      return false;
+    private boolean plan() {
+      if (early != null && !early.advance()) {
+        return false;
+      }
+      early = null;
+      if (!planning.advance()) {
+        return false;
+      }
+      String reason = planning.whyCommitMustPrecede();
+      if (reason == null) {
+        return true;
+      }
+      early =
+          new EarlyCommit(
+              client.session(),
+              planning,
+              reason,
+              unknown -> PipelineLookahead.statements(client, unknown));
+      return plan();
     }
-    early = null;
-    if (!planning.advance()) {
-      return false;
-    }
-    String reason = planning.whyCommitMustPrecede();
-    if (reason == null) {
-      return true;
-    }
-    early = new EarlyCommit(client.session(), planning, reason, unknown -> PipelineLookahead.statements(client, unknown));
-    return plan();
-  }
 
- void end() {
- if (early != null) { early.close(); }
+    void end() {
+      if (early != null) {
+        early.close();
+      }
       if (running != null) {
         running.close();
       }

@@ -1,7 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import java.util.List;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.planning.Plan;
@@ -10,6 +8,8 @@ import io.tidemark.gateway.session.Planning;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements of a Query message, one after the other. */
@@ -20,7 +20,7 @@ final class SimpleQuery implements Task {
   private int index;
   private Planning planning;
   private @Nullable EarlyCommit early;
- private @Nullable ResultSender running;
+  private @Nullable ResultSender running;
   private @Nullable ImplicitCommit commit;
   private @Nullable String lastTag;
 
@@ -62,8 +62,10 @@ final class SimpleQuery implements Task {
       running.close();
       running = null;
     }
-    if (early != null) { early.close(); }
- planning.close();
+    if (early != null) {
+      early.close();
+    }
+    planning.close();
   }
 
   private boolean runStatement() {

@@ -1,9 +1,5 @@
 package io.tidemark.gateway.copy;
 
-import java.util.HexFormat;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.tidemark.types.BytesVector;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
@@ -20,12 +17,15 @@ import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.text.Zone;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CopyFormatTest {
   private static final List<Column> COLUMNS =
@@ -115,13 +115,15 @@ class CopyFormatTest {
   void aFileOfAnotherKindNeverLoadsAsNoRows() {
     Map<String, String> header = withHeader("true");
     // psql sends a line only up to its first NUL.
-    assertThatThrownBy(() -> read(header, HexFormat.of().parseHex("fffe73"))).hasMessageContaining("UTF-16");
-    assertThatThrownBy(() -> read(header, "a,b".getBytes(StandardCharsets.UTF_16LE))).hasMessageStartingWith("invalid byte sequence");
+    assertThatThrownBy(() -> read(header, HexFormat.of().parseHex("fffe73")))
+        .hasMessageContaining("UTF-16");
+    assertThatThrownBy(() -> read(header, "a,b".getBytes(StandardCharsets.UTF_16LE)))
+        .hasMessageStartingWith("invalid byte sequence");
     for (String data : List.of("s", "[{\"a\": 1, \"b\": 2}]", "a,b\u2028x,y\u2028")) {
       assertThatThrownBy(() -> read(header, data)).hasMessageContaining("taken for its header");
     }
     assertThatThrownBy(() -> read(header, "")).hasMessageContaining("lacks even its header");
- for (String empty : List.of( "a,b", "first,second\n")) {
+    for (String empty : List.of("a,b", "first,second\n")) {
       assertThat(read(header, empty)).isEmpty();
     }
   }
@@ -129,7 +131,8 @@ class CopyFormatTest {
   @Test
   void strayQuotesJoinNoRows() {
     for (String data : List.of("x,12\" pipe\ny,6\" pipe\n", "x,\"open\ny,\"again\n")) {
-      assertThatThrownBy(() -> read(CSV, data)).hasMessageContainingAll("joins this line", "line 1");
+      assertThatThrownBy(() -> read(CSV, data))
+          .hasMessageContainingAll("joins this line", "line 1");
     }
     assertThat(read(CSV, "x, \"y\nz\"")).containsExactly("x", " y\nz");
   }
@@ -147,18 +150,22 @@ class CopyFormatTest {
   @Test
   void whatAnEncodingLacksIsAnError() {
     Map<String, String> western = Map.of("encoding", "win1252");
-    assertThatThrownBy(() -> read(western, HexFormat.of().parseHex("090a81090a"))).hasMessageContainingAll("invalid byte sequence", "line 2");
-    assertThatThrownBy(() -> read(Map.of("encoding", "sjis"), HexFormat.of().parseHex("0995"))).hasMessageStartingWith("invalid byte sequence");
+    assertThatThrownBy(() -> read(western, HexFormat.of().parseHex("090a81090a")))
+        .hasMessageContainingAll("invalid byte sequence", "line 2");
+    assertThatThrownBy(() -> read(Map.of("encoding", "sjis"), HexFormat.of().parseHex("0995")))
+        .hasMessageStartingWith("invalid byte sequence");
     assertThatThrownBy(() -> read(western, "\uFEFFx\ty")).hasMessageContaining("mark of UTF-8");
     Vector value = TextFormat.parse(SqlType.TEXT, "表");
-    assertThatThrownBy(() -> write(western, new Batch(new Vector[] {value, value}, 1))).hasMessageContaining("no equivalent");
+    assertThatThrownBy(() -> write(western, new Batch(new Vector[] {value, value}, 1)))
+        .hasMessageContaining("no equivalent");
   }
 
   @Test
   void aRespelledHeaderIsCheckedForItsOrder() {
     BytesVector header = new BytesVector();
     List.of("Last Name", "firstName").forEach(header::add);
-    assertThatThrownBy(() -> new Headings(List.of("first_name", "last_name")).checkHeader(header, false))
+    assertThatThrownBy(
+            () -> new Headings(List.of("first_name", "last_name")).checkHeader(header, false))
         .hasMessageStartingWith("the header has");
   }
 
@@ -207,14 +214,15 @@ class CopyFormatTest {
     for (int row = 0; row < rows.size(); row++) {
       writer.writeRow(rows, row, out);
     }
-    return ByteBufUtil.getBytes(out); }
+    return ByteBufUtil.getBytes(out);
+  }
 
   private static List<String> read(Map<String, String> options, String data) {
     return read(options, data.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Feeds the data one byte at a time, and returns all fields row by row. */
- private static List<String> read(Map<String, String> options, byte[] data) {
+  private static List<String> read(Map<String, String> options, byte[] data) {
     List<String> values = new ArrayList<>();
     CopyReader reader =
         new CopyReader(CopyOptions.of(options), TABLE, List.of(0, 1), Zone.UTC, addingTo(values));

@@ -1,9 +1,7 @@
 package io.tidemark.query.write;
 
-import java.util.List;
-import io.tidemark.dataflow.pipeline.RowCost;
-import java.util.ArrayList;
 import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -19,7 +17,9 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
@@ -43,12 +43,17 @@ record DeletedKeys(RelationId table, BytesVector keys) {
               new PlannedQuery(edit.matching(), catalog, QueryMemory.OF_PROCESS);
           StoredLayout layout = StoredLayout.of(table);
           BytesVector found = new BytesVector();
-          return run.drain(matching, context, rows -> {
-                if (!gather(layout.keysOf(rows), found)) {
-                  throw new SqlException(SqlState.INSUFFICIENT_RESOURCES, "this DELETE has too many keys");
-                }
-              })
-              .thenApply(_ -> of(table.id(), found)
+          return run.drain(
+                  matching,
+                  context,
+                  rows -> {
+                    if (!gather(layout.keysOf(rows), found)) {
+                      throw new SqlException(
+                          SqlState.INSUFFICIENT_RESOURCES, "this DELETE has too many keys");
+                    }
+                  })
+              .thenApply(_ ->
+                  of(table.id(), found)
                       .writeTo(
                           WritePreconditions.of(table, context.epoch())
                               .begin(RequestKind.DELETE_KEYS))
@@ -79,9 +84,12 @@ record DeletedKeys(RelationId table, BytesVector keys) {
    * remove what they get they may store as much again, and the deletion cannot be taken back.
    */
   static void requireShortIfRead(List<DeletedKeys> tables, WriteTarget target) {
-    if (tables.stream().mapToLong(deleted -> deleted.bytesRead(target)).sum() > Upload.PIECE_BYTES) {
+    if (tables.stream().mapToLong(deleted -> deleted.bytesRead(target)).sum()
+        > Upload.PIECE_BYTES) {
       throw new SqlException(
-          SqlState.INSUFFICIENT_RESOURCES, "a worker's disk is nearly full, and this DELETE gives indexes and views over %d KiB to remove; delete fewer rows at once".formatted(Upload.PIECE_BYTES >> 10));
+          SqlState.INSUFFICIENT_RESOURCES,
+          "a worker's disk is nearly full, and this DELETE gives indexes and views over %d KiB to remove; delete fewer rows at once"
+              .formatted(Upload.PIECE_BYTES >> 10));
     }
   }
 

@@ -90,7 +90,8 @@ final class PendingTable {
     this.table = table;
     truncates = mode == TableWrites.Mode.TRUNCATING;
     committedName = table.name();
- deletedKeys = mode == TableWrites.Mode.PLAIN && !table.primaryKey().isEmpty() ? new BytesVector() : null;
+    deletedKeys =
+        mode == TableWrites.Mode.PLAIN && !table.primaryKey().isEmpty() ? new BytesVector() : null;
     this.budget = new WriteBudget(whole);
     this.constraints = new Constraints(table);
     this.rowCodec = RowCodec.of(table.types());
@@ -100,7 +101,7 @@ final class PendingTable {
   }
 
   void insert(Batch rows) {
- deletedKeys = null;
+    deletedKeys = null;
     Constraints.checkNotNull(table, rows);
     unchecked.add(rows);
     sendAheadIfLarge();
@@ -183,7 +184,7 @@ final class PendingTable {
     requireAllRows();
     seenEpoch = context.epoch();
     deletedKeys = write instanceof Statement.Delete ? deletedKeys : null;
- RowEdit edit = new RowEdit(write, table, context, EvaluationSlices.unhurried());
+    RowEdit edit = new RowEdit(write, table, context, EvaluationSlices.unhurried());
     // The old forms of the transaction's own rows are not sent, so they are not counted.
     TableChange ofOwn =
         new TableChange(table, new RowLog(table, new WriteBudget()), new RowLog(table, budget));
@@ -207,7 +208,7 @@ final class PendingTable {
    * transaction has read the table.
    */
   boolean tryToDefer(Proposals statement) {
- deletedKeys = null;
+    deletedKeys = null;
     if (slot.isPresent() && hasRows()) {
       sendAhead();
     }

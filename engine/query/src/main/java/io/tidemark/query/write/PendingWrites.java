@@ -1,7 +1,5 @@
 package io.tidemark.query.write;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.types.BytesVector;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
@@ -14,6 +12,7 @@ import io.tidemark.query.planning.RelationsRead;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.util.List;
@@ -25,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A transaction's changes, table by table. */
 public final class PendingWrites implements Transaction {

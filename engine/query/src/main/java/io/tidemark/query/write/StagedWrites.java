@@ -1,6 +1,5 @@
 package io.tidemark.query.write;
 
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewError;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteResult;
@@ -118,7 +117,8 @@ final class StagedWrites {
   WriteResult deleteKeys(List<DeletedKeys> tables, WritePreconditions terms) {
     for (DeletedKeys deleted : tables) {
       long[] keys = WrittenKeys.vacating(deleted.keys()).vacated();
-      if (new WriteHistory(target, deleted.table()).mayBeChanged(keys, terms.of(deleted.table()).sinceEpoch())) {
+      if (new WriteHistory(target, deleted.table())
+          .mayBeChanged(keys, terms.of(deleted.table()).sinceEpoch())) {
         throw Constraints.conflict();
       }
     }
@@ -136,7 +136,9 @@ final class StagedWrites {
     for (int slot = 0; slot < tables.size(); slot++) {
       DeletedKeys deleted = tables.get(slot);
       new WriteHistory(target, deleted.table())
-          .recordPart(TableChange.tableIn(target.catalog(), deleted.table()), WrittenKeys.vacating(deleted.keys()));
+          .recordPart(
+              TableChange.tableIn(target.catalog(), deleted.table()),
+              WrittenKeys.vacating(deleted.keys()));
       addPiece(write, slot, slot, deleted.writeTo(RequestKind.DELETE_KEYS.begin()).toBytes());
     }
     return begin(write, terms, null);

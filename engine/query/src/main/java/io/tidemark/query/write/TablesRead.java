@@ -2,7 +2,6 @@ package io.tidemark.query.write;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
 import io.tidemark.types.RelationId;
 import java.util.ArrayDeque;
 import java.util.Collection;

@@ -1,6 +1,5 @@
 package io.tidemark.query.write;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers writes at a gateway into one request for {@link ShardRequests#write}, and an {@link

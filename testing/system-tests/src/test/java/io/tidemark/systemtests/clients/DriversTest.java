@@ -132,7 +132,8 @@ class DriversTest {
   void theCatalogIsReadAtTheStatementsEpoch() {
     String pin =
         PostgresTools.psql(
-            cluster.sqlPort(0), "CREATE TABLE gone (n int); SELECT pin_epoch(); COMMIT; DROP TABLE gone");
+            cluster.sqlPort(0),
+            "CREATE TABLE gone (n int); SELECT pin_epoch(); COMMIT; DROP TABLE gone");
     String query = "SELECT count(*) FROM pg_tables WHERE tablename = 'gone'";
     assertThat(PostgresTools.psql(cluster.sqlPort(1), query)).isEqualTo("0");
     assertThat(PostgresTools.psql(cluster.sqlPort(1), "SET read_epoch = " + pin + ";" + query))
