@@ -73,18 +73,24 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
         room = apply(area.get(write, Entry.STEP, --write.nextStep), true, admission);
       } else if (write.nextStep < write.steps) {
         room = apply(area.get(write, Entry.STEP, write.nextStep++), false, admission);
-      } else if (deletedKeys() instanceof DeletedKeys deleted) {
-        room =
-            removeForGood((table, steps) -> removeNextOf(deleted.keys(), table, steps), admission);
-      } else if (onlyTruncates()) {
-        room =
-            admission.freeDiskShare() >= SHORT_DISK_SHARE
-                && removeForGood(this::removeNextRows, admission);
       } else {
-        checkNextPiece(admission);
-        room = admission.spend(0, 0);
+        room = takeNextPiece(admission);
       }
     }
+  }
+
+  /** Returns whether there is room for more. */
+  private boolean takeNextPiece(WriteAdmission admission) {
+    DeletedKeys deleted = deletedKeys();
+    if (deleted != null) {
+      return removeForGood((table, steps) -> removeNextOf(deleted.keys(), table, steps), admission);
+    }
+    if (onlyTruncates()) {
+      return admission.freeDiskShare() >= SHORT_DISK_SHARE
+          && removeForGood(this::removeNextRows, admission);
+    }
+    checkNextPiece(admission);
+    return admission.spend(0, 0);
   }
 
   /** Cuts a change that has been checked into steps. */
