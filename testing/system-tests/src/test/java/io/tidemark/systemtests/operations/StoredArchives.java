@@ -1,12 +1,18 @@
 package io.tidemark.systemtests.operations;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.FreePorts;
+import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
@@ -26,12 +32,67 @@ final class StoredArchives {
     }
   }
 
+  /** Starts a new cluster of this build, or of the one in {@code -Dstore.build}. */
+  static LocalCluster startToStore(Path dir, String... arguments) {
+    return LocalCluster.start(dir.resolve("cluster"), OPTIONS, storingBuild(), arguments);
+  }
+
+  /** Has the same build write the folder {@code backup}. */
+  static void backUp(LocalCluster cluster, Path dir) {
+    ProcessBuilder backup =
+        Commands.tidemark(
+            "backup", "--gateway=" + cluster.sqlPort(0), "--dir=" + dir.resolve("backup"));
+    backup.environment().putAll(storingBuild());
+    Commands.run(backup).checkedOutput();
+  }
+
+  private static Map<String, String> storingBuild() {
+    String build = System.getProperty("store.build");
+    return build == null ? Map.of() : Map.of("TIDEMARK_BUILD", build);
+  }
+
+  /** Starts a new cluster from the backup of an archive that has been unpacked. */
+  static LocalCluster restore(Path dir) {
+    return LocalCluster.start(
+        dir.resolve("restored"), OPTIONS, Map.of(), "--restore=" + dir.resolve("backup"));
+  }
+
+  /** Starts a broker whose topics lie in {@code kafka/logs}, and never expire by themselves. */
+  static KafkaBroker startKafka(Path dir) {
+    int port = FreePorts.range(2);
+    Map<String, String> settings =
+        Map.of("log.retention.ms", "-1", "log.index.size.max.bytes", "4096");
+    return KafkaBroker.start(
+        new KafkaBroker.Options(dir.resolve("kafka"), port, port + 1, 512, null, settings));
+  }
+
+  /** Restores an earlier release's backup as a new cluster, runs a script there, and kills it. */
+  static void fill(Path dir, String origin, String script) throws Exception {
+    Path earlier = Files.createDirectory(dir.resolve(origin));
+    unpack(HOME.resolve(origin + ".tar.gz"), earlier);
+    try (KafkaBroker kafka = startKafka(dir);
+        LocalCluster cluster = startToStore(dir, "--restore=" + earlier.resolve("backup"))) {
+      new StoredScript(cluster, kafka, dir).run(script);
+      cluster.killAll();
+    }
+  }
+
+  static String resource(String name) throws IOException {
+    try (InputStream in = StoredStateTest.class.getResourceAsStream("/stored/" + name)) {
+      return new String(requireNonNull(in).readAllBytes(), UTF_8);
+    }
+  }
+
+  private static void unpack(Path archive, Path dir) {
+    Commands.run("tar", "-xzf", archive.toString(), "-C", dir.toString()).checkedOutput();
+  }
+
   static void pack(Path dir, Path archive, String... others) throws IOException {
     Files.createDirectories(archive.toAbsolutePath().getParent());
     ProcessBuilder tar =
         new ProcessBuilder("tar", "-czSf", archive.toString(), "-C", dir.toString());
     // The ballast for a full disk is many megabytes of noise, and a node writes it again.
-    tar.command().addAll(List.of("--exclude=reserve", "backup"));
+    tar.command().addAll(List.of("--exclude=reserve", "--owner=0", "--group=0", "backup"));
     Stream.of("cluster.json", "node1", "node2", "node3")
         .forEach(name -> tar.command().add("cluster/" + name));
     tar.command().addAll(List.of(others));
@@ -40,7 +101,7 @@ final class StoredArchives {
 
   /** Unpacks an archive, and starts its cluster on free ports. */
   static LocalCluster start(Path archive, Path dir) throws IOException {
-    Commands.run("tar", "-xzf", archive.toString(), "-C", dir.toString()).checkedOutput();
+    unpack(archive, dir);
     int port = FreePorts.range(30);
     Path description = dir.resolve("cluster/cluster.json");
     String stored = Files.readString(description);

@@ -5,7 +5,6 @@ import static io.tidemark.systemtests.operations.Sql.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.systemtests.recovery.Rows;
-import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,7 +24,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Opens the clusters and backups that releases have stored. {@code -Dstore=VERSION} adds this
- * build's. An archive that has been released is never changed.
+ * build's, or that of the one in {@code -Dstore.build}. An archive that has been released is never
+ * changed.
  */
 @Timeout(180)
 class StoredClustersTest {
@@ -54,12 +54,7 @@ class StoredClustersTest {
     try (LocalCluster cluster = StoredArchives.start(archive, dir)) {
       check(cluster);
     }
-    try (LocalCluster cluster =
-        LocalCluster.start(
-            dir.resolve("restored"),
-            StoredArchives.OPTIONS,
-            Map.of(),
-            "--restore=" + dir.resolve("backup"))) {
+    try (LocalCluster cluster = StoredArchives.restore(dir)) {
       check(cluster);
     }
   }
@@ -67,7 +62,7 @@ class StoredClustersTest {
   @Test
   @EnabledIfSystemProperty(named = "store", matches = ".+")
   void store() throws Exception {
-    try (LocalCluster cluster = LocalCluster.start(dir.resolve("cluster"), StoredArchives.OPTIONS);
+    try (LocalCluster cluster = StoredArchives.startToStore(dir);
         Connection sql = cluster.connect(0)) {
       run(
           sql,
@@ -88,10 +83,7 @@ class StoredClustersTest {
       }
       await(sql, ORDERS, "500");
       Files.writeString(dir.resolve("rows.txt"), contents(sql));
-      Commands.run(
-              Commands.tidemark(
-                  "backup", "--gateway=" + cluster.sqlPort(0), "--dir=" + dir.resolve("backup")))
-          .checkedOutput();
+      StoredArchives.backUp(cluster, dir);
       cluster.killAll();
     }
     StoredArchives.pack(

@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -22,10 +24,12 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @Timeout(180)
 class StoredLogsTest {
+  private static final Path STORED = StoredArchives.HOME.resolve("log-tail");
+
   @TempDir Path dir;
 
   static List<Path> archives() throws IOException {
-    return StoredArchives.in(StoredArchives.HOME.resolve("log-tail"));
+    return StoredArchives.in(STORED);
   }
 
   @ParameterizedTest
@@ -37,18 +41,18 @@ class StoredLogsTest {
       run(sql, "CREATE TABLE upgraded (n INT); INSERT INTO upgraded VALUES (1)");
       assertThat(Rows.of(sql, "TABLE upgraded")).containsExactly("1");
       run(sql, "DROP TABLE upgraded");
-      for (String check :
-          Files.readString(dir.resolve("checks.txt")).strip().split("\n(?!= )", -1)) {
-        String statement = check.lines().findFirst().orElseThrow().split(" ", 2)[1];
-        if (check.startsWith("sql ")) {
-          run(sql, statement);
-        } else {
-          assertThat(Rows.of(sql, statement))
-              .as(statement)
-              .containsExactlyInAnyOrderElementsOf(
-                  check.lines().skip(1).map(row -> row.substring(2).replace(" | ", "|")).toList());
-        }
-      }
+      new StoredScript(cluster, null, dir).run(Files.readString(dir.resolve("checks.txt")));
     }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "store", matches = ".+")
+  void store() throws Exception {
+    String history = StoredArchives.resource("log-tail.history");
+    StoredArchives.fill(dir, "0.2.0", history);
+    Files.writeString(dir.resolve("history.sql"), history);
+    Files.writeString(dir.resolve("checks.txt"), StoredArchives.resource("log-tail.checks"));
+    StoredArchives.pack(
+        dir, STORED.resolve(System.getProperty("store") + ".tar.gz"), "history.sql", "checks.txt");
   }
 }

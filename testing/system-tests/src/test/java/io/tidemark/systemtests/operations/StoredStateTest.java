@@ -2,18 +2,14 @@ package io.tidemark.systemtests.operations;
 
 import static io.tidemark.systemtests.operations.Sql.await;
 import static io.tidemark.systemtests.operations.Sql.run;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
+import static io.tidemark.systemtests.operations.StoredArchives.resource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.systemtests.recovery.Rows;
-import io.tidemark.testkit.Commands;
-import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -93,7 +89,7 @@ class StoredStateTest {
   @MethodSource("archives")
   void clusterAndBackupOpenWholeAndGoOn(Path archive) throws Exception {
     try (LocalCluster cluster = StoredArchives.start(archive, dir);
-        KafkaBroker kafka = startKafka()) {
+        KafkaBroker kafka = StoredArchives.startKafka(dir)) {
       try (Connection sql = cluster.connect(1)) {
         checkPin(sql);
         send(sql, kafka, STORED_EVENTS + 1, ALL_EVENTS);
@@ -107,12 +103,7 @@ class StoredStateTest {
       }
       cluster.down();
 
-      try (LocalCluster restored =
-              LocalCluster.start(
-                  dir.resolve("restored"),
-                  StoredArchives.OPTIONS,
-                  Map.of(),
-                  "--restore=" + dir.resolve("backup"));
+      try (LocalCluster restored = StoredArchives.restore(dir);
           Connection sql = restored.connect(1)) {
         checkAndGoOn(restored, sql, kafka);
         evolveWithoutHistory(sql, kafka);
@@ -224,14 +215,11 @@ class StoredStateTest {
   @Test
   @EnabledIfSystemProperty(named = "store", matches = ".+")
   void store() throws Exception {
-    String build = System.getProperty("store.build");
-    Map<String, String> environment = build == null ? Map.of() : Map.of("TIDEMARK_BUILD", build);
     Files.writeString(
         dir.resolve("views.txt"),
         resource("views.txt").replace("$SOON", Instant.now().plusSeconds(180).toString()));
-    try (KafkaBroker kafka = startKafka();
-        LocalCluster cluster =
-            LocalCluster.start(dir.resolve("cluster"), StoredArchives.OPTIONS, environment);
+    try (KafkaBroker kafka = StoredArchives.startKafka(dir);
+        LocalCluster cluster = StoredArchives.startToStore(dir);
         Connection sql = cluster.connect(0)) {
       kafka.createTopic("events", 1);
       kafka.createTopic("items", 2);
@@ -266,11 +254,7 @@ class StoredStateTest {
       run(sql, "ALTER SOURCE events PAUSE");
       run(sql, "ALTER SOURCE items PAUSE");
       Files.write(dir.resolve("rows.txt"), contents(sql, false));
-      ProcessBuilder backup =
-          Commands.tidemark(
-              "backup", "--gateway=" + cluster.sqlPort(0), "--dir=" + dir.resolve("backup"));
-      backup.environment().putAll(environment);
-      Commands.run(backup).checkedOutput();
+      StoredArchives.backUp(cluster, dir);
       cluster.killAll();
     }
     StoredArchives.pack(
@@ -305,14 +289,6 @@ class StoredStateTest {
       }
     }
     return count;
-  }
-
-  private KafkaBroker startKafka() {
-    int port = FreePorts.range(2);
-    Map<String, String> settings =
-        Map.of("log.retention.ms", "-1", "log.index.size.max.bytes", "4096");
-    return KafkaBroker.start(
-        new KafkaBroker.Options(dir.resolve("kafka"), port, port + 1, 512, null, settings));
   }
 
   /** Sends some events and one that is rejected, and for each of them a change of an item. */
@@ -387,11 +363,5 @@ class StoredStateTest {
       }
     }
     return views;
-  }
-
-  private static String resource(String name) throws IOException {
-    try (InputStream in = StoredStateTest.class.getResourceAsStream("/stored/" + name)) {
-      return new String(requireNonNull(in).readAllBytes(), UTF_8);
-    }
   }
 }
