@@ -308,3 +308,4 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [A pin was granted while a full disk's store was closed](bug-storage-pin-granted-on-closed-store.md)
 - [Small updates used up a full disk's reserve](bug-storage-small-updates-spend-the-reserve.md)
 - [A count over several joins wrapped around](bug-views-count-wraps.md)
+- [F9: a literal in front of IN was typed once](bug-F9-untyped-operand-of-in.md)

@@ -45,6 +45,9 @@ final class LiteralLifter {
   /** Whether the token before the cursor is a dot, after which no word is a keyword. */
   private boolean isQualified;
 
+  /** Where the string before the cursor ends, if only parentheses or NOT lie between them. */
+  private int stringEnd = NONE;
+
   private int depth;
 
   /** The depth of parentheses at which one of the fixed clauses is open. */
@@ -112,6 +115,17 @@ final class LiteralLifter {
   }
 
   private void advance() {
+    if (stringEnd != NONE
+        && (lexer.is("between") || lexer.is("in"))
+        && !found.isEmpty()
+        && found.getLast().end() == stringEnd
+        && found.getLast().typeName() == null) {
+      // Each bound or item types a literal anew, whereas a parameter has one type for all.
+      found.removeLast();
+    }
+    if (stringEnd == NONE || !(lexer.is(")") || lexer.is("not"))) {
+      stringEnd = lexer.kind() == Lexer.Kind.STRING ? lexer.end() : NONE;
+    }
     matchesRowFunction |=
         fixedDepth != NONE
             && (lexer.kind() == Lexer.Kind.WORD || lexer.kind() == Lexer.Kind.QUOTED_NAME)

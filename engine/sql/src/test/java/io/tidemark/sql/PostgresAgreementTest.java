@@ -62,7 +62,7 @@ class PostgresAgreementTest {
   }
 
   @ParameterizedTest
-  @MethodSource({"written", "generated"})
+  @MethodSource({"written", "generated", "io.tidemark.sql.UntypedValues#withLiterals"})
   void answersAsAQueryAsAViewAndAsATemplate(String sql) {
     List<String> expected = expected(sql);
     assertThat(actual(sql, () -> answer(sql, DATABASE.statement(sql)))).as(sql).isEqualTo(expected);
@@ -73,6 +73,26 @@ class PostgresAgreementTest {
                 .containsExactlyInAnyOrderElementsOf(expected));
     Fingerprint.of(sql).ifPresent(compared -> checkTemplate(sql, compared, expected));
     Literals.of(sql).ifPresent(all -> checkTemplate(sql, all.liftAll(), expected));
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.tidemark.sql.UntypedValues#withParameters")
+  void parametersGetTheSameTypes(String sql) {
+    List<String> refusal = expected("deallocate all; prepare p as " + sql);
+    List<String> types =
+        actual(sql, () -> Lists.transform(DATABASE.bind(sql).parameterTypes(), TypeNames::of));
+    if (refusal.isEmpty()) {
+      // Both string types read a value alike.
+      assertThat(types.toString().replace("character varying", "text"))
+          .as(sql)
+          .isEqualTo(
+              expected(
+                      "select replace(parameter_types[1]::text, 'character varying', 'text') from pg_prepared_statements where name = 'p'")
+                  .getLast());
+    } else if (!sql.matches("select \\$1 (not )?in .*")) {
+      // An operand of IN is accepted here if one type does for all items.
+      assertThat(types).as(sql).isEqualTo(refusal);
+    }
   }
 
   private static void checkTemplate(String sql, Fingerprint fingerprint, List<String> expected) {

@@ -301,3 +301,4 @@ select '0'::bigint as k, count(*), (select max(a) from v) from t group by 1
 select k, sum(distinct x), avg(distinct x), sum(distinct x) filter (where n > 1), sum(x), count(*), count(distinct n) from (values (1, 1, interval '1 year'), (1, 2, '1 month'), (1, 3, '1 month'), (1, 3, '25 hours'), (2, 1, null), (null, 2, '2 mons 1 day')) s (k, n, x) group by k
 select sum(distinct a * interval '1 month'), count(*) from nothing
 select b, b in (16777216::real, 0), b in ((select 16777216::real), 0), b::int in (16777216::real, 0), b::int in (b::float8 - 1, 2), 1.1 in (1.1::real, 0) from (values (16777217::bigint), (16777216), (0)) s (b)
+select '1' in (2, true) as a, '1' in (2, '1'::text) as b, null in (1, true) as c

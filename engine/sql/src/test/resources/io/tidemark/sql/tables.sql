@@ -16,3 +16,5 @@ INSERT INTO doc VALUES
   (2, '{"buyer": {"id": 8}, "lines": [], "gift": null}', ' [1, {"k": null}] ', '{}', '{2}'),
   (3, '{"buyer": null, "lines": [{"sku": "a", "qty": 5}]}', '"s"', '{red}', NULL),
   (4, NULL, NULL, NULL, '{}');
+CREATE TABLE mixed (d date, ts timestamp, tz timestamptz, tx text, i integer, big bigint, n numeric, r real, f double precision, vc varchar(9));
+INSERT INTO mixed VALUES ('2024-03-01', '2024-03-01 06:00', '2024-03-01 12:00+00', '2024-03-01 06:00', 16777217, 16777218, 0.1, 16777216, 0.1, '0.1');

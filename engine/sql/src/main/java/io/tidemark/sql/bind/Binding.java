@@ -20,7 +20,9 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.text.Zone;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,7 @@ public final class Binding {
   private final CatalogTerms catalogTerms;
   private final Map<QueryContext, String> subqueryNames = new HashMap<>();
   private final Map<RelationId, Relation> named = new TreeMap<>();
+  private final List<Expr> namedColumns = new ArrayList<>();
   private long expressionNodes;
   private int tables;
 
@@ -69,6 +72,17 @@ public final class Binding {
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  /** Notes that the statement has named a column, and returns it. */
+  public Expr noteColumn(Expr column) {
+    namedColumns.add(column);
+    return column;
+  }
+
+  /** Returns each mention of a column so far, also those in subqueries and aggregates. */
+  public List<Expr> namedColumns() {
+    return Collections.unmodifiableList(namedColumns);
   }
 
   public Inputs inputs() {

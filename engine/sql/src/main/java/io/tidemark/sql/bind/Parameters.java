@@ -25,7 +25,11 @@ public final class Parameters {
     while (types.size() < number) {
       types.add(SqlType.UNKNOWN);
     }
-    return new Expr.Parameter(number - 1, types.get(number - 1));
+    return get(number - 1);
+  }
+
+  Expr.Parameter get(int index) {
+    return new Expr.Parameter(index, types.get(index));
   }
 
   Expr.Parameter infer(int index, SqlType type) {

@@ -51,6 +51,13 @@ public final class Typing {
     return parameters.reference(token);
   }
 
+  /** Returns a parameter with the type that it has by now, and any other value as it is. */
+  public Expr current(Expr value) {
+    return value instanceof Expr.Parameter parameter && isOpen(value)
+        ? parameters.get(parameter.index())
+        : value;
+  }
+
   public Expr.Call call(String name, Expr... arguments) {
     return call(name, List.of(arguments));
   }

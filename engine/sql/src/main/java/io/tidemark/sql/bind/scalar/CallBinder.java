@@ -7,6 +7,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.bind.Terms;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.grammar.SqlParser.CallContext;
 import io.tidemark.sql.grammar.SqlParser.ExtractContext;
@@ -128,6 +129,12 @@ final class CallBinder {
     if (type.isPresent() && arguments.size() == 1) {
       return expressions.binding().catalogTerms().cast(arguments.getFirst(), type.get());
     }
+    if (name.equals("nullif") && areWideningTimes(arguments)) {
+      // The result has the first argument's type, even if the comparison converts that.
+      Expr value = arguments.getFirst();
+      expressions.binding().countCopies(value, 1);
+      return Terms.choose(typing.call("=", arguments), Exprs.nullOf(value.type()), value);
+    }
     Expr call =
         RowFunctions.inSelectList(name, arguments, expressions.clause(), expressions.binding())
             .or(() -> expressions.binding().catalogTerms().function(name, arguments))
@@ -138,6 +145,12 @@ final class CallBinder {
       throw SqlException.unsupported(name + "() in a materialized view");
     }
     return call;
+  }
+
+  private static boolean areWideningTimes(List<Expr> values) {
+    List<SqlType> widening = List.of(SqlType.DATE, SqlType.TIMESTAMP, SqlType.TIMESTAMPTZ);
+    List<Integer> widths = values.stream().map(value -> widening.indexOf(value.type())).toList();
+    return widths.size() == 2 && widths.getFirst() >= 0 && widths.getFirst() < widths.getLast();
   }
 
   private Expr sessionValue(String keyword) {

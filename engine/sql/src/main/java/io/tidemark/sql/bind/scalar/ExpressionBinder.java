@@ -140,7 +140,8 @@ public final class ExpressionBinder {
   public Expr bind(PrimaryContext primary) {
     return switch (primary) {
       case LiteralContext literal -> bind(literal.constant());
-      case ColumnContext column -> scope.column(Names.parts(column.qualifiedName()));
+      case ColumnContext column ->
+          binding.noteColumn(scope.column(Names.parts(column.qualifiedName())));
       case WholeRowContext _ -> throw SqlException.unsupported("a whole-row reference");
       case IntervalLiteralContext interval -> interval(interval);
       case TypedLiteralContext typed ->

@@ -19,20 +19,14 @@ import io.tidemark.sql.grammar.SqlParser.PredicateContext;
 import io.tidemark.sql.grammar.SqlParser.QuantifiedContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
 /** Binds comparisons and tests. */
 final class PredicateBinder {
-  private static final Set<SqlType.Kind> ROUNDED_BY_REAL =
-      Set.of(SqlType.Kind.INTEGER, SqlType.Kind.BIGINT, SqlType.Kind.NUMERIC);
-
   private static final Map<String, String> NEGATIONS =
       Map.of("=", "<>", "<>", "=", "<", ">=", "<=", ">", ">", "<=", ">=", "<");
 
@@ -97,7 +91,10 @@ final class PredicateBinder {
   }
 
   private Expr within(Expr operand, Expr low, Expr high) {
-    return Exprs.and(List.of(typing.call(">=", operand, low), typing.call("<=", operand, high)));
+    // As in PostgreSQL, a parameter keeps the type that its first comparison has given it.
+    Expr above = typing.call(">=", typing.current(operand), typing.current(low));
+    return Exprs.and(
+        List.of(above, typing.call("<=", typing.current(operand), typing.current(high))));
   }
 
   private RowComparisons rows() {
@@ -106,67 +103,13 @@ final class PredicateBinder {
 
   private Expr in(InContext in) {
     if (in.query() == null && RowComparisons.isRow(in.predicate())) {
-      return Exprs.or(
-          in.expressions().expression().stream()
-              .map(item -> rows().compare("=", in.predicate(), item))
-              .toList());
+      return rows().among(in.predicate(), in.expressions().expression());
     }
     Expr operand = bind(in.predicate());
     if (in.query() != null) {
       return anyRow(operand, "=", in.query());
     }
-    List<Expr> items = expressions.bind(in.expressions());
-    if (items.stream().allMatch(Exprs::isConstant) || !mayRound(operand, items)) {
-      return among(operand, items);
-    }
-    // As in PostgreSQL, only the constants are converted to one type.
-    List<Expr> others = new ArrayList<>(items);
-    List<Expr> constants = Exprs.take(others, Exprs::isConstant);
-    binding.countCopies(operand, others.size());
-    others.replaceAll(item -> typing.call("=", operand, item));
-    if (!constants.isEmpty()) {
-      others.addFirst(among(operand, constants));
-    }
-    return Exprs.or(others);
-  }
-
-  /** Returns whether one type for all could be a float that not each comparison would use. */
-  private static boolean mayRound(Expr operand, List<Expr> items) {
-    List<SqlType.Kind> kinds =
-        Stream.concat(Stream.of(operand), items.stream())
-            .map(value -> value.type().kind())
-            .distinct()
-            .toList();
-    boolean fitsDouble =
-        kinds.contains(SqlType.Kind.DOUBLE)
-            && !kinds.contains(SqlType.Kind.BIGINT)
-            && !kinds.contains(SqlType.Kind.NUMERIC)
-            && !(kinds.getFirst() == SqlType.Kind.REAL && kinds.contains(SqlType.Kind.UNKNOWN));
-    return kinds.size() > 1
-        && !fitsDouble
-        && kinds.getFirst() != SqlType.Kind.DOUBLE
-        && (kinds.contains(SqlType.Kind.REAL) || kinds.contains(SqlType.Kind.DOUBLE));
-  }
-
-  private Expr among(Expr operand, List<Expr> items) {
-    if (items.size() == 1) {
-      return typing.call("=", operand, items.getFirst());
-    }
-    Expr.Call membership = typing.call("in", Exprs.concat(List.of(operand), items));
-    Expr value = membership.arguments().getFirst();
-    List<Expr> list = membership.arguments().subList(1, items.size() + 1);
-    if (value.type().equals(SqlType.REAL) && ROUNDED_BY_REAL.contains(operand.type().kind())) {
-      // Only the items become reals. They are compared with the operand as = would do it.
-      return among(
-          typing.cast(operand, SqlType.DOUBLE),
-          Expr.map(list, item -> typing.cast(item, SqlType.DOUBLE)));
-    }
-    if (value.type().element() == null && list.stream().allMatch(Exprs::isConstant)) {
-      // In this form the list can drive a look-up by key.
-      return typing.call(Exprs.EQUALS_ANY, value, typing.call("array", list));
-    }
-    binding.countCopies(operand, items.size() - 1);
-    return membership;
+    return new InLists(expressions).bind(operand, in.expressions().expression());
   }
 
   private Expr quantified(QuantifiedContext quantified) {

@@ -41,14 +41,25 @@ record RowComparisons(ExpressionBinder expressions) {
     };
   }
 
-  /** Whole rows count NULLs as equal in PostgreSQL, so only IS DISTINCT FROM takes them here. */
   Expr compare(String operator, ParserRuleContext left, ParserRuleContext right) {
-    if (!operator.equals(DISTINCT)
-        && (Shapes.core(left) instanceof WholeRowContext
-            || Shapes.core(right) instanceof WholeRowContext)) {
+    return compare(operator, operands(operator, left), operands(operator, right));
+  }
+
+  /**
+   * Binds IN. The left row is bound once, so that one item cannot type a parameter for the next.
+   */
+  Expr among(ParserRuleContext left, List<? extends ParserRuleContext> items) {
+    List<Expr> fields = operands("=", left);
+    fields.forEach(field -> expressions.binding().countCopies(field, items.size() - 1));
+    return Exprs.or(items.stream().map(item -> compare("=", fields, operands("=", item))).toList());
+  }
+
+  /** Whole rows count NULLs as equal in PostgreSQL, so only IS DISTINCT FROM takes them here. */
+  private List<Expr> operands(String operator, ParserRuleContext row) {
+    if (!operator.equals(DISTINCT) && Shapes.core(row) instanceof WholeRowContext) {
       throw SqlException.unsupported("a whole-row reference");
     }
-    return compare(operator, fields(left), fields(right));
+    return fields(row);
   }
 
   private Expr compare(String operator, List<Expr> left, List<Expr> right) {
