@@ -30,8 +30,10 @@ first view, as a tester of these fixes showed, so that was undone. A tester of t
 **Cost.** After a hole, values are also unknown whose key lost nothing, since Kafka does not say what it removed or when.
 A record whose key is nowhere readable cannot mark any row. A first read fetches a partition that has gaps twice.
 
-**What is left.** Compaction goes by a key's bytes, and a tester of these fixes showed that it keeps an old record whose key was written
+**Keys that are written differently.** Compaction goes by a key's bytes, and a tester of these fixes showed that it keeps an old record whose key was written
 differently. No row lends a value to a record among the gaps, where a key has two records only for that reason. After the last gap, such a record
-looks like any other update. Telling them apart needs the bytes of each row's key, which are not stored. Letting no row lend a value up to the end of the
+looks like any other update. So each row has a hash of its key's bytes, and after a gap it lends values only to a record with the same hash, as
+`DebeziumRestartTest` checks with Debezium's own records. Without a gap nothing is missing, so a change of converter costs no value. A row of an earlier release has no hash,
+and lends as it did. Letting no row lend a value up to the end of the
 first read was tried. It does end the wrong answer. But a sound insert and update then lost their large value too, because compaction had removed an
 unrelated key's record. That would hit the newest updates of every compacted topic, so it was not kept.

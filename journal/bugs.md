@@ -134,6 +134,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [K12: a divergence that ended at the offset was missed](bug-K12-divergence-at-the-offset.md)
 - [K12: three misreadings that the manual described](bug-K12-documented-misreadings.md)
 - [K13: Debezium's placeholder took an outdated value](bug-K13-outdated-large-value.md)
+- [F4: an upsert source that no view reads served old rows](bug-F4-upsert-source-that-nothing-reads.md)
 - [K14: a replay judged events anew, and kept quiet about it](bug-K14-replay-judges-anew.md)
 - [K15: an upsert source's first view was published incomplete](bug-K15-first-upsert-view-incomplete.md)
 - [K16: wrapped events, marked deletes and maps were misread](bug-K16-events-misread-in-silence.md)

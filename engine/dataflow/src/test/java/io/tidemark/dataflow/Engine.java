@@ -13,6 +13,8 @@ import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.OtherFields;
+import io.tidemark.plan.RecordNote;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.RelationState;
@@ -39,6 +41,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -238,10 +241,11 @@ final class Engine {
   /** Gives an upsert source events in the next epoch. One that ends at its tombstone is whole. */
   Engine send(Relation source, List<List<String>> events) {
     List<List<String>> full = new ArrayList<>();
+    RecordNote note = new RecordNote(0, source.addedValues().size(), OtherFields.NONE, null, false);
+    String rest = "NULL,f,NULL,0,\\x" + HexFormat.of().formatHex(note.toBytes());
     for (List<String> event : events) {
       int given = event.size() - source.columns().size() - Upserts.LEFT_OUT;
-      full.add(
-          Stream.concat(event.stream(), Rows.parse("NULL,f,NULL,0").stream().skip(given)).toList());
+      full.add(Stream.concat(event.stream(), Rows.parse(rest).stream().skip(given)).toList());
     }
     Batch batch = Rows.toBatch(Upserts.eventTypes(source), full, null);
     writes.add(() -> anyLane().ingest(source.id(), batch, _ -> true));

@@ -11,10 +11,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value reads no column, has the column's type, and may contain {@link #ZONE}
  * @param earlier what the rows hold that are older than the column, or null if none are
+ * @param mayBeUnread whether older rows hold that only if their {@link RecordNote} shows that their
+ *     record had no value for the column. This goes for upsert sources since release 0.4.0.
  */
-public record ColumnDefault(int column, Expr value, Expr.@Nullable Literal earlier) {
+public record ColumnDefault(
+    int column, Expr value, Expr.@Nullable Literal earlier, boolean mayBeUnread) {
   /** Stands for the time zone of the session that writes the row. */
   public static final Expr ZONE = new Expr.Call("(zone)", List.of(), SqlType.TEXT);
+
+  public ColumnDefault(int column, Expr value, Expr.@Nullable Literal earlier) {
+    this(column, value, earlier, false);
+  }
 
   /** Returns the default of one column, for a session in the given zone. */
   public static Expr of(Relation relation, int column, Zone zone) {

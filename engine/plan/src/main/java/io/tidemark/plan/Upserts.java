@@ -24,11 +24,14 @@ public final class Upserts {
   /** Whether the record was rejected. Only its key is known then, and perhaps what it left out. */
   public static final int UNREAD = 5;
 
-  /** The log may have lost the successor of a record from before this time. NULL if it has not. */
+  /** The log may have lost the successor of a record from before this time. */
   public static final int WHOLE_SINCE_MILLIS = 6;
 
   /** A wall time of the reader's at which the record was not in the log yet, or 0. */
   public static final int WRITTEN_AFTER_MILLIS = 7;
+
+  /** The encoded {@link RecordNote}. NULL if an earlier release read the record. */
+  public static final int NOTE = 8;
 
   public static final List<SqlType> RECORD_TYPES =
       List.of(
@@ -39,7 +42,8 @@ public final class Upserts {
           SqlType.BYTEA,
           SqlType.BOOLEAN,
           SqlType.BIGINT,
-          SqlType.BIGINT);
+          SqlType.BIGINT,
+          SqlType.BYTEA);
 
   private Upserts() {}
 

@@ -1,6 +1,7 @@
 package io.tidemark.connectors.json;
 
 import io.tidemark.connectors.json.JsonValue.Envelope;
+import io.tidemark.plan.ChangePosition;
 import io.tidemark.types.Column;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,8 @@ public final class ChangeEvents {
   private boolean updates;
   private boolean isDocument;
   private @Nullable String ambiguity;
+  private final ChangePositions positions = new ChangePositions();
+  private @Nullable ChangePosition position;
 
   /** Events are {@code spelled} if their values were already rewritten by an Avro schema. */
   public ChangeEvents(
@@ -50,6 +53,7 @@ public final class ChangeEvents {
   /** Moves to an event, and returns whether it deletes its row. */
   public boolean open(byte[] bytes, int from, int end) throws UnreadableEvent {
     truncates = false;
+    position = null;
     JsonValue event = JsonValue.ofEvent(bytes, RegistryHeader.skip(bytes, from, end), end);
     Envelope members = event.envelope();
     typed = spelled;
@@ -81,6 +85,7 @@ public final class ChangeEvents {
       before = mongo.rowOf(before);
       after = mongo.rowOf(after);
     }
+    position = positions.of(members.field("source"), op.equals("r"));
     return switch (op) {
       case "c", "r", "u" -> {
         if (!after.startsWith('{')) {
@@ -111,6 +116,11 @@ public final class ChangeEvents {
     }
     JsonValue row = plain(after);
     return rows.addUnwrapped(row.bytes, row.from, row.end);
+  }
+
+  /** Returns where the change lies in its database's log, if the event says so. */
+  public @Nullable ChangePosition position() {
+    return position;
   }
 
   public boolean isUpdate() {

@@ -2,6 +2,7 @@ package io.tidemark.connectors.json;
 
 import io.tidemark.connectors.decoding.FieldMatcher.Likeness;
 import io.tidemark.connectors.json.JsonValue.Envelope;
+import io.tidemark.plan.OtherFields;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -58,6 +59,8 @@ public final class JsonDecoder {
   private final ColumnNames names;
   private final List<Integer> primaryKey;
   private final BitSet leftOut = new BitSet();
+  private final OtherFields.Builder otherNames = new OtherFields.Builder();
+  private OtherFields otherFields = OtherFields.NONE;
   private @Nullable JsonValue markedDelete;
 
   /** Whether the event at hand is known to be a row, because the source once took it for one. */
@@ -172,6 +175,7 @@ public final class JsonDecoder {
     }
     if (problem == null && !primaryKey.isEmpty()) {
       takeOutPlaceholders();
+      noteOtherFields(bytes, from, end);
     }
     return problem != null ? problem : addScanned();
   }
@@ -203,6 +207,25 @@ public final class JsonDecoder {
         && heldRow(events.bytes, from, end) != null;
   }
 
+  private void noteOtherFields(byte[] bytes, int from, int end) {
+    if ((texts.signs & (Wrappers.FOREIGN | Wrappers.MAY_DELETE)) != 0) {
+      boolean sawAll =
+          JsonValue.ofEvent(bytes, from, end)
+              .forEachField((name, value) -> {
+                if (names.find(name).column() < 0) {
+                  otherNames.add(name, value.isNull());
+                }
+              });
+      OtherFields seen = otherNames.build();
+      otherFields = sawAll ? seen : OtherFields.ANY;
+    }
+  }
+
+  /** Returns the upsert's fields that have no column. */
+  public OtherFields otherFields() {
+    return otherFields;
+  }
+
   private void takeOutPlaceholders() {
     for (int column = 0; column < columns.size(); column++) {
       int start = texts.starts[column];
@@ -215,11 +238,10 @@ public final class JsonDecoder {
     }
   }
 
-  /**
-   * Begins an upsert: forgets what {@link #leftOut} and {@link #addKeyOfDelete} know of the last.
-   */
+  /** Begins an upsert: forgets what is known of the last. */
   public void beginUpsert() {
     leftOut.clear();
+    otherFields = OtherFields.NONE;
     markedDelete = null;
   }
 

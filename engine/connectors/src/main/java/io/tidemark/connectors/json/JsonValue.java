@@ -41,7 +41,15 @@ final class JsonValue {
   static final class Envelope {
     private static final Set<String> NAMES =
         Set.of(
-            "schema", "payload", "before", "after", "op", "scale", "value", Wrappers.DELETED_FIELD);
+            "schema",
+            "payload",
+            "before",
+            "after",
+            "op",
+            "source",
+            "scale",
+            "value",
+            Wrappers.DELETED_FIELD);
 
     private final Map<String, JsonValue> fields = new HashMap<>();
     private int count;
@@ -141,10 +149,14 @@ final class JsonValue {
     return !startsWith('{') && !startsWith('[') && tree().isNumber();
   }
 
+  String asWritten() {
+    return new String(bytes, from, end - from, UTF_8);
+  }
+
   /** Returns what a well-formed string holds, or any other value as it is written. */
   String text() {
     if (!startsWith('"')) {
-      return new String(bytes, from, end - from, UTF_8);
+      return asWritten();
     }
     String inside = new String(bytes, from + 1, end - from - 2, UTF_8);
     return inside.indexOf('\\') < 0 ? inside : tree().asString("");

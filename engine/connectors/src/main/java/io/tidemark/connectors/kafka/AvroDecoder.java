@@ -99,6 +99,7 @@ final class AvroDecoder implements RecordDecoder {
 
   private RecordCursor standIn(RecordCursor record) {
     rewritten.bytes = text.bytes();
+    rewritten.original = record;
     rewritten.offset = record.offset;
     rewritten.timeMillis = record.timeMillis;
     rewritten.wasCounted = record.wasCounted;

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.types.codec.Hashing;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -34,6 +35,9 @@ final class RecordCursor {
 
   /** See {@link io.tidemark.plan.Upserts#WRITTEN_AFTER_MILLIS}. */
   long writtenAfterMillis;
+
+  /** The record in the log, if this is a rewritten copy of it. */
+  @Nullable RecordCursor original;
 
   /** Where the next record begins. */
   int at;
@@ -164,6 +168,13 @@ final class RecordCursor {
     ByteBuffer part = in.slice(in.position(), length);
     in.position(in.position() + length);
     return part;
+  }
+
+  /** Returns a hash of the key's bytes as they are in the log. */
+  int keyHash() {
+    return original != null
+        ? original.keyHash()
+        : (int) Hashing.hash(bytes, keyStart, Math.max(0, keyLength));
   }
 
   byte[] copyOfValue() {

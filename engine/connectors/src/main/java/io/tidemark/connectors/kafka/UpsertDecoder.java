@@ -6,6 +6,9 @@ import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.UnreadableEvent;
 import io.tidemark.connectors.json.ValueParser;
+import io.tidemark.plan.ChangePosition;
+import io.tidemark.plan.OtherFields;
+import io.tidemark.plan.RecordNote;
 import io.tidemark.plan.Upserts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class UpsertDecoder implements RecordDecoder {
   private final List<Column> columns;
   private final int[] keyColumns;
+  private final int addedColumns;
   private final KeyDecoder keys;
   private final JsonDecoder values;
 
@@ -42,6 +46,7 @@ final class UpsertDecoder implements RecordDecoder {
     this.columns = columns;
     this.changes = changes;
     keyColumns = primaryKey.stream().mapToInt(Integer::intValue).toArray();
+    addedColumns = parser.added().size();
     BitSet all = new BitSet();
     all.set(0, columns.size());
     keys = new KeyDecoder(primaryKey.stream().map(columns::get).toList(), true, keyStyle, parser);
@@ -152,12 +157,36 @@ final class UpsertDecoder implements RecordDecoder {
     addNumber(Upserts.WRITTEN_AFTER_MILLIS, record.writtenAfterMillis);
     if (deletes || values.leftOut().isEmpty()) {
       positions[Upserts.LEFT_OUT].addNull();
-      positions[Upserts.WHOLE_SINCE_MILLIS].addNull();
+      addNumber(Upserts.WHOLE_SINCE_MILLIS, record.wholeSinceMillis);
     } else {
       ((BytesVector) positions[Upserts.LEFT_OUT]).add(values.leftOut().toByteArray());
       // A new row has no earlier values. It leaves some out if it comes from a change of the key.
       boolean isNew = changes != null && !changes.isUpdate();
       addNumber(Upserts.WHOLE_SINCE_MILLIS, isNew ? Long.MAX_VALUE : record.wholeSinceMillis);
+    }
+    RecordNote note =
+        new RecordNote(
+            record.keyHash(),
+            addedColumns,
+            unread ? OtherFields.ANY : deletes ? OtherFields.NONE : values.otherFields(),
+            positionOf(record, unread),
+            false);
+    ((BytesVector) positions[Upserts.NOTE]).add(note.toBytes());
+  }
+
+  private @Nullable ChangePosition positionOf(RecordCursor record, boolean unread) {
+    if (changes == null || record.valueLength < 0) {
+      return null;
+    }
+    try {
+      if (unread) {
+        // It may have been rejected before its value was looked at.
+        var _ =
+            changes.open(record.bytes, record.valueStart, record.valueStart + record.valueLength);
+      }
+      return changes.position();
+    } catch (UnreadableEvent _) {
+      return null;
     }
   }
 

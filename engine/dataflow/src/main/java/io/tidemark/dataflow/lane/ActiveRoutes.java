@@ -138,7 +138,7 @@ final class ActiveRoutes {
     Batch rows = reader.read(keys, values);
     publish(sign > 0 ? rows : retracted(rows));
     for (int i = 0; !listening.isEmpty() && i < reader.failures().size(); i++) {
-      sendFailed(reader.failures().get(i), reader.soundColumnsOf(i, keys, values), sign);
+      sendFailed(reader, i, reader.soundColumnsOf(i, keys, values), sign);
     }
     for (Partial some : partial) {
       int[] chosen = some.rowsAmong(keys);
@@ -147,20 +147,27 @@ final class ActiveRoutes {
   }
 
   /** A value that fails is no error for a view that does not read it, just as for a query. */
-  private void sendFailed(RowReader.FailedRow row, Vector @Nullable [] soundColumns, int sign) {
-    long weight = sign * row.copies();
-    Vector[] sound = row.exists() ? row.known() : soundColumns;
+  private void sendFailed(
+      RowReader reader, int failure, Vector @Nullable [] soundColumns, int sign) {
     for (Route route : listening) {
+      Relation target = route.task().graph().relation();
+      boolean isIndex = target instanceof Relation.View view && view.isIndex();
+      RowReader.FailedRow row =
+          isIndex
+              ? reader.asIndexed(failure, target.columns().size() - target.addedValues().size())
+              : reader.failures().get(failure);
+      long weight = sign * row.copies();
+      Vector[] sound = row.exists() ? row.known() : soundColumns;
       Sender sender = wiring.sender(route, 1);
       boolean goesByColumn =
           row.exists()
               ? route.edge().origin() instanceof Edge.Stored
-              : route.edge().readsOnlyItsColumnsIn(route.task().graph().relation());
+              : route.edge().readsOnlyItsColumnsIn(target);
       if (sound == null || !goesByColumn) {
         sender.acceptFailed(row, weight);
       } else if (PartialPipeline.areKnown(route.edge().pipeline().columnsRead(), sound)) {
         sender.accept(new Batch(sound, 1, new long[] {weight}));
-      } else if (route.task().graph().relation() instanceof Relation.View view && view.isIndex()) {
+      } else if (isIndex) {
         sender.acceptFailed(row.exceptIn(sound), weight);
       } else {
         sender.acceptFailed(row, weight);

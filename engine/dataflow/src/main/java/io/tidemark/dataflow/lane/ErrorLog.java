@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import static io.tidemark.dataflow.layout.RowReader.FailedRow.shortened;
+
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.EventNotes;
 import io.tidemark.plan.ViewError;
@@ -29,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * view asks for that.
  */
 final class ErrorLog {
-  private static final int MAX_EXAMPLE_CHARS = 500;
 
   /** Beyond this many causes, a lane counts further rows of one kind together. */
   private static final int MAX_CAUSES = 64;
@@ -180,12 +181,6 @@ final class ErrorLog {
         Arrays.stream(columns).mapToObj(types::get).toList(),
         Arrays.stream(columns).mapToObj(rows::column).toArray(Vector[]::new),
         row);
-  }
-
-  static String shortened(String row) {
-    return row.codePointCount(0, row.length()) <= MAX_EXAMPLE_CHARS
-        ? row
-        : row.substring(0, row.offsetByCodePoints(0, MAX_EXAMPLE_CHARS)) + "...";
   }
 
   List<ViewError> drain() {

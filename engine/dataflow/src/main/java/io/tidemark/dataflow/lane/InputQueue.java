@@ -115,8 +115,10 @@ final class InputQueue {
     nextBatch += all.isEmpty() ? 0 : 1;
   }
 
+  /** It is negated for upserts, to tell them from those without a note that 0.3.0 stored. */
   private int widthOf(int input) {
-    return task.node().inputs().get(input).types().size();
+    int width = task.node().inputs().get(input).types().size();
+    return task.node() instanceof OperatorNode.Upserting ? -width : width;
   }
 
   boolean isEmpty() {
@@ -150,22 +152,30 @@ final class InputQueue {
     }
     put(gone);
     if (last != null
-        && last.width < widthOf(0)
+        && last.width != widthOf(0)
         && task.node() instanceof OperatorNode.Upserting node) {
-      widen(inputs.getFirst(), widthOf(0) - last.width, node.input());
+      widen(inputs.getFirst(), last.width, node.input());
     }
     return inputs;
   }
 
-  /** Gives upserts the columns that their source has gained while they waited. */
-  private void widen(Records events, int added, NodeInput input) {
+  /** Gives upserts the columns that their source has gained while they waited, and a note. */
+  private void widen(Records events, int width, NodeInput input) {
+    boolean hasNote = width < 0;
+    int added = input.types().size() - (hasNote ? -width : width + 1);
     Relation source = task.graph().relation();
     int earlierWidth = source.columns().size() - added;
     List<SqlType> types = new ArrayList<>(input.types());
     types.subList(earlierWidth, earlierWidth + added).clear();
+    if (!hasNote) {
+      types.removeLast();
+    }
     List<Expr.Literal> values = source.addedValues();
     List<Expr> outputs = new ArrayList<>(ExprTrees.columnsOf(types));
     outputs.addAll(earlierWidth, values.subList(values.size() - added, values.size()));
+    if (!hasNote) {
+      outputs.add(new Expr.Literal(null, SqlType.BYTEA));
+    }
     Batch whole =
         new PipelineRunner(Pipeline.identity(types).project(outputs))
             .run(new CountedRows(types, input.key()).decode(events.keys, events.values));

@@ -1,10 +1,12 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.layout.Flaw;
+import io.tidemark.dataflow.layout.RowReader.FailedRow;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.EventNotes;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.Placeholders;
+import io.tidemark.plan.RecordNote;
 import io.tidemark.plan.Rejections;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
@@ -26,10 +28,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one key's records in turn, where some leave values out or were rejected. A value that is
- * left out is taken from the key's row only if no record in between can have changed it. Otherwise
- * it is unknown, as is all that a rejected record may have changed. The row then has a {@link
- * Flaw}.
+ * Applies one key's records in turn, where some leave values out, were rejected or are repeats. A
+ * value that is left out is taken from the key's row only if no record in between can have changed
+ * it. Otherwise it is unknown, as is all that a rejected record may have changed. The row then has
+ * a {@link Flaw}.
  */
 final class PartialUpdates {
   /** Stands for the key's stored record where a row of the batch is expected. */
@@ -51,7 +53,11 @@ final class PartialUpdates {
    * @param record one row of what is to be stored, or null if the stored record stays
    */
   record Outcome(
-      Vector @Nullable [] record, @Nullable Flaw flaw, boolean isDeleted, UnknownColumns doubts) {}
+      Vector @Nullable [] record,
+      @Nullable RecordNote note,
+      @Nullable Flaw flaw,
+      boolean isDeleted,
+      UnknownColumns doubts) {}
 
   /** A row of the batch, with the key's greatest time in its partition up to there. */
   private record Step(int row, long millis, long partition) {
@@ -81,11 +87,12 @@ final class PartialUpdates {
       List<Integer> rows,
       Vector[] stored,
       int key,
+      @Nullable RecordNote note,
       @Nullable Flaw flaw,
       BytesVector storedRows,
       BytesVector tombstones) {
     boolean hasRow = !storedRows.isNull(key);
-    KeyState state = new KeyState(batch, stored, key, hasRow);
+    KeyState state = new KeyState(batch, stored, key, note, hasRow);
     if (hasRow || !tombstones.isNull(key)) {
       state.owner = field(stored, Upserts.PARTITION, key);
       state.millis = field(stored, Upserts.TIME_MILLIS, key);
@@ -127,6 +134,7 @@ final class PartialUpdates {
     private final Vector[] columns;
     private final Vector[] stored;
     private final int key;
+    private final RepeatedChanges repeats;
 
     /** For each column, the row that has its value. */
     private final int[] givers = new int[width];
@@ -144,7 +152,8 @@ final class PartialUpdates {
     private long millis = Long.MIN_VALUE;
     private UnknownColumns doubts = new UnknownColumns();
 
-    KeyState(Batch batch, Vector[] stored, int key, boolean hasRow) {
+    KeyState(Batch batch, Vector[] stored, int key, @Nullable RecordNote note, boolean hasRow) {
+      repeats = new RepeatedChanges(note);
       this.batch = batch;
       this.stored = stored;
       this.key = key;
@@ -163,8 +172,15 @@ final class PartialUpdates {
         lend(step, leftOut);
         return;
       }
+      RecordNote note = RecordNote.of((BytesVector) columns[width + Upserts.NOTE], step.row);
+      boolean deletes = field(columns, Upserts.TOMBSTONE, step.row) != 0;
+      long wholeSince = field(columns, Upserts.WHOLE_SINCE_MILLIS, step.row);
+      if (repeats.passOver(note, deletes, wholeSince > LogHoles.Hole.BEFORE_READING)) {
+        changed = true;
+        return;
+      }
       leftOut.stream().filter(column -> !isKnown(column, step.row)).forEach(doubts.outdated::set);
-      if (mayHaveMissed(owner, millis, step)) {
+      if (mayHaveMissed(step, note)) {
         // The key's last record may have been in the hole, so no other partition can stand in.
         doubts.outdated.or(leftOut);
         doubts.borrowed.clear();
@@ -175,6 +191,7 @@ final class PartialUpdates {
       }
       doubts.borrowed.keySet().removeIf(given::get);
       give(step.row, given);
+      repeats.applied(note, deletes && !hasRow);
       owner = step.partition;
       millis = Math.max(millis, step.millis);
       mayBeDeleted = field(columns, Upserts.UNREAD, step.row) != 0;
@@ -182,7 +199,7 @@ final class PartialUpdates {
         forget(given, step.row);
         return;
       }
-      hasRow = field(columns, Upserts.TOMBSTONE, step.row) == 0;
+      hasRow = !deletes;
       if (!doubts.outdated.isEmpty()) {
         reportIncomplete(step.row);
       }
@@ -203,8 +220,7 @@ final class PartialUpdates {
       BitSet given = new BitSet();
       BitSet lost = new BitSet();
       doubts.borrowed.replaceAll((column, lender) -> {
-        boolean keeps =
-            leftOut.get(column) && !mayHaveMissed(lender.partition(), lender.millis(), step);
+        boolean keeps = leftOut.get(column) && !followsGap(step);
         if (keeps || !step.supersedes(lender.partition(), lender.millis())) {
           return lender;
         }
@@ -238,11 +254,20 @@ final class PartialUpdates {
       return hasRow && !mayPrecedeHole(millis, row) && !mayBeFilledIn(column);
     }
 
-    /** Returns whether a record of the key may be gone between an earlier one and a step. */
-    private boolean mayHaveMissed(long earlierPartition, long earlierMillis, Step step) {
-      return step.partition == earlierPartition
-          ? mayPrecedeHole(earlierMillis, step.row)
-          : field(columns, Upserts.WHOLE_SINCE_MILLIS, step.row) != Long.MIN_VALUE;
+    /**
+     * Returns whether a record of the key may be gone between the last one and a step. Compaction
+     * takes a record's predecessors with it, but only those of its partition and its key's bytes.
+     */
+    private boolean mayHaveMissed(Step step, @Nullable RecordNote note) {
+      RecordNote last = repeats.latest();
+      boolean isRespelled = last != null && note != null && last.keyHash() != note.keyHash();
+      return (step.partition == owner && !isRespelled)
+          ? mayPrecedeHole(millis, step.row)
+          : followsGap(step);
+    }
+
+    private boolean followsGap(Step step) {
+      return field(columns, Upserts.WHOLE_SINCE_MILLIS, step.row) != Long.MIN_VALUE;
     }
 
     /** A time that lies after the record's own says nothing about which side of a hole it is on. */
@@ -261,7 +286,7 @@ final class PartialUpdates {
               (int) field(columns, Upserts.PARTITION, row),
               field(columns, Upserts.OFFSET, row),
               Placeholders.whyIncomplete(firstUnknown()),
-              ErrorLog.shortened(ErrorLog.describe(source.types(), batch, row))));
+              FailedRow.shortened(ErrorLog.describe(source.types(), batch, row))));
     }
 
     private String firstUnknown() {
@@ -301,7 +326,7 @@ final class PartialUpdates {
 
     Outcome outcome() {
       if (!changed) {
-        return new Outcome(null, null, !hasRow, doubts);
+        return new Outcome(null, null, null, !hasRow, doubts);
       }
       Vector[] record = Batch.vectorsOf(storedTypes);
       for (int column = 0; column < width; column++) {
@@ -313,7 +338,7 @@ final class PartialUpdates {
       }
       ((LongVector) record[width + Upserts.PARTITION]).add(owner);
       ((LongVector) record[width + Upserts.TIME_MILLIS]).add(millis);
-      return new Outcome(record, flawOf(record), !hasRow, doubts);
+      return new Outcome(record, repeats.latest(), flawOf(record), !hasRow, doubts);
     }
 
     private @Nullable Flaw flawOf(Vector[] record) {
@@ -327,7 +352,7 @@ final class PartialUpdates {
               : new SqlException(
                   SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                   Placeholders.whyUnknown(firstUnknown())),
-          ErrorLog.shortened(ErrorLog.describe(storedTypes, new Batch(record, 1), 0, keyColumns)),
+          FailedRow.shortened(ErrorLog.describe(storedTypes, new Batch(record, 1), 0, keyColumns)),
           doubts.outdated,
           !mayBeDeleted);
     }

@@ -72,7 +72,7 @@ abstract sealed class Sender permits RowSender, GroupSender {
             .pick(rows, new int[] {failure.row()}, 1);
     return new RowReader.FailedRow(
         errors.blamingEvent(failure.error(), failure.row()),
-        ErrorLog.shortened(describe(rows, failure.row())),
+        RowReader.FailedRow.shortened(describe(rows, failure.row())),
         one.columns(),
         1);
   }

@@ -9,6 +9,8 @@ import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.layout.Flaw;
 import io.tidemark.dataflow.layout.RowReader;
+import io.tidemark.dataflow.layout.StoredNotes;
+import io.tidemark.plan.RecordNote;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
 import io.tidemark.storage.ShardWriter;
@@ -20,18 +22,21 @@ import io.tidemark.types.Vector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the last record of each key of an upsert source. A key belongs to the partition that holds
  * its greatest record time, or among equals to the highest, and there the last offset wins. The
  * result does not depend on how the partitions' records interleave, provided that the partition and
  * that time are remembered: they are stored behind each row, and for a deleted key in a table of
- * tombstones. For a key with a row, that table holds its {@link UnknownColumns}, if it has any.
+ * tombstones. The record's {@link RecordNote} follows. For a key with a row, that table holds its
+ * {@link UnknownColumns}, if it has any.
  */
 final class UpsertRunner implements NodeRunner {
   /** Stands for a key's stored record where a row of the batch is expected. */
@@ -103,7 +108,11 @@ final class UpsertRunner implements NodeRunner {
     }
     Vector[] stored = format.decodeToEnds(keys, known, null, keys.size);
     forgetFalseTimes(batch, stored, turn.timeMicros() / 1000);
-    Map<Integer, List<Integer>> partial = keysWithPartialUpdates(batch, known);
+    BytesVector notes = new BytesVector();
+    for (int key = 0; key < keys.size; key++) {
+      StoredNotes.addNote(notes, known, key, format.endOf(key));
+    }
+    Map<Integer, List<Integer>> partial = keysWithPartialUpdates(batch, known, notes);
     Map<Integer, PartialUpdates.Outcome> outcomes = new HashMap<>();
     partial.forEach((key, rows) ->
         outcomes.put(
@@ -113,6 +122,7 @@ final class UpsertRunner implements NodeRunner {
                 rows,
                 stored,
                 key,
+                RecordNote.of(notes, key),
                 Flaw.after(known, key, format.endOf(key)),
                 before,
                 tombstones)));
@@ -124,7 +134,7 @@ final class UpsertRunner implements NodeRunner {
       if (outcome == null || record == null) {
         merged.addFrom(known, key);
       } else {
-        BytesVector rest = format.encodeRests(record, null, 1);
+        BytesVector rest = encode(record, outcome.note());
         merged.addFrom(outcome.flaw() == null ? rest : outcome.flaw().appendedTo(rest), 0);
       }
     }
@@ -156,6 +166,18 @@ final class UpsertRunner implements NodeRunner {
     new ValueChanges(keys, before, after).apply(turn.state(), node.table(), reader, activeRoutes);
   }
 
+  private BytesVector encode(Vector[] record, @Nullable RecordNote note) {
+    BytesVector rest = format.encodeRests(record, null, 1);
+    if (note == null) {
+      return rest;
+    }
+    BytesVector notes = new BytesVector();
+    notes.add(note.toBytes());
+    BytesVector joined = new BytesVector();
+    StoredNotes.addJoined(joined, rest, 0, notes, 0);
+    return joined;
+  }
+
   /**
    * A record of the present follows one that was read earlier, however far ahead that is dated. In
    * a backlog, an old record looks like one of the present to a clock that is slow.
@@ -175,8 +197,10 @@ final class UpsertRunner implements NodeRunner {
   }
 
   /** Returns the batch's rows of those keys for which the last record may not tell everything. */
-  private Map<Integer, List<Integer>> keysWithPartialUpdates(Batch batch, BytesVector known) {
+  private Map<Integer, List<Integer>> keysWithPartialUpdates(
+      Batch batch, BytesVector known, BytesVector storedNotes) {
     Map<Integer, List<Integer>> rows = new TreeMap<>();
+    keysThatMayRepeat(batch, storedNotes).stream().forEach(key -> rows.put(key, new ArrayList<>()));
     for (int row = 0; row < batch.size(); row++) {
       int key = numbers[row];
       if (!batch.column(width + Upserts.LEFT_OUT).isNull(row)
@@ -193,6 +217,35 @@ final class UpsertRunner implements NodeRunner {
       }
     }
     return rows;
+  }
+
+  /** Returns the keys of change events that do not plainly come in the order of their changes. */
+  private BitSet keysThatMayRepeat(Batch batch, BytesVector storedNotes) {
+    Vector[] columns = batch.columns();
+    BytesVector notes = (BytesVector) columns[width + Upserts.NOTE];
+    BitSet positioned = new BitSet();
+    BitSet unordered = new BitSet();
+    int[] previous = new int[storedNotes.size];
+    Arrays.fill(previous, STORED);
+    for (int row = 0; row < batch.size(); row++) {
+      int key = numbers[row];
+      int last = previous[key];
+      previous[key] = row;
+      if (RecordNote.hasPosition(notes, row) || RecordNote.hasPosition(storedNotes, key)) {
+        positioned.set(key);
+      }
+      boolean follows =
+          last == STORED
+              ? RepeatedChanges.replaces(notes, row, storedNotes, key)
+              : field(columns, Upserts.PARTITION, row) == field(columns, Upserts.PARTITION, last)
+                  && field(columns, Upserts.OFFSET, row) > field(columns, Upserts.OFFSET, last)
+                  && RepeatedChanges.replaces(notes, row, notes, last);
+      if (!follows) {
+        unordered.set(key);
+      }
+    }
+    unordered.and(positioned);
+    return unordered;
   }
 
   /** Returns each key's last record, new or stored. */
@@ -215,10 +268,14 @@ final class UpsertRunner implements NodeRunner {
     }
 
     int[] rows = Arrays.stream(latest, 0, keyCount).map(row -> row == STORED ? 0 : row).toArray();
-    BytesVector winners = format.encodeRests(columns, rows, keyCount);
+    BytesVector rests = format.encodeRests(columns, rows, keyCount);
+    BytesVector notes = (BytesVector) columns[width + Upserts.NOTE];
+    BytesVector winners = new BytesVector();
     for (int key = 0; key < keyCount; key++) {
       if (latest[key] == STORED) {
-        winners.setFrom(key, known, key);
+        winners.addFrom(known, key);
+      } else {
+        StoredNotes.addJoined(winners, rests, key, notes, latest[key]);
       }
     }
     return winners;

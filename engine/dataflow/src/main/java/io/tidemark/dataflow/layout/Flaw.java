@@ -35,9 +35,10 @@ public record Flaw(SqlException error, String key, BitSet unknown, boolean exist
 
   /** Returns the flaw of a stored row whose columns end at a position, if it has one. */
   public static @Nullable Flaw after(BytesVector stored, int row, int end) {
-    return stored.isNull(row) || end == stored.starts[row] + stored.lengths[row]
+    int start = StoredNotes.skip(stored, row, end);
+    return stored.isNull(row) || start == stored.starts[row] + stored.lengths[row]
         ? null
-        : at(stored.data, end);
+        : at(stored.data, start);
   }
 
   static @Nullable Flaw at(byte[] data, int at) {

@@ -25,7 +25,7 @@ record KeyedLayout(Relation relation, TableId table, List<Integer> keyColumns, i
   public RowReader newReader(BitSet wanted) {
     RowFormat format = newFormat();
     if (Upserts.feed(relation)) {
-      return new UpsertReader(relation.types(), format, wanted);
+      return new UpsertReader((Relation.Source) relation, format, wanted);
     }
     return new RowReader.OfSingleRows() {
       private int[] entries = {};

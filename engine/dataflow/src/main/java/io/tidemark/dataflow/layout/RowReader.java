@@ -32,6 +32,14 @@ public interface RowReader {
     return null;
   }
 
+  /**
+   * Returns one of the last call's {@link #failures} as an index of the relation holds it, which
+   * was created with this many columns.
+   */
+  default FailedRow asIndexed(int failure, int width) {
+    return failures().get(failure);
+  }
+
   /** A reader that makes at most one row of each entry, and keeps their order. */
   interface OfSingleRows extends RowReader {
     /** Returns the entry that a row of the last call came from. */
@@ -66,6 +74,15 @@ public interface RowReader {
    * @param exists whether it is sure to be a row, so that only reads of those columns fail
    */
   record FailedRow(SqlException error, String key, Vector[] known, long copies, boolean exists) {
+    private static final int MAX_EXAMPLE_CHARS = 500;
+
+    /** Cuts a row's text to the length that a message may quote. */
+    public static String shortened(String row) {
+      return row.codePointCount(0, row.length()) <= MAX_EXAMPLE_CHARS
+          ? row
+          : row.substring(0, row.offsetByCodePoints(0, MAX_EXAMPLE_CHARS)) + "...";
+    }
+
     public FailedRow(SqlException error, String key, Vector[] known, long copies) {
       this(error, key, known, copies, false);
     }

@@ -7,6 +7,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.types.RelationId;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -35,11 +36,31 @@ record ScanChain(Rel top, Rel.Scan scan, StoredLayout layout, List<StoredLayout>
     return Stream.concat(
         Stream.of(this),
         indexes.stream()
+            .filter(this::canRead)
             .map(index -> {
               RelationId id = index.relation().id();
               return new ScanChain(
                   Rels.rescanned(top, _ -> id), new Rel.Scan(id, scan.types()), index, List.of());
             }));
+  }
+
+  /** Only an upsert source itself can tell which rows lack a column that is newer than an index. */
+  private boolean canRead(StoredLayout index) {
+    return index.relation().defaults().stream()
+        .noneMatch(added -> added.mayBeUnread() && storedColumnsRead().get(added.column()));
+  }
+
+  private BitSet storedColumnsRead() {
+    BitSet read = new BitSet();
+    read.set(0, scan.types().size());
+    for (Rel rel = top; rel instanceof Rel.Unary unary; rel = unary.input()) {
+      if (unary instanceof Rel.Project project) {
+        read = Expressions.columns(new BitSet(), project.expressions().stream());
+      } else if (unary instanceof Rel.Filter filter) {
+        read = Expressions.columns(read, Stream.of(filter.condition()));
+      }
+    }
+    return read;
   }
 
   boolean readsIndex() {

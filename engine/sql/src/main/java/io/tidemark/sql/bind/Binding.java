@@ -154,6 +154,12 @@ public final class Binding {
               + " create a materialized view over it and query that",
           relation.name());
     }
+    if (Upserts.feed(relation) && !readsSources && !catalog.hasPublishedReader(relation.id())) {
+      throw Errors.of(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "source \"%s\" is not kept up to date, since nothing reads it: create an index or a materialized view on it",
+          relation.name());
+    }
     if (relation instanceof Relation.Virtual && definesView) {
       throw SqlException.unsupported(relation.name() + " in a materialized view");
     }

@@ -112,7 +112,7 @@ class DebeziumTest {
         .formatted(first, last);
   }
 
-  private static Properties settings(PostgresServer postgres) {
+  static Properties settings(PostgresServer postgres) {
     Properties settings = new Properties();
     settings.putAll(
         Map.of(
@@ -149,7 +149,7 @@ class DebeziumTest {
     assertThat(actual).containsExactlyElementsOf(expected);
   }
 
-  private static void run(Connection connection, String... statements) throws SQLException {
+  static void run(Connection connection, String... statements) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       for (String sql : statements) {
         statement.execute(sql);

@@ -4,6 +4,7 @@ import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.Upserts;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.grammar.SqlParser.AddColumnContext;
@@ -83,7 +84,8 @@ final class AlterBinder {
               value,
               value instanceof Expr.Literal literal
                   ? new Expr.Literal(literal.text(), none.type())
-                  : none));
+                  : none,
+              Upserts.feed(relation)));
     }
     if (relation instanceof Relation.Table table) {
       return new Relation.Table(

@@ -1,0 +1,66 @@
+package io.tidemark.dataflow.layout;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.ColumnDefault;
+import io.tidemark.plan.OtherFields;
+import io.tidemark.plan.RecordNote;
+import io.tidemark.plan.Relation;
+import io.tidemark.types.Column;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells in which of an upsert source's added columns a row's record may have had a value that was
+ * not read. In the others the column's default is right. See journal/added-columns-of-upserts.md.
+ */
+final class UnreadColumns {
+  /**
+   * One added column.
+   *
+   * @param hasNamesake whether an earlier column may have taken its field
+   */
+  private record Added(int column, char hash, boolean defaultsToNull, boolean hasNamesake) {}
+
+  private final int firstAdded;
+  private final List<Added> added;
+
+  UnreadColumns(Relation source) {
+    firstAdded = source.columns().size() - source.addedValues().size();
+    added =
+        source.defaults().stream()
+            .filter(ColumnDefault::mayBeUnread)
+            .map(each -> added(source.columns(), each))
+            .toList();
+  }
+
+  private static Added added(List<Column> columns, ColumnDefault each) {
+    char hash = OtherFields.hashOf(columns.get(each.column()).name());
+    return new Added(
+        each.column(),
+        hash,
+        requireNonNull(each.earlier()).text() == null,
+        columns.stream()
+            .limit(each.column())
+            .anyMatch(column -> OtherFields.hashOf(column.name()) == hash));
+  }
+
+  boolean canOccur() {
+    return !added.isEmpty();
+  }
+
+  /** Returns those of a row. One without a note is of a release that kept none. */
+  BitSet of(@Nullable RecordNote note) {
+    BitSet unread = new BitSet();
+    for (Added each : added) {
+      unread.set(
+          each.column,
+          note == null
+              || (each.column >= firstAdded + note.addedColumns()
+                  && (each.hasNamesake
+                      || note.otherFields().mayInclude(each.hash, each.defaultsToNull))));
+    }
+    return unread;
+  }
+}

@@ -1,0 +1,143 @@
+package io.tidemark.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.plan.ChangePosition;
+import io.tidemark.plan.LogHoles;
+import io.tidemark.plan.OtherFields;
+import io.tidemark.plan.RecordNote;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Neither Debezium's repeats nor its placeholders turn a row back. */
+class RepeatedChangesTest {
+  private static final long NO_HOLE = Long.MIN_VALUE;
+
+  private enum Kind {
+    WHOLE,
+    WITHOUT_BODY,
+    REJECTED,
+    DELETE
+  }
+
+  private record Change(Kind kind, String row, ChangePosition position) {}
+
+  private final Engine engine =
+      new Engine(4, 1)
+          .create(Sql.upsertSource("items", "id int PRIMARY KEY, stock int, body text"))
+          .create("CREATE MATERIALIZED VIEW copy AS SELECT * FROM items");
+  private int offset;
+
+  private static ChangePosition at(int number) {
+    return new ChangePosition(0, number / 3, number / 3, number / 3, number);
+  }
+
+  private String event(Change change, int keyHash, long wholeSince) {
+    RecordNote note = new RecordNote(keyHash, 0, OtherFields.NONE, change.position, false);
+    return "%s,0,0,%d,%s,%s,%s,%d,0,\\x%s"
+        .formatted(
+            change.row,
+            offset++,
+            change.kind == Kind.DELETE,
+            change.kind == Kind.WITHOUT_BODY ? "\\x04" : "NULL",
+            change.kind == Kind.REJECTED,
+            wholeSince,
+            HexFormat.of().formatHex(note.toBytes()));
+  }
+
+  private String event(Kind kind, String row, ChangePosition position) {
+    return event(new Change(kind, row, position), 0, NO_HOLE);
+  }
+
+  private Engine send(String... events) {
+    return engine
+        .send(engine.relation("items"), Arrays.stream(events).map(Rows::parse).toList())
+        .commit();
+  }
+
+  @Test
+  void everyEpochHasTheFurthestStateHoweverOftenDebeziumStartsAgain() {
+    Random random = new Random(1);
+    List<Change> history = new ArrayList<>();
+    Map<Integer, String> table = new TreeMap<>();
+    List<String> epoch = new ArrayList<>();
+    for (int next = 0; history.size() < 500; next++) {
+      next = random.nextInt(40) == 0 ? Math.max(0, next - random.nextInt(40)) : next;
+      if (next == history.size()) {
+        int key = random.nextInt(4);
+        String old = table.remove(key);
+        Kind kind =
+            old == null
+                ? Kind.WHOLE
+                : List.of(Kind.WHOLE, Kind.WITHOUT_BODY, Kind.DELETE).get(random.nextInt(3));
+        history.add(new Change(kind, key + "," + next + "," + next, at(next)));
+        if (kind != Kind.DELETE) {
+          table.put(
+              key, key + "," + next + "," + (kind == Kind.WHOLE ? next : old.split(",", -1)[2]));
+        }
+      }
+      Change change = history.get(next);
+      Change tombstone = new Change(Kind.DELETE, change.row, null);
+      for (Change each :
+          change.kind == Kind.DELETE ? List.of(change, tombstone) : List.of(change)) {
+        epoch.add(event(each, 0, NO_HOLE));
+        if (random.nextInt(3) == 0) {
+          Collections.shuffle(epoch, random);
+          assertThat(send(epoch.toArray(String[]::new)).read("copy"))
+              .containsExactlyElementsOf(table.values());
+          epoch.clear();
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRejectedChangeIsARepeatLikeAnyOther() {
+    send(event(Kind.WHOLE, "1,5,a", at(10)), event(Kind.REJECTED, "1,NULL,NULL", at(20)));
+    send(event(Kind.WHOLE, "1,5,a", at(10)));
+    assertThatThrownBy(() -> engine.read("copy")).hasMessageContaining("was rejected");
+    send(event(Kind.WHOLE, "1,3,c", at(30)));
+    assertThat(send(event(Kind.REJECTED, "1,NULL,NULL", at(20))).read("copy"))
+        .containsExactly("1,3,c");
+  }
+
+  @Test
+  void aSnapshotAlwaysAppliesAndHidesNoRepeat() {
+    send(event(Kind.WHOLE, "1,4,b", at(20)));
+    send(event(Kind.WHOLE, "1,3,c", ChangePosition.ofSnapshot(0, 100)));
+    assertThat(send(event(Kind.WHOLE, "1,5,a", at(10))).read("copy")).containsExactly("1,3,c");
+    // If an old snapshot is copied to the topic again, the changes after it are needed again.
+    send(event(Kind.WHOLE, "1,9,z", ChangePosition.ofSnapshot(0, 1)));
+    assertThat(send(event(Kind.WHOLE, "1,5,a", at(10))).read("copy")).containsExactly("1,5,a");
+  }
+
+  @Test
+  void aTombstoneAfterAHoleMayBeOfALaterDelete() {
+    send(event(Kind.WHOLE, "1,4,b", at(20)), event(Kind.DELETE, "1,NULL,NULL", at(10)));
+    assertThat(send(event(new Change(Kind.DELETE, "1,NULL,NULL", null), 0, 5)).read("copy"))
+        .isEmpty();
+  }
+
+  @Test
+  void afterAGapAValueIsTakenOnlyFromARecordWithTheSameKeyBytes() {
+    long gap = LogHoles.Hole.BEFORE_READING;
+    for (int key = 1; key <= 3; key++) {
+      send(event(Kind.WHOLE, key + ",5,old", null));
+    }
+    send(
+        event(new Change(Kind.WITHOUT_BODY, "1,4,NULL", null), 0, gap),
+        event(new Change(Kind.WITHOUT_BODY, "2,4,NULL", null), 1, NO_HOLE),
+        event(new Change(Kind.WITHOUT_BODY, "3,4,NULL", null), 1, gap));
+    assertThat(engine.lookUp("copy", "1")).containsExactly("1,4,old");
+    assertThat(engine.lookUp("copy", "2")).containsExactly("2,4,old");
+    assertThatThrownBy(() -> engine.lookUp("copy", "3")).hasMessageContaining("\"body\"");
+  }
+}

@@ -1,0 +1,74 @@
+package io.tidemark.plan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.types.codec.Hashing;
+import java.util.Arrays;
+
+/**
+ * The fields of an upsert for which its source had no column. They tell whether a column that is
+ * added later would have had a value. Each takes two bytes: 15 bits of a hash of its name, and
+ * whether it is null. A collision therefore makes a value unknown, and never wrong.
+ */
+public final class OtherFields {
+  public static final OtherFields NONE = new OtherFields(new char[0]);
+
+  /** Those of a record that may have had any field. */
+  public static final OtherFields ANY = new OtherFields(new char[0]);
+
+  /** More count as {@link #ANY}, so that their number takes one byte. */
+  static final int MOST = 254;
+
+  private static final int IS_NULL = 1;
+
+  final char[] entries;
+
+  OtherFields(char[] entries) {
+    this.entries = entries;
+  }
+
+  /** Collects the fields of one record. */
+  public static final class Builder {
+    private final char[] entries = new char[MOST + 1];
+    private int size;
+
+    public void add(String name, boolean isNull) {
+      if (size <= MOST) {
+        entries[size++] = (char) (hashOf(name) | (isNull ? IS_NULL : 0));
+      }
+    }
+
+    /** Returns the fields, and begins again. */
+    public OtherFields build() {
+      OtherFields fields = size > MOST ? ANY : new OtherFields(Arrays.copyOf(entries, size));
+      size = 0;
+      return fields;
+    }
+  }
+
+  /**
+   * Returns one hash for all spellings that a column might match, such as {@code onHand} and {@code
+   * ON_HAND}. It is stored, so it must never change.
+   */
+  public static char hashOf(String name) {
+    StringBuilder folded = new StringBuilder();
+    for (int at = 0; at < name.length(); at = name.offsetByCodePoints(at, 1)) {
+      int letter = name.codePointAt(at);
+      if (Character.isLetterOrDigit(letter)) {
+        folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(letter)));
+      }
+    }
+    byte[] bytes = folded.toString().getBytes(UTF_8);
+    return (char) (Hashing.hash(bytes, 0, bytes.length) & ~IS_NULL);
+  }
+
+  /** Returns whether there may be a field whose name has a hash, perhaps leaving nulls aside. */
+  public boolean mayInclude(char hash, boolean unlessNull) {
+    for (char entry : entries) {
+      if (entry == hash || (!unlessNull && entry == (hash | IS_NULL))) {
+        return true;
+      }
+    }
+    return equals(ANY);
+  }
+}

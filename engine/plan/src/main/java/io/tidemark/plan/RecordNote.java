@@ -1,0 +1,94 @@
+package io.tidemark.plan;
+
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.codec.Varints;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an upsert source remembers of a record besides its values. It is stored with the row or the
+ * tombstone, unless a release before 0.4.0 wrote that.
+ *
+ * @param keyHash of the key's bytes, by which compaction goes
+ * @param addedColumns how many columns ADD COLUMN had given the source when the record was read
+ * @param expectsTombstone whether a repeated delete came last, so that its tombstone is a repeat
+ *     too
+ */
+public record RecordNote(
+    int keyHash,
+    int addedColumns,
+    OtherFields otherFields,
+    @Nullable ChangePosition position,
+    boolean expectsTombstone) {
+  private static final int HAS_POSITION = 1;
+  private static final int EXPECTS_TOMBSTONE = 2;
+  private static final int ANY_FIELDS = OtherFields.MOST + 1;
+  private static final int MOST_BYTES_BESIDES_FIELDS =
+      2 + 2 * Integer.BYTES + 5 * Varints.MAX_BYTES;
+
+  public RecordNote at(@Nullable ChangePosition otherPosition, boolean nowExpectsTombstone) {
+    return new RecordNote(keyHash, addedColumns, otherFields, otherPosition, nowExpectsTombstone);
+  }
+
+  /** Returns whether an encoded note has a position, without decoding it. */
+  public static boolean hasPosition(BytesVector notes, int row) {
+    return !notes.isNull(row) && (notes.data[notes.starts[row]] & HAS_POSITION) != 0;
+  }
+
+  /** Decodes one of some notes, which may be NULL. */
+  public static @Nullable RecordNote of(BytesVector notes, int row) {
+    return notes.isNull(row) ? null : read(notes.data, notes.starts[row]);
+  }
+
+  /** Decodes what {@link #toBytes} made. */
+  public static RecordNote read(byte[] data, int at) {
+    ByteBuffer in = ByteBuffer.wrap(data).position(at);
+    int flags = in.get();
+    int keyHash = in.getInt();
+    int addedColumns = (int) readNumber(in);
+    int count = Byte.toUnsignedInt(in.get());
+    OtherFields fields = count == ANY_FIELDS ? OtherFields.ANY : new OtherFields(new char[count]);
+    for (int i = 0; i < fields.entries.length; i++) {
+      fields.entries[i] = in.getChar();
+    }
+    ChangePosition position =
+        (flags & HAS_POSITION) == 0
+            ? null
+            : new ChangePosition(
+                in.getInt(), readNumber(in), readNumber(in), readNumber(in), readNumber(in));
+    return new RecordNote(
+        keyHash, addedColumns, fields, position, (flags & EXPECTS_TOMBSTONE) != 0);
+  }
+
+  public byte[] toBytes() {
+    char[] fields = otherFields.entries;
+    int flags = (position == null ? 0 : HAS_POSITION) | (expectsTombstone ? EXPECTS_TOMBSTONE : 0);
+    ByteBuffer out =
+        ByteBuffer.allocate(MOST_BYTES_BESIDES_FIELDS + Character.BYTES * fields.length);
+    writeNumber(out.put((byte) flags).putInt(keyHash), addedColumns);
+    out.put((byte) (otherFields.equals(OtherFields.ANY) ? ANY_FIELDS : fields.length));
+    for (char field : fields) {
+      out.putChar(field);
+    }
+    if (position != null) {
+      writeNumber(out.putInt(position.log()), position.micros());
+      writeNumber(out, position.transaction());
+      writeNumber(out, position.commit());
+      writeNumber(out, position.change());
+    }
+    return Arrays.copyOf(out.array(), out.position());
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // Each buffer here has a whole array of its own.
+  private static long readNumber(ByteBuffer in) {
+    long number = Varints.read(in.array(), in.position());
+    in.position(Varints.skip(in.array(), in.position()));
+    return number;
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray")
+  private static void writeNumber(ByteBuffer out, long number) {
+    out.position(Varints.write(out.array(), out.position(), number));
+  }
+}
