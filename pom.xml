@@ -32,6 +32,7 @@
     <module>cluster/worker</module>
     <module>cluster/router</module>
     <module>cluster/gateway</module>
+    <module>cluster/upgrade</module>
     <module>cluster/server</module>
     <module>testing/runner</module>
     <module>testing/fakes</module>
@@ -147,6 +148,11 @@
       <dependency>
         <groupId>io.tidemark</groupId>
         <artifactId>tidemark-router</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidemark</groupId>
+        <artifactId>tidemark-upgrade</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

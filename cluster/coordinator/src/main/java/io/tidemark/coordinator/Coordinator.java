@@ -14,12 +14,14 @@ import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.reads.PinLimits;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.coordinator.state.Migration;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Receipts;
 import io.tidemark.protocol.RequestId;
+import io.tidemark.protocol.StateFormat;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;
@@ -57,6 +59,7 @@ public final class Coordinator {
   private final SortedMap<NodeId, String> firstCoordinators;
   private final Connectors connectors;
   private final PlacementManager.Formation formation;
+  private final Migration migration;
   private final Loop loop;
   private final Ticker ticker;
   private final WorkerHeartbeats workers;
@@ -88,12 +91,14 @@ public final class Coordinator {
       String machine,
       SortedMap<NodeId, String> coordinators,
       Connectors connectors,
-      PlacementManager.Formation formation) {
+      PlacementManager.Formation formation,
+      Migration migration) {
     this.platform = platform;
     this.network = platform.network();
     this.firstCoordinators = coordinators;
     this.connectors = connectors;
     this.formation = formation;
+    this.migration = migration;
     loop = platform.newLoop("coordinator");
     ticker = new Ticker(loop, platform.clock(), this::tick);
     workers = new WorkerHeartbeats(platform.clock(), network);
@@ -118,9 +123,10 @@ public final class Coordinator {
       SortedMap<NodeId, String> coordinators,
       Loss lost,
       Connectors connectors,
-      PlacementManager.Formation formation) {
+      PlacementManager.Formation formation,
+      Migration migration) {
     Coordinator coordinator =
-        new Coordinator(platform, machine, coordinators, connectors, formation);
+        new Coordinator(platform, machine, coordinators, connectors, formation, migration);
     coordinator.loop.execute(() -> coordinator.open(lost));
   }
 
@@ -229,7 +235,8 @@ public final class Coordinator {
               register(),
               connectors,
               formation,
-              isFormed() ? Optional.empty() : origins.any());
+              isFormed() ? Optional.empty() : origins.any(),
+              migration);
       ticker.within(TICK);
     }
   }
@@ -398,7 +405,7 @@ public final class Coordinator {
     if (register == null || !log().isCaughtUp()) {
       return;
     }
-    if (obstacle().isEmpty()) {
+    if (obstacle().isEmpty() && state.format() == StateFormat.MIGRATED) {
       int voters = register().voters().size();
       announcer.announce(
           log().era().number(), state, epoch -> historyCheck.isWitnessed(epoch, state, voters));
@@ -415,7 +422,8 @@ public final class Coordinator {
       CommitLogRecord record =
           Codec.decodeStored(bytes, CommitLogRecord.class, "the coordinators' log");
       List<ClusterState.Reply> replies = state.apply(record);
-      if (record instanceof CommitLogRecord.Adopt) {
+      if (record instanceof CommitLogRecord.Adopt
+          || record instanceof CommitLogRecord.BeginMigration) {
         platform.stateOpened();
       }
       announce();

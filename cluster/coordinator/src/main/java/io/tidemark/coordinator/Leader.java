@@ -21,6 +21,7 @@ import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.reads.PinTimers;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.coordinator.state.Migration;
 import io.tidemark.coordinator.state.ReadableEpochs;
 import io.tidemark.plan.Rules;
 import io.tidemark.protocol.ClusterReport.Decision;
@@ -29,6 +30,7 @@ import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.RestorePoint;
+import io.tidemark.protocol.StateFormat;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Clock;
@@ -95,6 +97,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final StallDetector stalls;
   private final WorkerReach reach;
   private final EarlyWarmUps rehearsals;
+  private final Migration migration;
   private final long author;
   private final long startedNanos;
   private final PinTimers pinTimers;
@@ -115,7 +118,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       NodeRegistry register,
       Connectors connectors,
       PlacementManager.Formation formation,
-      Optional<RestorePoint> origin) {
+      Optional<RestorePoint> origin,
+      Migration migration) {
+    this.migration = migration;
     this.platform = platform;
     this.clock = platform.clock();
     pinTimers = new PinTimers(clock);
@@ -128,7 +133,11 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     this.register = register;
     membershipManager = new MembershipManager(platform, log, state, workers, register);
 
-    origin.ifPresent(backup -> append(new CommitLogRecord.Restore(backup)));
+    if (origin.isPresent()) {
+      append(new CommitLogRecord.Restore(migration.begin(origin.get())));
+    } else if (state.format() == StateFormat.UNMIGRATED) {
+      append(migration.begin(state));
+    }
     append(new CommitLogRecord.Adopt(Rules.CURRENT));
     placementManager =
         new PlacementManager(
@@ -243,6 +252,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       writeTimers.lapsed(state, gateways).forEach(this::append);
       resumptions.step();
       unapplied.forgetApplied(state);
+      if (state.format() == StateFormat.RUNNABLE) {
+        migration.finish(state).ifPresent(this::append);
+      }
     }
     switch (phase) {
       case Running(EpochDriver driver) -> driver.step();

@@ -102,6 +102,20 @@ public record CommittedEpoch(
         stopped);
   }
 
+  public CommittedEpoch withErrors(List<ViewError> others) {
+    return new CommittedEpoch(
+        stamp,
+        timeMicros,
+        wallMillis,
+        lagMillis,
+        catalogVersion,
+        sources,
+        builds,
+        others,
+        precedesRest,
+        stoppedSources);
+  }
+
   public long epoch() {
     return stamp.epoch();
   }

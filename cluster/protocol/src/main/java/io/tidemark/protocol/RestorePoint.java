@@ -9,7 +9,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** All that coordinators need of one epoch, so that a new cluster can go on from it. */
-public record RestorePoint(int shards, CommittedEpoch epoch, Catalog catalog) {
+public record RestorePoint(
+    int shards, CommittedEpoch epoch, Catalog catalog, StateFormat stateFormat) {
+  /** Makes that of a backup which this release takes. */
+  public RestorePoint(int shards, CommittedEpoch epoch, Catalog catalog) {
+    this(shards, epoch, catalog, StateFormat.MIGRATED);
+  }
+
   /**
    * Returns this as a new cluster's state before its first generation. Unfinished builds are left
    * out, as the clients that asked for them are.
@@ -30,7 +36,8 @@ public record RestorePoint(int shards, CommittedEpoch epoch, Catalog catalog) {
                     .filter(error -> published.find(error.view()).isPresent())
                     .toList())
             .withStopped(within(published, epoch.stoppedSources())),
-        published);
+        published,
+        stateFormat);
   }
 
   private static <T> SortedMap<RelationId, T> within(

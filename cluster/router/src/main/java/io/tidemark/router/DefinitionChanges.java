@@ -2,6 +2,7 @@ package io.tidemark.router;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.dataflow.compiler.NewViews;
 import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.dataflow.reuse.StateReuse;
 import io.tidemark.plan.Build;
@@ -147,7 +148,11 @@ final class DefinitionChanges {
   private static Statement.Ddl plan(Statement.Ddl ddl, Snapshot snapshot) {
     Catalog catalog = catalogFor(ddl, snapshot);
     List<ViewError> errors = ((EpochSnapshot) snapshot).committed().errors();
-    Statement.Ddl planned = StateReuse.plan(ddl, catalog, snapshot.shardCount(), errors);
+    Statement.Ddl planned =
+        NewViews.compile(
+            StateReuse.plan(ddl, catalog, snapshot.shardCount(), errors),
+            catalog,
+            snapshot.shardCount());
     checkCompiles(planned, catalog, snapshot);
     return planned;
   }

@@ -155,9 +155,6 @@ public interface SourceReader extends AutoCloseable {
       return RejectedOffsets.Verdict.UNKNOWN;
     }
 
-    /** Hears that a field has given an interval in a unit that release 0.1.0 took for seconds. */
-    default void readDuration(String field) {}
-
     void rejected(int partition, long offset, String reason, byte[] payload);
   }
 }

@@ -37,9 +37,6 @@ public interface Dataflow {
     ingest(source, events, views);
   }
 
-  /** Fails the views that release 0.1.0 fed a field of a source, which it took for seconds. */
-  void readDuration(RelationId source, String field);
-
   /** Counts and records an event that a source has rejected. */
   void reject(RelationId source, Batch rejection);
 

@@ -2,6 +2,10 @@ package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.dataflow.compiler.ViewGraphs;
+import io.tidemark.dataflow.graph.GraphCodec;
+import io.tidemark.dataflow.graph.Optimization;
+import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.dataflow.layout.StoredLayout;
@@ -81,6 +85,7 @@ final class Engine {
 
   private final Set<RelationId> finished = new HashSet<>();
   private Catalog catalog = Catalog.EMPTY;
+  private List<Optimization> optimizations = Optimization.ALL;
   private DataflowPlan plan;
   private List<Dataflow> lanes = List.of();
   private long fanOutBytes = 1 << 30;
@@ -176,8 +181,28 @@ final class Engine {
     return adopt(catalog);
   }
 
+  /** Has new views compiled by a compiler that knows only these optimizations. */
+  Engine compileWith(List<Optimization> known) {
+    optimizations = known;
+    return this;
+  }
+
+  /** Stores the graphs of new views, as a gateway does, or for layout 0 as the upgrade does. */
+  private Catalog withGraphs(Catalog next) {
+    Catalog compiled = next;
+    for (Relation relation : next.userRelations()) {
+      if (relation instanceof Relation.View view && view.graph() == null) {
+        PhysicalGraph graph =
+            new ViewGraphs(compiled, shards.size())
+                .compile(view, view.layoutVersion() == 0 ? List.of() : optimizations);
+        compiled = compiled.updating(GraphCodec.store(view, graph));
+      }
+    }
+    return compiled.asVersion(next.version());
+  }
+
   Engine adopt(Catalog next) {
-    catalog = next;
+    catalog = withGraphs(next);
     plan =
         new DataflowPlan(
             catalog,
@@ -249,11 +274,6 @@ final class Engine {
     }
     Batch batch = Rows.toBatch(Upserts.eventTypes(source), full, null);
     writes.add(() -> anyLane().ingest(source.id(), batch, _ -> true));
-    return this;
-  }
-
-  Engine readDuration(String source, String field) {
-    writes.add(() -> anyLane().readDuration(relation(source).id(), field));
     return this;
   }
 

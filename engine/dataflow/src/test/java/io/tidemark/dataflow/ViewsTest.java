@@ -3,7 +3,6 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Catalog;
@@ -233,21 +232,8 @@ class ViewsTest {
         "CREATE MATERIALIZED VIEW v %s AS SELECT %s, count(*) FROM sales GROUP BY %2$s"
             .formatted(options, keys));
     Relation.View view = (Relation.View) engine.relation("v");
-    StoredLayout layout =
-        StoredLayout.of(
-            new ViewGraphs(engine.catalog())
-                .of(
-                    new Relation.View(
-                        view.id(),
-                        view.name(),
-                        view.columns(),
-                        view.definition(),
-                        view.plan(),
-                        view.options(),
-                        view.indexKey(),
-                        false,
-                        view.starts(),
-                        version)));
+    engine.adopt(engine.catalog().updating(view.inheriting(view.plan(), version, null)));
+    StoredLayout layout = StoredLayout.of(engine.catalog(), view.id());
     engine.drop("v");
     return layout;
   }

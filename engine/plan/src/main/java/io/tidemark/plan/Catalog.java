@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +128,11 @@ public record Catalog(
   /** Returns the indexes of a relation that queries may use. */
   public List<Relation.View> indexesOf(RelationId id) {
     return views()
-        .filter(view -> view.isIndex() && !view.building() && view.reads().contains(id))
+        .filter(view ->
+            view.isIndex()
+                && !view.building()
+                && view.defects().isEmpty()
+                && view.reads().contains(id))
         .toList();
   }
 
@@ -171,10 +176,7 @@ public record Catalog(
     for (Relation relation : relations) {
       if (relation.dependencies().stream()
           .anyMatch(id -> !ids.containsKey(id) && find(id).isEmpty())) {
-        throw new SqlException(
-            SqlState.SERIALIZATION_FAILURE,
-            "a relation that \"%s\" reads was dropped or replaced meanwhile"
-                .formatted(relation.name()));
+        throw lostInput(relation);
       }
       ids.put(relation.id(), new RelationId(nextId + ids.size()));
       all.add(relation.renumbered(id -> ids.getOrDefault(id, id)).withBuilding(true));
@@ -195,6 +197,14 @@ public record Catalog(
     return relations.stream().anyMatch(Relation.View.class::isInstance)
         ? added
         : added.publishing(build);
+  }
+
+  /** Says that another statement has taken away what a new relation reads. */
+  public static SqlException lostInput(Relation relation) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "a relation that \"%s\" reads was dropped or replaced meanwhile"
+            .formatted(relation.name()));
   }
 
   /** Returns the catalog in which a build's relations have taken the places of the old ones. */
@@ -238,13 +248,12 @@ public record Catalog(
 
   /** Returns an equal catalog that takes no memory for the relations that another one has too. */
   public Catalog sharingWith(Catalog other) {
-    return with(
-            nextId,
-            userRelations.stream()
-                .map(own -> other.find(own.id()).filter(own::equals).orElse(own))
-                .toList(),
-            builds)
-        .asVersion(version);
+    return rewriting(own -> other.find(own.id()).filter(own::equals).orElse(own));
+  }
+
+  /** Returns the same version of the catalog, with each of the users' relations changed. */
+  public Catalog rewriting(UnaryOperator<Relation> change) {
+    return with(nextId, userRelations.stream().map(change).toList(), builds).asVersion(version);
   }
 
   /** Returns the same definitions under another version. */

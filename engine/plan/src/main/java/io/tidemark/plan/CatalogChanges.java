@@ -34,6 +34,8 @@ public final class CatalogChanges {
       case Statement.Drop drop -> drop(catalog, drop);
       case Statement.Rename rename -> rename(catalog, rename);
       case Statement.AddColumns change -> Alterations.addColumns(catalog, change);
+      case Statement.AcceptState(ObjectKind kind, String name) ->
+          catalog.updating(require(catalog, name, kind).withDefects(List.of()));
       case Statement.PauseSource pause -> pause(catalog, pause);
       case Statement.ReconnectSource change -> reconnect(catalog, change);
       case Statement.ChangeRights change -> RightsChanges.apply(catalog, change, rules);
@@ -109,6 +111,7 @@ public final class CatalogChanges {
     // Only a new build revives a view that has stopped.
     if (replace.repeats()
         && catalog.find(old).isPresent()
+        && catalog.withDependents(old).stream().allMatch(each -> each.defects().isEmpty())
         && ViewError.withSuspensions(errors, catalog).stream()
             .noneMatch(
                 error -> error.lastsForGood() && replace.replaced().contains(error.view()))) {

@@ -40,7 +40,7 @@ public record KeptState(
   /**
    * One operator, with its position in the view's graph and in the predecessor's.
    *
-   * @param ofFirstRelease whether release 0.1.0 may have filled it. Release 0.2.0 did not say.
+   * @param ofFirstRelease only release 0.3.0 set this, and only the upgrade reads it
    */
   public record Kept(int operator, int earlierOperator, Tables tables, boolean ofFirstRelease) {}
 

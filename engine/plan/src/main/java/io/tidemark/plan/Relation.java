@@ -48,6 +48,16 @@ public sealed interface Relation {
     return defaults().stream().flatMap(each -> Stream.ofNullable(each.earlier())).toList();
   }
 
+  /** Returns why its state may be wrong. Only an upgrade finds any. */
+  default List<Defect> defects() {
+    return List.of();
+  }
+
+  /** Returns a source or a materialized view with other defects. */
+  default Relation withDefects(List<Defect> others) {
+    return this;
+  }
+
   Relation renamed(String otherName);
 
   /** Returns the relation with other ids, for itself and for what it depends on. */
@@ -74,7 +84,8 @@ public sealed interface Relation {
       SourceGaps gaps,
       boolean building,
       List<ColumnDefault> defaults,
-      List<String> formerNames)
+      List<String> formerNames,
+      List<Defect> defects)
       implements Relation {
     /** Makes a source that has skipped nothing. */
     public Source(
@@ -94,6 +105,7 @@ public sealed interface Relation {
           SourceGaps.NONE,
           false,
           List.of(),
+          List.of(),
           List.of());
     }
 
@@ -109,25 +121,56 @@ public sealed interface Relation {
           gaps,
           building,
           defaults,
-          formerNames);
+          formerNames,
+          defects);
     }
 
     @Override
     public Source withBuilding(boolean hidden) {
       return new Source(
-          id, name, columns, primaryKey, options, paused, gaps, hidden, defaults, formerNames);
+          id,
+          name,
+          columns,
+          primaryKey,
+          options,
+          paused,
+          gaps,
+          hidden,
+          defaults,
+          formerNames,
+          defects);
     }
 
     @Override
     public Source renamed(String otherName) {
       List<String> names = Stream.concat(formerNames.stream(), Stream.of(name)).distinct().toList();
       return new Source(
-          id, otherName, columns, primaryKey, options, paused, gaps, building, defaults, names);
+          id,
+          otherName,
+          columns,
+          primaryKey,
+          options,
+          paused,
+          gaps,
+          building,
+          defaults,
+          names,
+          defects);
     }
 
     public Source widened(List<Column> all, List<ColumnDefault> allDefaults) {
       return new Source(
-          id, name, all, primaryKey, options, paused, gaps, building, allDefaults, formerNames);
+          id,
+          name,
+          all,
+          primaryKey,
+          options,
+          paused,
+          gaps,
+          building,
+          allDefaults,
+          formerNames,
+          defects);
     }
 
     public Source with(Map<String, String> newOptions, boolean nowPaused) {
@@ -141,7 +184,24 @@ public sealed interface Relation {
           gaps,
           building,
           defaults,
-          formerNames);
+          formerNames,
+          defects);
+    }
+
+    @Override
+    public Source withDefects(List<Defect> others) {
+      return new Source(
+          id,
+          name,
+          columns,
+          primaryKey,
+          options,
+          paused,
+          gaps,
+          building,
+          defaults,
+          formerNames,
+          others);
     }
 
     public Source skipping(SourceGaps more) {
@@ -155,14 +215,8 @@ public sealed interface Relation {
           gaps.then(more),
           building,
           defaults,
-          formerNames);
-    }
-
-    /** Returns false if release 0.1.0 cannot have read Debezium's durations for it, as seconds. */
-    public boolean mayHaveMisreadDurations() {
-      return "avro".equalsIgnoreCase(options.get("format"))
-          && !options.containsKey("key_version")
-          && columns.stream().anyMatch(column -> column.type().kind() == SqlType.Kind.INTERVAL);
+          formerNames,
+          defects);
     }
 
     /** Returns whether it begins wherever its log ends when it is first looked at. */
@@ -249,6 +303,7 @@ public sealed interface Relation {
    *     those under which it was created.
    * @param inheritance what it keeps of its previous version's state
    * @param defaults for an index, those of the columns that were added after it was created
+   * @param graph what runs, and never changes. It is null until the statement is submitted.
    */
   record View(
       RelationId id,
@@ -262,7 +317,9 @@ public sealed interface Relation {
       Map<RelationId, List<Long>> starts,
       int layoutVersion,
       @Nullable KeptState inheritance,
-      List<ColumnDefault> defaults)
+      List<ColumnDefault> defaults,
+      @Nullable StoredGraph graph,
+      List<Defect> defects)
       implements Derived {
     /** The layout of new views. Those of release 0.1.0 have 0, and those of 0.2.0 have 1. */
     public static final int LAYOUT_VERSION = 2;
@@ -290,6 +347,8 @@ public sealed interface Relation {
           building,
           starts,
           layoutVersion,
+          null,
+          List.of(),
           null,
           List.of());
     }
@@ -367,7 +426,9 @@ public sealed interface Relation {
           starts,
           layoutVersion,
           inheritance == null ? null : inheritance.renumbered(ids),
-          defaults);
+          defaults,
+          graph == null ? null : graph.renumbered(ids),
+          defects);
     }
 
     @Override
@@ -384,7 +445,9 @@ public sealed interface Relation {
           starts,
           layoutVersion,
           inheritance,
-          defaults);
+          defaults,
+          graph,
+          defects);
     }
 
     public View startingAt(Map<RelationId, List<Long>> offsets) {
@@ -400,10 +463,15 @@ public sealed interface Relation {
           offsets,
           layoutVersion,
           inheritance,
-          defaults);
+          defaults,
+          graph,
+          defects);
     }
 
-    /** Returns the view as one that keeps some state, with an equal plan that fits that state. */
+    /**
+     * Returns the view as one that keeps some state, with an equal plan that fits that state. That
+     * has yet to be compiled.
+     */
     public View inheriting(Rel fitted, int layout, @Nullable KeptState state) {
       return new View(
           id,
@@ -417,7 +485,9 @@ public sealed interface Relation {
           starts,
           layout,
           state,
-          defaults);
+          defaults,
+          null,
+          defects);
     }
 
     @Override
@@ -434,7 +504,46 @@ public sealed interface Relation {
           starts,
           layoutVersion,
           inheritance,
-          defaults);
+          defaults,
+          graph,
+          defects);
+    }
+
+    public View withGraph(@Nullable StoredGraph compiled) {
+      return new View(
+          id,
+          name,
+          columns,
+          definition,
+          plan,
+          options,
+          indexKey,
+          building,
+          starts,
+          layoutVersion,
+          inheritance,
+          defaults,
+          compiled,
+          defects);
+    }
+
+    @Override
+    public View withDefects(List<Defect> others) {
+      return new View(
+          id,
+          name,
+          columns,
+          definition,
+          plan,
+          options,
+          indexKey,
+          building,
+          starts,
+          layoutVersion,
+          inheritance,
+          defaults,
+          graph,
+          others);
     }
 
     View widened(List<Column> all, Rel scan, List<ColumnDefault> added) {
@@ -450,7 +559,9 @@ public sealed interface Relation {
           starts,
           layoutVersion,
           inheritance,
-          added);
+          added,
+          graph,
+          defects);
     }
 
     /** Returns the relations that its build has to read from their beginning. */
@@ -473,16 +584,6 @@ public sealed interface Relation {
     /** Returns whether release 0.1.0 or 0.2.0 made its plan. */
     public boolean isOfEarlierRelease() {
       return inheritance == null ? layoutVersion < 2 : inheritance.predatesProvisos();
-    }
-
-    /** Returns whether release 0.1.0 may have filled one of its operators. */
-    public boolean hasStateOfFirstRelease(int operator) {
-      return inheritance == null
-          ? layoutVersion == 0
-          : inheritance
-              .of(operator)
-              .filter(kept -> kept.ofFirstRelease() || (layoutVersion == 0 && isOfEarlierRelease()))
-              .isPresent();
     }
 
     /** Returns whether it is being built with state that belongs to another view for now. */

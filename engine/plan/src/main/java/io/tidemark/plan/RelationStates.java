@@ -18,6 +18,9 @@ public final class RelationStates {
   public RelationStates(Catalog catalog, List<ViewError> errors) {
     errors.forEach(error -> states.merge(error.view(), error.kind(), WORSE));
     for (Relation relation : catalog.userRelations()) {
+      if (!relation.defects().isEmpty()) {
+        states.merge(relation.id(), RelationState.BROKEN, WORSE);
+      }
       relation.dependencies().forEach(input -> states.merge(relation.id(), of(input), WORSE));
     }
   }

@@ -41,6 +41,7 @@ public sealed interface Statement {
       return switch (this) {
         case Drop drop -> drop.names();
         case Rename rename -> List.of(rename.name());
+        case AcceptState accept -> List.of(accept.name());
         case PauseSource pause -> List.of(pause.name());
         case AddColumns change -> List.of(change.widened().name());
         case ReconnectSource change -> List.of(change.source().name());
@@ -241,6 +242,9 @@ public sealed interface Statement {
       this(name, paused, false);
     }
   }
+
+  /** ALTER with ACCEPT STATE, which declares a relation right in spite of its {@link Defect}s. */
+  record AcceptState(ObjectKind kind, String name) implements Ddl {}
 
   /** ALTER with RENAME TO. As in PostgreSQL, ALTER TABLE and ALTER INDEX take any relation. */
   record Rename(ObjectKind kind, String name, boolean ifExists, String newName) implements Ddl {}

@@ -7,7 +7,6 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +33,6 @@ public record ViewError(
     int operator,
     boolean confined,
     @Nullable RelationState kind) {
-  private static final String DURATIONS = "release 0.1.0 read as seconds the durations in column ";
 
   public ViewError {
     kind = kind == null ? UntypedErrors.stateOf(message) : kind;
@@ -148,28 +146,6 @@ public record ViewError(
         1);
   }
 
-  /** Says that a view or an upsert source has wrong values from one column of a source. */
-  public static ViewError wrongDurations(RelationId holder, String column) {
-    return new ViewError(
-        holder,
-        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-        DURATIONS + '"' + column + '"',
-        "",
-        1,
-        0,
-        false,
-        RelationState.BROKEN);
-  }
-
-  /** Returns whether it fails a read of its relation that has these uses. */
-  public boolean failsReadOf(Set<ColumnUses.Use> uses) {
-    return !message.startsWith(DURATIONS)
-        || uses.stream()
-            .anyMatch(use ->
-                use.holder().equals(view)
-                    && wrongDurations(view, use.column()).message.equals(message));
-  }
-
   /** Counts the writes that have changed some of a table's rows, and will change more. */
   public static ViewError largeWrites(RelationId table, long writes) {
     return of(table, RelationState.LOCKED, "a large write is being applied", writes);
@@ -236,12 +212,6 @@ public record ViewError(
     if (isLargeWrite()) {
       return new SqlException(
           state, "%s to \"%s\" at this epoch; try a later one".formatted(message, viewName));
-    }
-    if (message.startsWith(DURATIONS)) {
-      return new SqlException(
-          state,
-          "%s for \"%s\"; run CREATE OR REPLACE again if that is a view, or else drop the source and create it again"
-              .formatted(message, viewName));
     }
     if (kind == RelationState.SUSPENDED) {
       return new SqlException(

@@ -3,10 +3,8 @@ package io.tidemark.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.ViewError;
-import java.util.Map;
-import java.util.stream.Stream;
+import io.tidemark.plan.Defect;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,14 +30,11 @@ class WrongDurationsTest {
   private final Client client = new Client(database);
 
   WrongDurationsTest() {
-    for (String name : new String[] {"calls", "latest"}) {
-      Relation.Source source = (Relation.Source) database.relation(name);
-      database.define(database.catalog().updating(source.with(Map.of("format", "avro"), false)));
+    for (String name : List.of("old", "latest")) {
+      Defect defect = new Defect("of the durations in column took", 0, "took");
+      database.define(
+          database.catalog().updating(database.relation(name).withDefects(List.of(defect))));
     }
-    client.errors =
-        Stream.of("old", "latest")
-            .map(name -> ViewError.wrongDurations(database.relation(name).id(), "took"))
-            .toList();
   }
 
   @ParameterizedTest

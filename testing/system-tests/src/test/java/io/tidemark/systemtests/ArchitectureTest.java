@@ -8,6 +8,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.tidemark.server.node.Roles;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +33,7 @@ class ArchitectureTest {
           runtime:     types
           consensus:   types runtime
           storage:     types runtime
-          dataflow:    types plan expression storage
+          dataflow:    types plan expression runtime storage
           connectors:  types plan runtime
           query:       types plan expression runtime storage dataflow
           protocol:    types plan runtime
@@ -40,6 +41,7 @@ class ArchitectureTest {
           worker:      types plan runtime protocol storage dataflow connectors query
           router:      types plan runtime protocol storage dataflow query
           gateway:     types plan expression sql query runtime router
+          upgrade:     types plan expression sql dataflow protocol coordinator
           """)
   void moduleUsesOnlyThoseBelowIt(String module, String allowed) {
     String[] packages = packages(module + " " + allowed);
@@ -50,6 +52,19 @@ class ArchitectureTest {
         .onlyDependOnClassesThat(
             JavaClass.Predicates.resideInAnyPackage(packages)
                 .or(JavaClass.Predicates.resideOutsideOfPackage("io.tidemark..")))
+        .check(CODE);
+  }
+
+  @Test
+  void onlyTheStartOfTheRolesKnowsTheUpgrade() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.tidemark.upgrade..")
+        .and()
+        .doNotBelongToAnyOf(Roles.class)
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.tidemark.upgrade..")
         .check(CODE);
   }
 

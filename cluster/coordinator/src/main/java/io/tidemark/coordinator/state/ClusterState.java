@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.state;
 
 import io.tidemark.plan.Build;
+import io.tidemark.plan.Defect;
 import io.tidemark.plan.Rules;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
@@ -10,6 +11,7 @@ import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.Receipts;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.RestorePoint;
+import io.tidemark.protocol.StateFormat;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.runtime.codec.Stored;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,7 @@ public final class ClusterState {
   private long placementAuthor;
   private Membership membership;
   private List<NodeId> workersAhead;
+  private StateFormat format;
 
   /** A snapshot of the log. */
   @Stored("coordinator-snapshot")
@@ -48,7 +52,8 @@ public final class ClusterState {
       SortedMap<RelationId, String> stoppedSources,
       SortedMap<RelationId, CommitLogRecord.Submitted> builds,
       SortedMap<NodeId, SortedMap<Long, Receipts>> receipts,
-      Rules rules) {}
+      Rules rules,
+      StateFormat stateFormat) {}
 
   /** An outcome to send. */
   public record Reply(NodeId gateway, ToGateway.Settled message) {}
@@ -59,6 +64,7 @@ public final class ClusterState {
     placementAuthor = image.placed().author();
     membership = image.membership();
     workersAhead = image.workersAhead();
+    format = image.stateFormat();
     receipts = new ReceiptBook(image.receipts());
     catalogs = new CatalogKeeper(image, history, receipts);
   }
@@ -74,7 +80,8 @@ public final class ClusterState {
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>(),
-            Rules.V1));
+            Rules.V1,
+            StateFormat.UNMIGRATED));
   }
 
   public static ClusterState restore(byte[] snapshot) {
@@ -93,11 +100,16 @@ public final class ClusterState {
             catalogs.stoppedSources,
             catalogs.builds,
             receipts.receipts(),
-            catalogs.rules()));
+            catalogs.rules(),
+            format));
   }
 
   public ReadableEpochs history() {
     return history;
+  }
+
+  public StateFormat format() {
+    return format;
   }
 
   public Placement placement() {
@@ -151,9 +163,24 @@ public final class ClusterState {
       case CommitLogRecord.Place place -> place(place);
       case CommitLogRecord.WorkersAhead(List<NodeId> workers) -> workersAhead = workers;
       case CommitLogRecord.Adopt adopt -> catalogs.adopt(adopt.rules(), replies);
+      case CommitLogRecord.BeginMigration(ReadableEpochs.Image migrated, StateFormat reached) -> {
+        if (format == StateFormat.UNMIGRATED) {
+          history.replaceWith(migrated);
+          format = reached;
+        }
+      }
+      case CommitLogRecord.FinishMigration(var defects) -> {
+        if (format == StateFormat.RUNNABLE) {
+          history.replaceWith(
+              history.rewritten(
+                  UnaryOperator.identity(), catalog -> Defect.addAll(defects, catalog)));
+          format = StateFormat.MIGRATED;
+        }
+      }
       case CommitLogRecord.Restore(RestorePoint origin) -> {
         if (placement().version() == 0) {
           history.startFrom(origin);
+          format = origin.stateFormat();
           catalogs.stoppedSources.putAll(origin.epoch().stoppedSources());
         }
       }

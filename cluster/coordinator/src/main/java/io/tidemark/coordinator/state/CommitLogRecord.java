@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.plan.Defect;
 import io.tidemark.plan.Rules;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.protocol.Command;
@@ -9,6 +10,7 @@ import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.RestorePoint;
+import io.tidemark.protocol.StateFormat;
 import io.tidemark.runtime.codec.Stored;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -53,6 +55,15 @@ public sealed interface CommitLogRecord {
    * ones have left broken.
    */
   record Adopt(Rules rules) implements CommitLogRecord {}
+
+  /**
+   * Replaces the epochs and catalogs of an earlier release. Nothing comes between them and this.
+   */
+  record BeginMigration(ReadableEpochs.Image history, StateFormat reached)
+      implements CommitLogRecord {}
+
+  /** Adds the defects that only an epoch could find to all catalogs, and lets them be served. */
+  record FinishMigration(SortedMap<RelationId, Defect> defects) implements CommitLogRecord {}
 
   /** Starts a cluster from a backup. It is ignored once the cluster has been formed. */
   record Restore(RestorePoint origin) implements CommitLogRecord {}

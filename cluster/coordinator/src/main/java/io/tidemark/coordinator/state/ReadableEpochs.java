@@ -22,6 +22,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,7 +64,7 @@ public final class ReadableEpochs {
    * @param catalogs the oldest. Releases up to 0.2.0 stored them all here.
    * @param laterCatalogs the others, each as its difference from the one before
    */
-  record Image(
+  public record Image(
       List<CommittedEpoch> epochs,
       List<Catalog> catalogs,
       List<Pin> pins,
@@ -85,6 +86,14 @@ public final class ReadableEpochs {
   }
 
   ReadableEpochs(Image image) {
+    holds = image.holds();
+    replaceWith(image);
+  }
+
+  void replaceWith(Image image) {
+    epochs.clear();
+    catalogs.clear();
+    pins.clear();
     image.epochs().forEach(epoch -> epochs.put(epoch.epoch(), epoch));
     image.catalogs().forEach(this::define);
     image.laterCatalogs().forEach(delta -> define(delta.after(newestCatalog())));
@@ -96,9 +105,14 @@ public final class ReadableEpochs {
   }
 
   Image image() {
-    List<Catalog> all = List.copyOf(catalogs.values());
+    return rewritten(UnaryOperator.identity(), UnaryOperator.identity());
+  }
+
+  /** Returns an image of this in which each epoch and each catalog has been changed. */
+  public Image rewritten(UnaryOperator<CommittedEpoch> ofEpoch, UnaryOperator<Catalog> ofCatalog) {
+    List<Catalog> all = catalogs.values().stream().map(ofCatalog).toList();
     return new Image(
-        List.copyOf(epochs.values()),
+        epochs.values().stream().map(ofEpoch).toList(),
         List.of(all.getFirst()),
         pins(),
         holds,

@@ -8,6 +8,7 @@ import io.tidemark.router.Cluster;
 import io.tidemark.router.ClusterClient;
 import io.tidemark.router.LocalShards;
 import io.tidemark.runtime.Platform;
+import io.tidemark.upgrade.Upgrade;
 import io.tidemark.worker.Worker;
 import io.tidemark.worker.status.WorkerSettings;
 import java.util.Optional;
@@ -36,8 +37,8 @@ public final class Roles {
             config.coordinators(),
             config.lostCoordinators(),
             connectors,
-            new PlacementManager.Formation(
-                config.shards(), config.workers(), config.groupedFrom())));
+            new PlacementManager.Formation(config.shards(), config.workers(), config.groupedFrom()),
+            new Upgrade()));
     LocalShards localShards = LocalShards.NONE;
     if (config.roles().contains(Role.WORKER)) {
       long memory = config.memoryBytes();

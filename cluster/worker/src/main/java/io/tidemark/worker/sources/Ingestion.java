@@ -53,11 +53,6 @@ record Ingestion(
     dataflow.ingest(source.id(), events, views, row -> nameOf(positions.apply(row)));
   }
 
-  @Override
-  public void readDuration(String field) {
-    dataflow.readDuration(source.id(), field);
-  }
-
   private String nameOf(SourceReader.Position event) {
     return EventNotes.nameOf(source.name(), event.partition(), event.offset());
   }

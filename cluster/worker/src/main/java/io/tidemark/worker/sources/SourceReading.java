@@ -57,7 +57,6 @@ final class SourceReading implements AutoCloseable {
   private final Runnable onArrival;
   private Relation.Source source;
   private final SourcePosition live;
-  private final DurationProbe durations;
   private final SortedMap<RelationId, SourcePosition> replays = new TreeMap<>();
   private final SortedSet<RelationId> joined = new TreeSet<>();
 
@@ -84,7 +83,6 @@ final class SourceReading implements AutoCloseable {
     this.clock = clock;
     this.source = source;
     live = new SourcePosition(connectors, source, onArrival);
-    durations = new DurationProbe(connectors, source, onArrival);
     heldNanos = clock.nanos() - BETWEEN_MEETINGS_NANOS;
   }
 
@@ -106,7 +104,6 @@ final class SourceReading implements AutoCloseable {
     live.assign(feed.identity(), columns, partitions, feed.starts(), feed.marks(), rewinds);
     live.endAt(feed.ends());
     live.needs(feed.deletes());
-    durations.open(feed, columns, partitions);
     if (feed.holes() != null) {
       live.watch(feed.holes(), feed.starts());
     }
@@ -160,7 +157,6 @@ final class SourceReading implements AutoCloseable {
 
   /** Reads a batch for the live views, and returns its size. */
   int pollLive(int maxEvents, long roomBytes, Dataflow dataflow) {
-    durations.poll(field -> dataflow.readDuration(source.id(), field));
     Ingestion sink;
     synchronized (this) {
       if (!reading || isHeldForMeeting()) {
@@ -227,7 +223,7 @@ final class SourceReading implements AutoCloseable {
 
   /** Returns whether there may be work that no reader announces, such as the end of a meeting. */
   synchronized boolean needsPolling() {
-    return live.needsPolling() || durations.needsPolling() || !replays.isEmpty();
+    return live.needsPolling() || !replays.isEmpty();
   }
 
   private synchronized List<RelationId> replayingViews() {
@@ -263,7 +259,6 @@ final class SourceReading implements AutoCloseable {
   @Override
   public synchronized void close() {
     closeRetired();
-    durations.close();
     live.close();
     replays.values().forEach(SourcePosition::close);
   }

@@ -30,15 +30,12 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.DateTimeException;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.WeakHashMap;
-import java.util.function.Consumer;
 import org.apache.avro.Schema;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +78,7 @@ public final class AvroToJson {
   private @Nullable String ambiguity;
   private final Map<Schema, LogicalType> logicalTypes = new WeakHashMap<>();
   private final Map<Schema, Integer> namesBytes = new WeakHashMap<>();
-  private final Set<String> durations = new HashSet<>();
+
   private Text text = new Text();
 
   /** The size that the texts must not reach while the current value is added. */
@@ -118,15 +115,6 @@ public final class AvroToJson {
       json = JSON.createGenerator(ObjectWriteContext.empty(), text);
     }
     text.reset();
-  }
-
-  /**
-   * Hands over, and forgets, the fields that have fed an interval in a unit that only Connect
-   * names.
-   */
-  public void takeDurations(Consumer<String> fields) {
-    durations.forEach(fields);
-    durations.clear();
   }
 
   public void addAsItIs(byte[] bytes, int start, int length) {
@@ -285,9 +273,6 @@ public final class AvroToJson {
     json.writeStartObject();
     int start = in.position();
     for (Field field : fields.of(schema, role)) {
-      if (field.isDuration()) {
-        durations.add(field.name().getValue());
-      }
       start = field.repeats() ? start : in.position();
       json.writeName(field.name());
       String earlier = ambiguity;

@@ -49,7 +49,6 @@ final class RecordFields {
       Schema schema,
       Kind column,
       Role inner,
-      boolean isDuration,
       boolean repeats,
       @Nullable ByteBuffer ambiguous) {}
 
@@ -142,14 +141,8 @@ final class RecordFields {
         field.schema(),
         kind,
         !holdsRow ? Role.NESTED : rules.debezium() ? Role.ROW : Role.LIKE_ROW,
-        kind == Kind.INTERVAL && branches.stream().anyMatch(RecordFields::isConnectDuration),
         repeats,
         ambiguous);
-  }
-
-  private static boolean isConnectDuration(Schema schema) {
-    return schema.getProp("logicalType") == null
-        && LogicalType.of(schema) instanceof LogicalType.Elapsed;
   }
 
   /** Returns the bytes of an optional field's default, if it has one from Kafka Connect. */

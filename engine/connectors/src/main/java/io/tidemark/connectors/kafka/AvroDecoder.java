@@ -162,7 +162,6 @@ final class AvroDecoder implements RecordDecoder {
   @Override
   public void settle(int partition, RecordCursor record, SourceReader.Sink sink) {
     json.settle(partition, rewritten, sink);
-    text.takeDurations(sink::readDuration);
     text.clear();
   }
 

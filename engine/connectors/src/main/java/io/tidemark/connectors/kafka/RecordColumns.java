@@ -253,11 +253,6 @@ final class RecordColumns implements RecordDecoder {
     }
 
     @Override
-    public void readDuration(String field) {
-      sink.readDuration(field);
-    }
-
-    @Override
     public void rejected(int partition, long offset, String reason, byte[] payload) {
       int record = offsets.size - 1;
       while (offsets.values[record] != offset || partitions.values[record] != partition) {

@@ -49,11 +49,6 @@ final class RowPositions implements SourceReader.Sink {
   }
 
   @Override
-  public void readDuration(String field) {
-    requireNonNull(sink).readDuration(field);
-  }
-
-  @Override
   public void rejected(int partition, long offset, String reason, byte[] payload) {
     rejected.add(new SourceReader.Position(partition, offset));
     requireNonNull(sink).rejected(partition, offset, reason, payload);

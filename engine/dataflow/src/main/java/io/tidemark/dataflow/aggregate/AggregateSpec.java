@@ -50,9 +50,8 @@ public record AggregateSpec(
         inputTypes, aggregate.keys(), List.copyOf(states), List.copyOf(outputs), retractable, true);
   }
 
-  /** Returns the aggregate as a view with this layout version stores it. */
-  public AggregateSpec inLayout(int version) {
-    return new AggregateSpec(inputTypes, keys, states, outputs, retractable, version > 0);
+  public AggregateSpec hashingExtremes(boolean hashes) {
+    return new AggregateSpec(inputTypes, keys, states, outputs, retractable, hashes);
   }
 
   static <T> int indexIn(List<T> distinct, T wanted) {

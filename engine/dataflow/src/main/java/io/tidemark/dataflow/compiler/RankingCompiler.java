@@ -6,6 +6,7 @@ import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.Optimization;
 import io.tidemark.dataflow.graph.Traits;
 import io.tidemark.dataflow.topn.CandidateFilter;
 import io.tidemark.dataflow.topn.ListedTopN;
@@ -17,10 +18,7 @@ import io.tidemark.plan.SkippedRows;
 import java.util.List;
 import java.util.Optional;
 
-/**
- * Chooses the nodes of a ranking or a top-N, for a {@link ViewCompiler}. Its choices are part of
- * the stored format too.
- */
+/** Chooses the nodes of a ranking or a top-N, for a {@link ViewCompiler}. */
 final class RankingCompiler {
   /** The candidates of more shards than this are too many for one shard to rank. */
   private static final int MAX_UNFUNNELLED_SHARDS = 512;
@@ -82,7 +80,7 @@ final class RankingCompiler {
   /** Has an aggregate keep a ranking's losers, and returns its rows, if that can be done. */
   private Optional<Edge> keptByPartition(Rel.TopN topN, List<Edge> rows) {
     Edge edge = rows.getFirst();
-    if (view.layoutVersion() == 0
+    if (!compiler.uses(Optimization.RANKED_GROUPS)
         || rows.size() > 1
         || !(ListedTopN.suits(topN) || Shortlists.suits(topN))
         || !(edge.origin() instanceof Edge.Upstream(int index))

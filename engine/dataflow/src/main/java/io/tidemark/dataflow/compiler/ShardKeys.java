@@ -19,7 +19,8 @@ final class ShardKeys {
   private ShardKeys() {}
 
   /** Places the groups of an aggregate that is its view's table. */
-  static Distribution ofGroups(Relation.View view, List<Edge> rows, List<Integer> keys) {
+  static Distribution ofGroups(
+      Relation.View view, List<Edge> rows, List<Integer> keys, boolean inBands) {
     String wanted = view.options().get(ViewOptions.SHARD_BY);
     if (keys.size() < 2 || ViewOptions.ALL_COLUMNS.equals(wanted)) {
       return new Distribution.ByColumns(keys);
@@ -28,7 +29,7 @@ final class ShardKeys {
     if (wanted != null || new NodeInput(rows, byFirst).isInPlace()) {
       return byFirst;
     }
-    if (view.layoutVersion() == 0) {
+    if (!inBands) {
       return upToIdentifier(rows, keys);
     }
     // Only the present period gets events, so periods would spread no work.
@@ -41,13 +42,13 @@ final class ShardKeys {
    * Places an index in one band, so that a range of it is found in a few shards. An ascending first
    * column picks the shard there, so that a look-up reads one.
    */
-  static Distribution ofIndex(Relation.View index, Edge rows) {
+  static Distribution ofIndex(Relation.View index, Edge rows, boolean inBands) {
     if (rows.satisfies(Distribution.singleton())) {
       return Distribution.singleton();
     }
     SortKey first = index.indexKey().getFirst();
     boolean ascending = !first.descending() && !first.nullsFirst();
-    if (index.layoutVersion() == 0) {
+    if (!inBands) {
       return ascending
           ? new Distribution.ByColumns(List.of(first.column()))
           : new Distribution.Unmoved();
@@ -55,7 +56,7 @@ final class ShardKeys {
     return new Distribution.Banded(0, ascending ? 1 : Integer.MAX_VALUE, index.id().value());
   }
 
-  /** The first layout took a bigint or a uuid that is copied from the input to have many values. */
+  /** Takes a bigint or a uuid that is copied from the input to have many values. */
   private static Distribution upToIdentifier(List<Edge> rows, List<Integer> keys) {
     for (int length = 1; length < keys.size(); length++) {
       Distribution prefix = new Distribution.ByColumns(List.copyOf(keys.subList(0, length)));

@@ -69,14 +69,6 @@ final class TableNames {
                 partitions.getOrDefault(node, List.of())));
   }
 
-  boolean fitKeptState(int nodeCount) {
-    return Optional.ofNullable(view.inheritance()).stream()
-        .flatMap(state -> state.kept().stream())
-        .allMatch(kept ->
-            kept.operator() < nodeCount
-                && partCounts.getOrDefault(kept.operator(), 0) == kept.tables().partCount());
-  }
-
   private Optional<KeptState.Tables> kept(int node) {
     return Optional.ofNullable(view.inheritance())
         .flatMap(state -> state.of(node))

@@ -5,10 +5,11 @@ import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
-import io.tidemark.dataflow.graph.Panes;
+import io.tidemark.dataflow.graph.OperatorTag;
+import io.tidemark.dataflow.graph.Optimization;
+import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.dataflow.graph.SeveredRows;
 import io.tidemark.dataflow.graph.Traits;
-import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.join.BoundFilter;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
@@ -48,8 +49,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Compiles one view. Filters, projections and unions become edges; all else becomes nodes. Every
- * choice made here shapes the view's tables, and so is part of the stored format.
+ * Compiles one view. Filters, projections and unions become edges; all else becomes nodes. The
+ * result is stored, so a change here affects only new views. One that shapes their state should be
+ * an {@link Optimization}.
  */
 public final class ViewCompiler {
   private final int shardCount;
@@ -61,68 +63,73 @@ public final class ViewCompiler {
   private final Set<Integer> movable = new HashSet<>();
 
   private final TableNames tables;
+  private final List<Optimization> optimizations;
 
   /** The aggregates, before those above them have laid them out. */
   private final Map<Integer, OperatorNode> asWritten = new HashMap<>();
 
-  public ViewCompiler(Relation.View view, ViewGraphs others, int shardCount) {
+  /** How the last node's rows become the view's. */
+  private record Output(Pipeline pipeline, Traits traits) {}
+
+  public ViewCompiler(
+      Relation.View view, ViewGraphs others, int shardCount, List<Optimization> optimizations) {
+    this.optimizations = optimizations;
     this.shardCount = shardCount;
     this.view = view;
     this.others = others;
     tables = new TableNames(view);
   }
 
-  /** Returns where the state of a node of the compiled graph lies. */
-  public KeptState.Tables tablesOf(int node) {
-    return tables.of(node, node == nodes.size() - 1);
+  boolean uses(Optimization optimization) {
+    return optimizations.contains(optimization);
   }
 
-  /** Returns whether each kept operator has met a node that takes as many tables. */
-  boolean fitsKeptState() {
-    return tables.fitKeptState(nodes.size());
-  }
-
-  /** Returns the compiled nodes without what only makes them faster, and changes no state. */
-  public List<OperatorNode> nodes() {
-    return nodes;
-  }
-
-  /** Returns one of those with its keys in the plan's order. */
-  public OperatorNode asWritten(int node) {
-    return asWritten.getOrDefault(node, nodes.get(node));
-  }
-
-  public ViewGraph compile() {
-    ViewGraph graph = build();
+  public PhysicalGraph compile() {
+    Output output = build();
     Stream<Pipeline> pipelines =
-        graph.nodes().stream()
-            .flatMap(node -> node.inputs().stream())
-            .flatMap(input -> input.edges().stream())
-            .map(Edge::pipeline);
-    if (Stream.concat(pipelines, Stream.of(graph.output()))
+        nodes.stream().flatMap(node -> node.edges().stream()).map(Edge::pipeline);
+    if (Stream.concat(pipelines, Stream.of(output.pipeline))
         .flatMap(Pipeline::expressions)
         .anyMatch(TimeCondition::mentionsNow)) {
       throw TimeCondition.misuse();
     }
-    // A view that skips lists a row once for each window in which it fails.
-    return SkippedRows.areKept(view) ? graph : withPanes(graph);
+    return new PhysicalGraph(operators(), output.pipeline, output.traits, optimizations);
   }
 
-  private static ViewGraph withPanes(ViewGraph graph) {
-    List<OperatorNode> nodes =
-        graph.nodes().stream()
-            .map(node -> node instanceof OperatorNode.Grouping grouping ? Panes.of(grouping) : node)
-            .toList();
-    return new ViewGraph(graph.relation(), nodes, graph.output(), graph.traits());
+  /**
+   * A kept operator keeps its tag, and a new one gets an id that the version before has not used.
+   */
+  private List<PhysicalGraph.Operator> operators() {
+    KeptState state = view.inheritance();
+    List<OperatorTag> earlier = state == null ? List.of() : others.tagsOf(state.predecessor());
+    int lastId = earlier.stream().mapToInt(OperatorTag::id).max().orElse(0);
+    List<PhysicalGraph.Operator> operators = new ArrayList<>();
+    for (int i = 0; i < nodes.size(); i++) {
+      OperatorNode node = nodes.get(i);
+      KeptState.Kept kept = state == null || earlier.isEmpty() ? null : state.of(i).orElse(null);
+      operators.add(
+          new PhysicalGraph.Operator(
+              kept == null
+                  ? new OperatorTag(++lastId, node.latestStateVersion())
+                  : earlier.get(kept.earlierOperator()),
+              node,
+              tables.of(i, i == nodes.size() - 1),
+              node.equals(asWritten.get(i)) ? null : asWritten.get(i)));
+    }
+    return List.copyOf(operators);
   }
 
-  private ViewGraph build() {
+  private Output build() {
     // A stored view takes back each row as it got it, and layout 0 does not know if any has failed.
     boolean guards = view.layoutVersion() > 0 && !view.isOfEarlierRelease();
     List<Edge> rows =
         edges(guards ? FilterGuards.apply(view.plan(), ReuseErrorMasking::canFail) : view.plan());
     if (view.isIndex()) {
-      return stored(new NodeInput(rows, ShardKeys.ofIndex(view, rows.getFirst()), view.indexKey()));
+      return stored(
+          new NodeInput(
+              rows,
+              ShardKeys.ofIndex(view, rows.getFirst(), uses(Optimization.BANDS)),
+              view.indexKey()));
     }
     // The errors of an aggregate that is its own table arise in reads, too late to be skipped.
     if (!SkippedRows.areKept(view)
@@ -144,17 +151,17 @@ public final class ViewCompiler {
    * Makes an aggregate's table the view's. Groups that share their first key columns lie together,
    * so that one short scan finds them.
    */
-  private ViewGraph storedIn(OperatorNode.Grouping grouping, Pipeline output) {
+  private Output storedIn(OperatorNode.Grouping grouping, Pipeline output) {
     int last = nodes.size() - 1;
     OperatorNode.Grouping stored = tables.areKept(last) ? grouping : asTable(grouping, last);
     nodes.set(last, stored);
-    return new ViewGraph(view, List.copyOf(nodes), output, traitsOf(stored).after(output));
+    return new Output(output, traitsOf(stored).after(output));
   }
 
   private OperatorNode.Grouping asTable(OperatorNode.Grouping grouping, int position) {
     List<Integer> keys = grouping.spec().keys();
     List<Edge> rows = grouping.input().edges();
-    Distribution placement = ShardKeys.ofGroups(view, rows, keys);
+    Distribution placement = ShardKeys.ofGroups(view, rows, keys, uses(Optimization.BANDS));
     return new OperatorNode.Grouping(
         placement instanceof Distribution.ByColumns(List<Integer> columns)
             ? gathered(rows, columns)
@@ -170,10 +177,10 @@ public final class ViewCompiler {
   }
 
   /** Makes the lists of a top-N the view's table. */
-  private ViewGraph storedIn(OperatorNode.SmallTopN listing, Edge output) {
+  private Output storedIn(OperatorNode.SmallTopN listing, Edge output) {
     int last = nodes.size() - 1;
     nodes.set(last, tables.areKept(last) ? listing : asTable(listing, last));
-    return new ViewGraph(view, List.copyOf(nodes), output.pipeline(), output.traits());
+    return new Output(output.pipeline(), output.traits());
   }
 
   OperatorNode.SmallTopN asTable(OperatorNode.SmallTopN listing, int position) {
@@ -186,7 +193,7 @@ public final class ViewCompiler {
   }
 
   /** Stores the rows in the shards where they already are, if their columns tell which. */
-  private ViewGraph storedApart(List<Edge> rows) {
+  private Output storedApart(List<Edge> rows) {
     NodeInput input = leftInPlace(rows);
     List<Integer> uniqueKey = input.traits().uniqueKey();
     if (input.placement().equals(Distribution.singleton()) && uniqueKey != null) {
@@ -199,15 +206,13 @@ public final class ViewCompiler {
     nodes.add(
         new OperatorNode.Appending(
             input, tables.rowsOf(nodes.size(), !input.key().isEmpty()), newTable(false)));
-    return new ViewGraph(
-        view, List.copyOf(nodes), Pipeline.identity(input.types()), input.traits());
+    return new Output(Pipeline.identity(input.types()), input.traits());
   }
 
-  private ViewGraph stored(NodeInput input) {
+  private Output stored(NodeInput input) {
     boolean ordered = !input.key().isEmpty();
     nodes.add(new OperatorNode.Storing(input, tables.rowsOf(nodes.size(), ordered)));
-    return new ViewGraph(
-        view, List.copyOf(nodes), Pipeline.identity(input.types()), input.traits());
+    return new Output(Pipeline.identity(input.types()), input.traits());
   }
 
   private static NodeInput leftInPlace(List<Edge> rows) {
@@ -282,11 +287,15 @@ public final class ViewCompiler {
     }
     Optional<Edge> bounded =
         Optional.of(rel)
-            .filter(_ -> view.layoutVersion() > 0)
+            .filter(_ -> uses(Optimization.MOVING_BOUNDS))
             .flatMap(plan ->
-                MovingBound.of(plan, new UniqueKeys(others::uniqueKeyOfView), view.defersErrors())
-                    .map(this::bounding)
-                    .or(() -> WideCrossJoin.of(plan).map(this::expanding)));
+                MovingBound.of(plan, new UniqueKeys(others::uniqueKeyOfView), view.defersErrors()))
+            .map(this::bounding)
+            .or(() ->
+                Optional.of(rel)
+                    .filter(_ -> uses(Optimization.WIDE_CROSS_JOINS))
+                    .flatMap(WideCrossJoin::of)
+                    .map(this::expanding));
     if (bounded.isPresent()) {
       return List.of(bounded.get());
     }
@@ -301,7 +310,7 @@ public final class ViewCompiler {
       case Rel.Aggregate aggregate ->
           Optional.of(aggregate)
               // A view that skips must know each row that fails.
-              .filter(_ -> view.layoutVersion() > 0 && !SkippedRows.areKept(view))
+              .filter(_ -> uses(Optimization.EAGER_AGGREGATION) && !SkippedRows.areKept(view))
               .flatMap(_ ->
                   EagerAggregation.apply(
                       aggregate,
@@ -369,7 +378,8 @@ public final class ViewCompiler {
             rows, new Distribution.ByColumns(aggregate.keys().stream().limit(1).toList()));
     NodeInput input = inPlace.isInPlace() ? inPlace : gathered(rows, aggregate.keys());
     AggregateSpec spec =
-        AggregateSpec.of(aggregate, input.traits().retractable()).inLayout(view.layoutVersion());
+        AggregateSpec.of(aggregate, input.traits().retractable())
+            .hashingExtremes(uses(Optimization.HASHED_EXTREMES));
     TableId table = newTable(false);
     tables.setAside(nodes.size(), spec.sideTableCount());
     OperatorNode.Grouping node = new OperatorNode.Grouping(input, spec, table, table.part() + 1);
@@ -396,7 +406,8 @@ public final class ViewCompiler {
   private Edge joining(Rel.Join join) {
     List<Edge> left = edges(join.left());
     List<Edge> right = edges(join.right());
-    IntervalJoin band = view.layoutVersion() > 0 ? IntervalJoin.of(join).orElse(null) : null;
+    IntervalJoin band =
+        uses(Optimization.INTERVAL_JOINS) ? IntervalJoin.of(join).orElse(null) : null;
     if (band == null
         || hasOneRowPerKey(new NodeInput(left, new Distribution.ByColumns(join.leftKeys())))
         || hasOneRowPerKey(new NodeInput(right, new Distribution.ByColumns(join.rightKeys())))) {
@@ -435,7 +446,7 @@ public final class ViewCompiler {
   /** Returns the side whose rows the join finds in an aggregate's table, or -1. */
   private int sharedSide(Rel.Join join, NodeInput left, NodeInput right) {
     // A side whose rows can be emitted alone must store their matches.
-    if (view.layoutVersion() == 0 || join.kind() == Rel.JoinKind.FULL) {
+    if (!uses(Optimization.SHARED_JOIN_SIDES) || join.kind() == Rel.JoinKind.FULL) {
       return -1;
     }
     return isGroupedByItsKey(right)

@@ -2,15 +2,20 @@ package io.tidemark.dataflow.compiler;
 
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.GraphCodec;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.OperatorTag;
+import io.tidemark.dataflow.graph.Optimization;
+import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.dataflow.graph.Traits;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.KeptState;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.StoredGraph;
+import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.Upserts;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.RelationId;
@@ -24,11 +29,15 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Compiles the views of one catalog, each once. */
+/**
+ * Gives the graphs of one catalog's relations. It reads the stored ones, and compiles only the
+ * views of a statement that has yet to be submitted.
+ */
 public final class ViewGraphs {
   private final Catalog catalog;
   private final int shardCount;
-  private final Map<RelationId, ViewGraph> compiled = new HashMap<>();
+  private final Map<RelationId, ViewGraph> running = new HashMap<>();
+  private final Map<RelationId, PhysicalGraph> physical = new HashMap<>();
   private final Set<RelationId> reused = new HashSet<>();
 
   /** Compiles for any number of shards, which is enough to learn what views store. */
@@ -49,9 +58,9 @@ public final class ViewGraphs {
           && earlier.catalog.find(relation.id()).filter(relation::equals).isPresent()
           && (!(relation instanceof Relation.View view) || unchanged.containsAll(view.reads()))) {
         unchanged.add(relation.id());
-        ViewGraph graph = earlier.compiled.get(relation.id());
+        ViewGraph graph = earlier.running.get(relation.id());
         if (graph != null) {
-          compiled.put(relation.id(), graph);
+          running.put(relation.id(), graph);
           reused.add(relation.id());
         }
       }
@@ -63,29 +72,59 @@ public final class ViewGraphs {
   }
 
   /**
-   * Returns a view's graph, which depends only on its plan and on the relations that it reads.
+   * Returns a view's graph as it runs.
    *
    * @throws SqlException if the plan cannot be kept up to date
    */
   public ViewGraph of(Relation.View view) {
-    ViewGraph graph = compiled.get(view.id());
+    ViewGraph graph = running.get(view.id());
     if (graph == null) {
-      graph = compile(view);
-      compiled.put(view.id(), graph);
+      graph =
+          view.id().equals(SystemRelations.REJECTED_EVENTS.id())
+              ? rejectedEvents()
+              : physical(view).running(view);
+      running.put(view.id(), graph);
     }
     return graph;
   }
 
-  /** Kept state goes by the nodes' positions, and a top-N has other nodes on very many shards. */
-  private ViewGraph compile(Relation.View view) {
-    KeptState state = view.inheritance();
-    boolean isRecorded = state != null && !state.predatesProvisos();
-    ViewCompiler compiler =
-        new ViewCompiler(view, this, state != null && isRecorded ? state.shardCount() : shardCount);
-    ViewGraph graph = compiler.compile();
-    return isRecorded || shardCount > 1 || compiler.fitsKeptState()
-        ? graph
-        : new ViewCompiler(view, this, Integer.MAX_VALUE).compile();
+  /** Returns a view's graph as it is stored, or would be. */
+  public PhysicalGraph physical(Relation.View view) {
+    PhysicalGraph graph = physical.get(view.id());
+    if (graph == null) {
+      StoredGraph stored = view.graph();
+      graph =
+          stored == null ? compile(view, Optimization.ALL) : GraphCodec.load(view, stored, catalog);
+      physical.put(view.id(), graph);
+    }
+    return graph;
+  }
+
+  /** Compiles a view over this catalog's relations. It need not be one of them. */
+  public PhysicalGraph compile(Relation.View view, List<Optimization> optimizations) {
+    return new ViewCompiler(view, this, shardCount, optimizations).compile();
+  }
+
+  /** Returns the tags of a view's operators, or none if it is gone. */
+  List<OperatorTag> tagsOf(RelationId id) {
+    return catalog.find(id).orElse(null) instanceof Relation.View view
+        ? of(view).tags()
+        : List.of();
+  }
+
+  private static ViewGraph rejectedEvents() {
+    Relation.View view = SystemRelations.REJECTED_EVENTS;
+    NodeInput input =
+        new NodeInput(
+            List.of(events(SystemRelations.REJECTIONS, view.types())),
+            new Distribution.Scattered());
+    return new ViewGraph(
+        view,
+        new OperatorNode.Appending(
+            input,
+            new TableId(view.id(), ViewGraph.STORED_PART, false),
+            new TableId(view.id(), ViewGraph.FIRST_OPERATOR_PART, false)),
+        input.traits());
   }
 
   /** Returns the graphs that keep a relation's rows, if the dataflow keeps them. */
@@ -107,11 +146,7 @@ public final class ViewGraphs {
             new NodeInput(List.of(events(source, Upserts.eventTypes(source))), byKey),
             new TableId(source.id(), ViewGraph.STORED_PART, false),
             new TableId(source.id(), ViewGraph.FIRST_OPERATOR_PART, false));
-    return new ViewGraph(
-        source,
-        List.of(node),
-        Pipeline.identity(source.types()),
-        new Traits(byKey, source.primaryKey(), true));
+    return new ViewGraph(source, node, new Traits(byKey, source.primaryKey(), true));
   }
 
   /** Returns the graph that stores the rows that a view sets aside. */
@@ -123,9 +158,7 @@ public final class ViewGraphs {
         new NodeInput(List.of(new Edge(new Edge.Failures(view), traits, rows)), traits.placement());
     return new ViewGraph(
         table,
-        List.of(
-            new OperatorNode.Storing(input, new TableId(view, ViewGraph.SKIPPED_ROWS_PART, false))),
-        rows,
+        new OperatorNode.Storing(input, new TableId(view, ViewGraph.SKIPPED_ROWS_PART, false)),
         traits);
   }
 

@@ -1,8 +1,10 @@
 package io.tidemark.dataflow.exchange;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 
 /** Which shard holds each row of a stream, or should hold it. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Distribution {
   /** The shard that these columns hash to, which for no columns is the singleton shard. */
   record ByColumns(List<Integer> columns) implements Distribution {}

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.graph;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Relation;
@@ -14,6 +15,7 @@ import java.util.function.UnaryOperator;
  */
 public record Edge(Origin origin, Traits atOrigin, Pipeline pipeline) {
   /** Where an edge starts. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   public sealed interface Origin {}
 
   /** The events of a source, in stage 0. */

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.graph;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.join.BoundFilter;
@@ -13,7 +14,11 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** An operator with state. Its tables belong to its view and are told apart by their parts. */
+/**
+ * An operator with state. Its tables belong to its view and are told apart by their parts. These
+ * records are stored, as parts of a {@link PhysicalGraph}.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface OperatorNode {
   /** Returns what {@code EXPLAIN} and the system tables call this kind of operator. */
   default String displayName() {
@@ -21,6 +26,14 @@ public sealed interface OperatorNode {
   }
 
   List<NodeInput> inputs();
+
+  /**
+   * Returns the version of the state that a new node of this kind writes. A kind raises it when the
+   * bytes in its tables change, and goes by each node's {@link OperatorTag} from then on.
+   */
+  default int latestStateVersion() {
+    return 1;
+  }
 
   /** Returns the edges of all its inputs. */
   default List<Edge> edges() {

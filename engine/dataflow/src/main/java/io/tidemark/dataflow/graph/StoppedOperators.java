@@ -1,7 +1,6 @@
 package io.tidemark.dataflow.graph;
 
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.ViewError;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;
 import java.util.List;
@@ -22,10 +21,10 @@ public final class StoppedOperators {
   /**
    * Finds them among a view's nodes.
    *
-   * @param errors the view's own, of which those that last for good count as failures
+   * @param spoiled further operators, counted from 1, that count as failed
    */
   public StoppedOperators(
-      Catalog catalog, RelationId view, List<OperatorNode> nodes, List<ViewError> errors) {
+      Catalog catalog, RelationId view, List<OperatorNode> nodes, List<Integer> spoiled) {
     this.catalog = catalog;
 
     this.nodes = nodes;
@@ -34,9 +33,7 @@ public final class StoppedOperators {
         .getOrDefault(view, List.of())
         .forEach(operator -> outdated.set(operator - 1));
 
-    errors.stream()
-        .filter(error -> error.lastsForGood() && error.operator() > 0)
-        .forEach(error -> outdated.set(error.operator() - 1));
+    spoiled.forEach(operator -> outdated.set(operator - 1));
     if (outdated.isEmpty() && !catalog.hasMissedRows(view)) {
       return;
     }

@@ -10,9 +10,24 @@ import java.util.List;
  * view's.
  *
  * @param output turns the last node's rows into the view's, when they are read
+ * @param tags one for each node
  */
 public record ViewGraph(
-    Relation relation, List<OperatorNode> nodes, Pipeline output, Traits traits) {
+    Relation relation,
+    List<OperatorNode> nodes,
+    Pipeline output,
+    Traits traits,
+    List<OperatorTag> tags) {
+  /** Makes a built-in graph. It is not stored, so nothing that shapes its state may change. */
+  public ViewGraph(Relation relation, OperatorNode node, Traits traits) {
+    this(
+        relation,
+        List.of(node),
+        Pipeline.identity(relation.types()),
+        traits,
+        List.of(new OperatorTag(1, 1)));
+  }
+
   /** The part of the table that holds a relation's own rows. */
   public static final int STORED_PART = 0;
 

@@ -13,7 +13,6 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,11 +33,6 @@ public final class JoinOperator {
   public interface FailedPairs {
     /** The row has the left's columns, then the right's. Its weight is negative when it goes. */
     void report(Batch pairs, int row, SqlException error);
-
-    /** Returns the pairs that may once have failed, and so must not be taken back. */
-    default BitSet doubtful(Batch pairs) {
-      return new BitSet(0);
-    }
   }
 
   /** Finds a side's rows in a table that another operator keeps. */

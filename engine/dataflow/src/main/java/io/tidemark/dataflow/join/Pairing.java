@@ -5,8 +5,6 @@ import io.tidemark.expression.Condition;
 import io.tidemark.plan.Rel;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Vector;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,11 +79,6 @@ final class Pairing {
       count = condition.select(pairs);
       matched = condition.rows();
       condition.failures().byRow().forEach((row, error) -> failures.report(pairs, row, error));
-      BitSet doubtful = failures.doubtful(pairs);
-      if (!doubtful.isEmpty()) {
-        matched = Arrays.stream(matched, 0, count).filter(pair -> !doubtful.get(pair)).toArray();
-        count = matched.length;
-      }
     }
     for (int i = 0; i < count; i++) {
       int change = changeOf[matched[i]];

@@ -24,11 +24,9 @@ import io.tidemark.types.Vector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +38,7 @@ public final class LocalDataflow implements Dataflow {
   private final Catalog catalog;
   private final StageSchedule schedule;
   private final TaskIndex index;
-  private final Set<List<Object>> durationsChecked = new HashSet<>();
+
   private final BitSet due = new BitSet();
   private final BitSet zonesChecked = new BitSet();
   private final Wiring wiring;
@@ -97,13 +95,6 @@ public final class LocalDataflow implements Dataflow {
       ingest(source, events, views);
     } finally {
       wiring.errors.nameEventsBy(null);
-    }
-  }
-
-  @Override
-  public void readDuration(RelationId source, String field) {
-    if (durationsChecked.add(List.of(source, field))) {
-      OldDefects.checkDuration(catalog, source, field, schedule, wiring.errors);
     }
   }
 

@@ -51,7 +51,6 @@ final class Wiring {
   private final SortedMap<Integer, Outbox> outboxesByStage = new TreeMap<>();
   private final ScratchPool<NodeRunner> runners;
   private final ScratchPool<Sender> senders;
-  private final ScratchPool<DoubtfulRetractions> doubts;
 
   /** By task: the combiners whose groups go into parcels, and those whose groups stay. */
   private final ScratchPool<Combiner> sendingCombiners;
@@ -89,9 +88,6 @@ final class Wiring {
         schedule.routes().stream().map(route -> ofTasks.get(route.task().number())).toList();
     runners = new ScratchPool<>(budget, ofTasks, task -> newRunner(tasks.get(task)), _ -> {});
     senders = new ScratchPool<>(budget, ofRoutes, this::newSender, _ -> {});
-    doubts =
-        new ScratchPool<>(
-            budget, ofRoutes, route -> newDoubts(schedule.routes().get(route)), _ -> {});
     sendingCombiners =
         new ScratchPool<>(budget, ofTasks, task -> newCombiner(task, false), Combiner::drain);
     directCombiners =
@@ -108,14 +104,7 @@ final class Wiring {
     blockReceivers =
         new ScratchPool<>(budget, ofRoutes, route -> newBlockReceiver(routes.get(route)), _ -> {});
     pools =
-        List.of(
-            runners,
-            senders,
-            doubts,
-            sendingCombiners,
-            directCombiners,
-            blockSenders,
-            blockReceivers);
+        List.of(runners, senders, sendingCombiners, directCombiners, blockSenders, blockReceivers);
   }
 
   /** Notes that the lane works on a shard. */
@@ -152,11 +141,7 @@ final class Wiring {
           .send(rows, sender(route, rows.size()), errors);
       return;
     }
-    Batch sure =
-        DoubtfulRetractions.occurOn(route)
-            ? doubts.take(route.number(), rows.size()).without(rows, route, requireNonNull(shard))
-            : rows;
-    sender(route, sure.size()).accept(sure);
+    sender(route, rows.size()).accept(rows);
   }
 
   Sender sender(Route route, int rows) {
@@ -262,10 +247,6 @@ final class Wiring {
   private NodeRunner newRunner(StageSchedule.Task task) {
     return new NodeRunners(schedule, errors.at(task), this::reject, limits.fanOut(), shardCount)
         .of(task);
-  }
-
-  private DoubtfulRetractions newDoubts(Route route) {
-    return new DoubtfulRetractions(route.view(), route.edge().pipeline(), errors.at(route.task()));
   }
 
   private Sender newSender(int number) {

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.dataflow.compiler.ViewCompiler;
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.GraphCodec;
 import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.Optimization;
+import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.dataflow.graph.StoppedOperators;
 import io.tidemark.dataflow.rewrite.EagerAggregation;
 import io.tidemark.dataflow.rewrite.KeptRows;
@@ -13,6 +16,7 @@ import io.tidemark.dataflow.rewrite.UniqueKeys;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.Defect;
 import io.tidemark.plan.KeptState;
 import io.tidemark.plan.KeptState.ReuseCondition;
 import io.tidemark.plan.Rel;
@@ -47,7 +51,7 @@ public final class StateReuse {
   private final ViewGraphs graphs;
   private final int shardCount;
   private final Relation.View old;
-  private final ViewCompiler oldCompiler;
+  private final PhysicalGraph oldGraph;
   private final List<OperatorNode> oldNodes;
   private final List<ViewError> oldErrors;
   private final KeptFailures failures;
@@ -69,12 +73,23 @@ public final class StateReuse {
     this.old = old;
     this.cautious = cautious;
     graphs = new ViewGraphs(catalog, shardCount);
-    oldCompiler = compile(old);
-    oldNodes = oldCompiler.nodes();
+    oldGraph = graphs.physical(old);
+    oldNodes = oldGraph.nodes();
     oldErrors = errors.stream().filter(error -> error.view().equals(old.id())).toList();
-    stopped = new StoppedOperators(catalog, old.id(), oldNodes, oldErrors);
+    List<Integer> spoiled =
+        Stream.concat(
+                oldErrors.stream().filter(ViewError::lastsForGood).map(ViewError::operator),
+                old.defects().stream().map(Defect::operator))
+            .filter(operator -> operator > 0)
+            .toList();
+    stopped = new StoppedOperators(catalog, old.id(), oldNodes, spoiled);
     failures = new KeptFailures(catalog, old, oldNodes, oldErrors);
   }
+
+  /** How a new version is compiled: as any new view is, or as the old version was. */
+  private record Style(int layout, List<Optimization> optimizations) {}
+
+  private record Heir(Relation.View view, PhysicalGraph graph) {}
 
   /** A catalog in which a build's views keep some state. */
   private record Heirs(Catalog catalog, long replays, boolean tookRisks) {}
@@ -128,10 +143,10 @@ public final class StateReuse {
       if (oldId != null && catalog.runsOperatorsOf(oldId)) {
         Relation.View old = (Relation.View) catalog.get(oldId);
         StateReuse reuse = new StateReuse(catalog, shardCount, old, errors, cautious);
-        Relation.View heir = reuse.heirOf(view);
-        replays += reuse.replaysOf(heir);
+        Heir heir = reuse.heirOf(view);
+        replays += replaysOf(heir.view, heir.graph);
         tookRisks |= reuse.tookRisks;
-        catalog = catalog.updating(heir);
+        catalog = catalog.updating(GraphCodec.store(heir.view, heir.graph));
       }
     }
     return new Heirs(catalog, replays, tookRisks);
@@ -162,7 +177,8 @@ public final class StateReuse {
                 i,
                 ((Relation.View) version)
                     .inheriting(same.plan(), same.layoutVersion(), same.inheritance())
-                    .startingAt(same.starts()));
+                    .startingAt(same.starts())
+                    .withGraph(same.graph()));
           }
         }
         part = replace.with(versions);
@@ -173,15 +189,15 @@ public final class StateReuse {
   }
 
   /** Returns the form of a new version that needs the least history, and then is the plainest. */
-  private Relation.View heirOf(Relation.View view) {
+  private Heir heirOf(Relation.View view) {
     boolean skips = SkippedRows.areKept(view);
     // Release 0.1.0 did not record where rows failed, and no version records what skipping hid.
     if (oldErrors.stream().anyMatch(error -> error.operator() == 0 && !(skips && error.isOfRows()))
         || (SkippedRows.areKept(old) && !skips)) {
-      return view;
+      return afresh(view);
     }
     ReusePruning disarming = new ReusePruning(view.reads(), this::retracts);
-    Relation.View best = view;
+    Heir best = null;
     long leastReplays = Long.MAX_VALUE;
     Set<PlanFitter.Fit> fits =
         new LinkedHashSet<>(
@@ -200,23 +216,32 @@ public final class StateReuse {
     }
     RightSides.fit(view.plan(), old.plan(), catalog.suspended().containsKey(old.id()), disarming)
         .ifPresent(fits::add);
+    List<Style> styles =
+        Stream.of(
+                new Style(view.layoutVersion(), Optimization.ALL),
+                new Style(old.layoutVersion(), oldGraph.optimizations()))
+            .distinct()
+            .toList();
     for (PlanFitter.Fit fit : fits) {
-      for (int layout :
-          IntStream.of(view.layoutVersion(), old.layoutVersion()).distinct().toArray()) {
-        Relation.View candidate = view.inheriting(fit.plan(), layout, null);
+      for (Style style : styles) {
+        Relation.View candidate = view.inheriting(fit.plan(), style.layout, null);
         try {
           // The failures of rows that the view hides would be counted for good.
-          SortedMap<Integer, Integer> kept = keep(candidate, fit.hidesRows() && !skips);
+          SortedMap<Integer, Integer> kept =
+              keep(candidate, style.optimizations, fit.hidesRows() && !skips);
           // The rows that the query now leaves out may be just those that a held operator has
           // failed on.
           if (fit.hidesRows()
               && kept.values().stream().anyMatch(node -> catalog.holds(old.id(), node + 1))) {
             continue;
           }
-          Relation.View successor = kept.isEmpty() ? view : successor(candidate, kept);
-          long replays = replaysOf(successor);
-          if (replays < leastReplays && !storesAnew(successor, kept)) {
-            best = successor;
+          Relation.View successor =
+              kept.isEmpty() ? view : successor(candidate, style.optimizations, kept);
+          PhysicalGraph graph =
+              graphs.compile(successor, kept.isEmpty() ? Optimization.ALL : style.optimizations);
+          long replays = replaysOf(successor, graph);
+          if (replays < leastReplays && !storesAnew(graph.nodes(), kept)) {
+            best = new Heir(successor, graph);
             leastReplays = replays;
           }
         } catch (SqlException _) {
@@ -224,7 +249,11 @@ public final class StateReuse {
         }
       }
     }
-    return best;
+    return best == null ? afresh(view) : best;
+  }
+
+  private Heir afresh(Relation.View view) {
+    return new Heir(view, graphs.compile(view, Optimization.ALL));
   }
 
   /**
@@ -241,19 +270,23 @@ public final class StateReuse {
   }
 
   /** Returns how many of a version's edges have to read a source again. */
-  private long replaysOf(Relation.View view) {
+  private static long replaysOf(Relation.View view, PhysicalGraph graph) {
     Map<Integer, Integer> kept = new HashMap<>();
     Optional.ofNullable(view.inheritance())
         .ifPresent(state ->
             state.kept().forEach(each -> kept.put(each.operator(), each.earlierOperator())));
-    return edgesOfNewNodes(compile(view).nodes(), kept)
+    return edgesOfNewNodes(graph.nodes(), kept)
         .filter(edge -> edge.origin() instanceof Edge.Events)
         .count();
   }
 
   /** Returns whether the rows of a part of the old plan can be retracted. */
   private boolean retracts(Rel part) {
-    return new ViewCompiler(old.inheriting(part, old.layoutVersion(), null), graphs, shardCount)
+    return new ViewCompiler(
+            old.inheriting(part, old.layoutVersion(), null),
+            graphs,
+            shardCount,
+            oldGraph.optimizations())
         .edges(part).stream().anyMatch(edge -> edge.atOrigin().retractable());
   }
 
@@ -266,21 +299,22 @@ public final class StateReuse {
   }
 
   /** Returns whether a plan would store rows on its way that are not there already. */
-  private boolean storesAnew(Relation.View view, Map<Integer, Integer> kept) {
-    List<OperatorNode> nodes = compile(view).nodes();
+  private static boolean storesAnew(List<OperatorNode> nodes, Map<Integer, Integer> kept) {
     return IntStream.range(0, nodes.size() - 1)
         .anyMatch(node -> nodes.get(node).holdsOnlyRows() && !kept.containsKey(node));
   }
 
   /** Returns, for each node that can be kept, the position of the old one. */
-  private SortedMap<Integer, Integer> keep(Relation.View view, boolean onlyUnfailed) {
+  private SortedMap<Integer, Integer> keep(
+      Relation.View view, List<Optimization> optimizations, boolean onlyUnfailed) {
     SortedMap<Integer, Integer> kept = new TreeMap<>();
     Set<List<Integer>> refused = new HashSet<>();
     NodeLikeness likeness = new NodeLikeness(catalog, graphs, kept);
     // Each node that is kept can change how those above it are compiled.
     while (true) {
-      ViewCompiler compiler = compile(keeping(view, kept, List.of(), List.of(), List.of()));
-      List<OperatorNode> nodes = compiler.nodes();
+      PhysicalGraph graph =
+          graphs.compile(keeping(view, kept, List.of(), List.of(), List.of()), optimizations);
+      List<OperatorNode> nodes = graph.nodes();
       List<Integer> pair = null;
       for (int i = kept.isEmpty() ? 0 : kept.lastKey() + 1; pair == null && i < nodes.size(); i++) {
         for (int j = 0; pair == null && j < oldNodes.size(); j++) {
@@ -288,8 +322,8 @@ public final class StateReuse {
               && stopped.canServe(j, nodes.get(i))
               && !refused.contains(List.of(i, j))
               && !(onlyUnfailed && failures.hasFailed(j))
-              && likeness.computeAlike(compiler.asWritten(i), oldCompiler.asWritten(j))
-              && isSound(view, j, provisos(view, compiler.asWritten(i), j, likeness))) {
+              && likeness.computeAlike(graph.asWritten(i), oldGraph.asWritten(j))
+              && isSound(view, j, provisos(view, graph.asWritten(i), j, likeness))) {
             pair = List.of(i, j);
           }
         }
@@ -318,7 +352,7 @@ public final class StateReuse {
     return failures.provisos(
         view,
         oldNode,
-        likeness.failAlike(fresh, oldCompiler.asWritten(oldNode), SkippedRows.areKept(view)));
+        likeness.failAlike(fresh, oldGraph.asWritten(oldNode), SkippedRows.areKept(view)));
   }
 
   /**
@@ -348,16 +382,17 @@ public final class StateReuse {
         .flatMap(input -> input.edges().stream());
   }
 
-  private Relation.View successor(Relation.View view, SortedMap<Integer, Integer> kept) {
-    ViewCompiler compiler = compile(keeping(view, kept, List.of(), List.of(), List.of()));
+  private Relation.View successor(
+      Relation.View view, List<Optimization> optimizations, SortedMap<Integer, Integer> kept) {
+    PhysicalGraph graph =
+        graphs.compile(keeping(view, kept, List.of(), List.of(), List.of()), optimizations);
     Set<Edge.Origin> read =
-        edgesOfNewNodes(compiler.nodes(), kept).map(Edge::origin).collect(Collectors.toSet());
+        edgesOfNewNodes(graph.nodes(), kept).map(Edge::origin).collect(Collectors.toSet());
     NodeLikeness likeness = new NodeLikeness(catalog, graphs, kept);
     List<ReuseCondition> provisos =
         kept.entrySet().stream()
             .flatMap(pair ->
-                provisos(view, compiler.asWritten(pair.getKey()), pair.getValue(), likeness)
-                    .stream())
+                provisos(view, graph.asWritten(pair.getKey()), pair.getValue(), likeness).stream())
             .distinct()
             .toList();
     List<RelationId> spared =
@@ -390,20 +425,10 @@ public final class StateReuse {
     List<KeptState.Kept> nodes = new ArrayList<>();
     kept.forEach((node, oldNode) ->
         nodes.add(
-            new KeptState.Kept(
-                node,
-                oldNode,
-                oldCompiler.tablesOf(oldNode),
-                old.hasStateOfFirstRelease(oldNode))));
+            new KeptState.Kept(node, oldNode, oldGraph.operators().get(oldNode).tables(), false)));
     return view.inheriting(
         view.plan(),
         view.layoutVersion(),
         new KeptState(old.id(), nodes, spared, skipped, provisos, shardCount));
-  }
-
-  private ViewCompiler compile(Relation.View view) {
-    ViewCompiler compiler = new ViewCompiler(view, graphs, shardCount);
-    var _ = compiler.compile();
-    return compiler;
   }
 }

@@ -4,9 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.ColumnUses;
+import io.tidemark.plan.Defect;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.ViewError;
 import io.tidemark.query.Cursor;
@@ -30,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +41,6 @@ public final class PlannedQuery implements PreparedQuery {
 
   /** What the skipped rows that it reads come from. They can be read while their views fail. */
   private final Map<RelationId, String> skippedLineage = new HashMap<>();
-
-  /** Empty unless an error can be about one column. */
-  private final Set<ColumnUses.Use> uses;
 
   private final Set<RelationId> indexes;
   private final Supplier<PlannedQuery> replanner;
@@ -84,13 +81,7 @@ public final class PlannedQuery implements PreparedQuery {
     RelationsRead.all(plan, catalog).forEach(id -> lineage.put(id, catalog.get(id).name()));
     RelationsRead.behindSkippedRows(plan, catalog)
         .forEach(id -> skippedLineage.put(id, catalog.get(id).name()));
-    uses =
-        lineage.keySet().stream()
-                .anyMatch(id ->
-                    catalog.get(id) instanceof Relation.Source source
-                        && source.mayHaveMisreadDurations())
-            ? ColumnUses.of(plan, catalog)
-            : Set.of();
+    Defect.refuseRead(plan, new TreeSet<>(lineage.keySet()), catalog);
     indexes = trace.indexes();
     // A cached plan must not keep the whole catalog of its time.
     Catalog least = indexes.isEmpty() ? Catalog.EMPTY : RelationsRead.catalogFor(plan, catalog);
@@ -222,7 +213,7 @@ public final class PlannedQuery implements PreparedQuery {
     if (view == null && error.isLargeWrite()) {
       view = skippedLineage.get(error.view());
     }
-    if (view != null && error.failsReadOf(uses)) {
+    if (view != null) {
       throw error.in(view);
     }
   }

@@ -19,10 +19,9 @@ public final class ViewExplanation {
 
   /** Returns the lines for a view, which need not be in the catalog. */
   public static List<String> of(Relation.View view, Catalog catalog) {
-    // State that a view has kept cannot be given to a copy of it.
-    boolean keptState = view.inheritance() != null;
-    Catalog with = keptState ? catalog : catalog.adding(view);
-    RelationId id = keptState ? view.id() : with.userRelations().getLast().id();
+    boolean exists = view.graph() != null;
+    Catalog with = exists ? catalog : catalog.adding(view);
+    RelationId id = exists ? view.id() : with.userRelations().getLast().id();
     StageSchedule schedule = new StageSchedule(with, 1);
     List<String> lines = new ArrayList<>();
     for (StageSchedule.Task task : schedule.tasks()) {
@@ -39,7 +38,7 @@ public final class ViewExplanation {
   }
 
   private static String nameOf(ViewGraph graph, int node) {
-    return "%s #%d".formatted(graph.nodes().get(node).displayName(), node + 1);
+    return "%s #%d".formatted(graph.nodes().get(node).displayName(), graph.tags().get(node).id());
   }
 
   private static String originOf(Route route, Catalog catalog) {

@@ -9,6 +9,7 @@ import io.tidemark.plan.postgres.ClassEntry;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.grammar.SqlParser.AcceptStateContext;
 import io.tidemark.sql.grammar.SqlParser.AddColumnsContext;
 import io.tidemark.sql.grammar.SqlParser.AlterSourceContext;
 import io.tidemark.sql.grammar.SqlParser.ChangeRightsContext;
@@ -119,6 +120,9 @@ final class DefinitionBinder {
       case ReconnectSourceContext alter -> reconnect(alter, binding.catalog());
       case ResumeViewContext resume ->
           Replacements.resume(userName(resume.qualifiedName()), binding.catalog());
+      case AcceptStateContext accept ->
+          new Statement.AcceptState(
+              kindOf(accept.kind), existingName(accept.qualifiedName(), binding.catalog()));
       case DefineUserContext user -> UserBinder.bind(user);
       case ChangeRightsContext rights -> RightsBinder.bind(rights);
       case DropUserContext user -> UserBinder.bind(user);

@@ -138,7 +138,9 @@ final class Replacements {
         view.starts(),
         view.layoutVersion(),
         view.inheritance(),
-        view.defaults());
+        view.defaults(),
+        view.graph(),
+        view.defects());
   }
 
   private static Map<String, String> shaping(Relation.Derived view) {

@@ -1,0 +1,20 @@
+package io.tidemark.coordinator.state;
+
+import io.tidemark.protocol.RestorePoint;
+import java.util.Optional;
+
+/**
+ * Brings what an earlier release has stored into today's form. A leader works the result out and
+ * logs it, so a crash leaves each step either done on all coordinators or for the next leader to
+ * do.
+ */
+public interface Migration {
+  /** Returns a backup's state in a form that epochs can run on. */
+  RestorePoint begin(RestorePoint backup);
+
+  /** Returns the record that does the same for a state that is {@link StateFormat#UNMIGRATED}. */
+  CommitLogRecord.BeginMigration begin(ClusterState state);
+
+  /** Returns the last record for a state that is {@link StateFormat#RUNNABLE}, once it is due. */
+  Optional<CommitLogRecord.FinishMigration> finish(ClusterState state);
+}

@@ -1,0 +1,108 @@
+package io.tidemark.upgrade;
+
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.coordinator.state.Migration;
+import io.tidemark.coordinator.state.ReadableEpochs;
+import io.tidemark.dataflow.compiler.ViewGraphs;
+import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.PhysicalGraph;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Defect;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.RestorePoint;
+import io.tidemark.protocol.StateFormat;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * Migrates the coordinators' state of releases 0.1.0 to 0.3.0, from a folder or a backup. Each view
+ * gets its graph, and each relation the defects that those releases may have left in it.
+ */
+public final class Upgrade implements Migration {
+  /** Kept, so that a leader which has lost its lead over compiling them is quick the next time. */
+  private final OldGraphs graphs = new OldGraphs();
+
+  @Override
+  public RestorePoint begin(RestorePoint backup) {
+    if (backup.stateFormat() != StateFormat.UNMIGRATED) {
+      return backup;
+    }
+    Provenance provenance = new Provenance(backup.catalog(), backup.epoch());
+    return new RestorePoint(
+        backup.shards(),
+        MisreadDurations.withoutOldErrors(backup.epoch()),
+        migrating(backup.shards(), provenance, backup.epoch()).apply(backup.catalog()),
+        reached(backup.catalog(), backup.epoch(), provenance));
+  }
+
+  @Override
+  public CommitLogRecord.BeginMigration begin(ClusterState state) {
+    ReadableEpochs history = state.history();
+    Provenance provenance = new Provenance(history.newestCatalog(), history.latest());
+    return new CommitLogRecord.BeginMigration(
+        history.rewritten(
+            MisreadDurations::withoutOldErrors,
+            migrating(state.placement().shards().size(), provenance, history.latest())),
+        reached(history.newestCatalog(), history.latest(), provenance));
+  }
+
+  @Override
+  public Optional<CommitLogRecord.FinishMigration> finish(ClusterState state) {
+    return RejectedUpserts.uncounted(state.history().newestCatalog(), state.history().latest())
+        .map(CommitLogRecord.FinishMigration::new);
+  }
+
+  private static StateFormat reached(Catalog catalog, CommittedEpoch epoch, Provenance provenance) {
+    return RejectedUpserts.mayBeUncounted(catalog, epoch, provenance)
+        ? StateFormat.RUNNABLE
+        : StateFormat.MIGRATED;
+  }
+
+  /** Returns what migrates each of a cluster's catalogs. They keep their versions. */
+  private UnaryOperator<Catalog> migrating(
+      int shardCount, Provenance provenance, CommittedEpoch latest) {
+    Map<RelationId, List<Defect>> judged = new HashMap<>();
+    return catalog -> {
+      Catalog compiled = graphs.addTo(catalog, shardCount);
+      ViewGraphs stored = new ViewGraphs(compiled, shardCount);
+      return compiled.rewriting(relation ->
+          switch (relation) {
+            case Relation.Source source ->
+                source.withDefects(
+                    Stream.concat(
+                            RejectedUpserts.counted(source, latest, provenance).stream(),
+                            MisreadDurations.in(source, provenance))
+                        .toList());
+            case Relation.View view when view.graph() != null ->
+                view.withDefects(
+                    judged.computeIfAbsent(
+                        view.id(), _ -> defectsOf(view, compiled, stored, provenance)));
+            default -> relation;
+          });
+    };
+  }
+
+  private static List<Defect> defectsOf(
+      Relation.View view, Catalog catalog, ViewGraphs graphs, Provenance provenance) {
+    PhysicalGraph graph = graphs.physical(view);
+    List<Defect> defects = new ArrayList<>();
+    for (int position = 0; position < graph.operators().size(); position++) {
+      if (provenance.mayBeOfFirstRelease(view, position, graph)) {
+        OperatorNode node = graph.operators().get(position).node();
+        int operator = position + 1;
+        ChangedFunctions.at(node, operator, catalog, graphs).ifPresent(defects::add);
+        SplitTies.at(node, operator, view, graph, catalog).ifPresent(defects::add);
+        MisreadDurations.at(node, operator, catalog, provenance).forEach(defects::add);
+      }
+    }
+    return List.copyOf(defects);
+  }
+}

@@ -1,0 +1,124 @@
+package io.tidemark.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Defect;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The upgrade marks the state that an earlier release can have spoiled, and no other. */
+class DefectsTest {
+  private static final String VIEW = "CREATE OR REPLACE MATERIALIZED VIEW ";
+  private static final String UPSERTS =
+      "CREATE SOURCE %s (id int PRIMARY KEY, %s) WITH ($KAFKA, envelope = 'upsert')";
+
+  private final OldCluster cluster =
+      new OldCluster()
+          .run("CREATE TABLE t (id int PRIMARY KEY, x float8, s text, n int)")
+          .run("CREATE SOURCE e (id int, x float8, took interval) WITH ($KAFKA)");
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(x::numeric) FROM t",
+        "SELECT count(*) FROM t WHERE s::date > '2020-01-01'",
+        "SELECT max(to_timestamp(x)) FROM t",
+        "SELECT max(s::timestamptz) FROM t",
+        "SELECT length(repeat('*', n)) FROM t",
+        "SELECT count(*) FROM t WHERE 'abc' NOT LIKE s",
+        "SELECT count(('{' || s || '}')::date[]) FROM t",
+        "SELECT count('2030-01-01'::timestamp AT TIME ZONE CASE id WHEN 2 THEN 'EST' ELSE 'Asia/Tokyo' END) FROM t",
+        "SELECT count(to_char('2030-01-01'::timestamptz, CASE id WHEN 2 THEN 'YY OF' ELSE 'YY' END)) FROM t",
+        "SELECT count(*) FROM t a JOIN t b ON a.id = b.id AND (a.x * b.x)::numeric > 0",
+        "SELECT count(*) FROM (SELECT id, max(x) m FROM e GROUP BY id) g WHERE m::numeric > 1",
+        "SELECT sum(took) FROM e"
+      })
+  void aViewOfTheFirstReleaseIsMarkedAndTheSameOfALaterOneIsNot(String query) {
+    cluster
+        .run(VIEW + "first AS " + query)
+        .under(2)
+        .run(VIEW + "newer AS " + query)
+        .under(3)
+        .run(VIEW + "newest AS " + query);
+    assertThat(cluster.spoiled()).containsExactly("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT s, sum(x), max(n::numeric) FROM t GROUP BY s",
+        "SELECT s, round(avg(x)::numeric, 2) FROM t GROUP BY s",
+        "SELECT max(to_timestamp(n / 1000)) FROM t WHERE s LIKE 'a%'",
+        "SELECT max(to_date(s, 'YYYY')) FROM t",
+        "SELECT sum(x::numeric) FROM e",
+        "WITH a AS (SELECT n FROM t WHERE id > 1 ORDER BY x LIMIT 1), b AS (SELECT s FROM t WHERE n = 1 ORDER BY x LIMIT 1) SELECT n, s FROM a, b"
+      })
+  void anyOtherViewOfTheFirstReleaseIsNot(String query) {
+    assertThat(cluster.run(VIEW + "v AS " + query).spoiled()).isEmpty();
+  }
+
+  @Test
+  void theUsesOfOneRankingAreMarkedIfItsRowsCanTie() {
+    String uses = "SELECT id FROM best UNION ALL SELECT length(s) FROM best";
+    cluster
+        .withUses("limited", "SELECT * FROM t ORDER BY x LIMIT 1", uses)
+        .withUses("firsts", "SELECT DISTINCT ON (n) * FROM t ORDER BY n, x", uses)
+        .withUses("untied", "SELECT * FROM t ORDER BY x, id LIMIT 1", uses);
+    assertThat(cluster.spoiled()).containsExactly("limited", "firsts");
+  }
+
+  @Test
+  void theLastFormulasOfAViewCanSpoilThoseThatReadIt() {
+    cluster
+        .run(VIEW + "v AS SELECT s, sum(x)::numeric AS total FROM t GROUP BY s")
+        .run(VIEW + "above AS SELECT count(*) FROM v")
+        .run("CREATE INDEX i ON v (total)");
+    assertThat(cluster.spoiled()).containsExactly("above", "i");
+    Catalog catalog = cluster.upgraded();
+    assertThat(catalog.indexesOf(catalog.find("v").orElseThrow().id())).isEmpty();
+  }
+
+  @Test
+  void stateIsMarkedWhicheverReplacementsHaveKeptIt() {
+    String query = "v AS SELECT e.id%s FROM e JOIN t USING (id) WHERE s::date > '2020-01-01'";
+    cluster.run(VIEW + query.formatted("")).under(2).run(VIEW + query.formatted(", 1 AS one"));
+    assertThat(cluster.spoiled()).containsExactly("v");
+    assertThat(cluster.under(3).run(VIEW + query.formatted(", 2 AS two")).spoiled())
+        .containsExactly("v");
+  }
+
+  @Test
+  void anAggregateThatTheSecondReleaseMadeAndKeptIsNot() {
+    cluster
+        .under(2)
+        .run(VIEW + "v AS SELECT sum(x::numeric) FROM t")
+        .run(VIEW + "v AS SELECT sum(x::numeric) + 1 AS more FROM t");
+    assertThat(cluster.spoiled()).isEmpty();
+  }
+
+  @Test
+  void theIntervalsOfAnUpsertSourceAreMarkedIfTheFirstReleaseReadIt() {
+    cluster
+        .run(UPSERTS.formatted("first", "took interval"))
+        .under(2)
+        .run(UPSERTS.formatted("newer", "took interval"));
+    assertThat(cluster.spoiled()).containsExactly("first");
+    assertThat(cluster.upgraded().find("first").orElseThrow().defects())
+        .extracting(Defect::column)
+        .containsExactly("took");
+  }
+
+  @Test
+  void anUpsertSourceIsMarkedIfItMayHaveRejectedEventsBeforeTheThirdRelease() {
+    cluster
+        .under(2)
+        .run(UPSERTS.formatted("clean", "n int"))
+        .run(UPSERTS.formatted("outdated", "n int"))
+        .under(3)
+        .run(UPSERTS.formatted("newest", "n int"));
+    assertThat(cluster.reject("e").reject("outdated").reject("newest").spoiled())
+        .containsExactly("outdated");
+  }
+}

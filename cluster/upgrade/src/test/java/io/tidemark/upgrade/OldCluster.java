@@ -1,0 +1,161 @@
+package io.tidemark.upgrade;
+
+import io.tidemark.dataflow.reuse.StateReuse;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.KeptState;
+import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.Transactions;
+import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.RestorePoint;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.StateFormat;
+import io.tidemark.sql.ParsedStatement;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.Stamp;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a catalog and an epoch with the traces that earlier releases left in them. */
+final class OldCluster {
+  private static final String KAFKA =
+      "connector = 'kafka', brokers = 'localhost:9092', topic = 't', format = 'avro'";
+
+  private final SortedMap<RelationId, SourceProgress> sources = new TreeMap<>();
+  private final List<ViewError> errors = new ArrayList<>();
+  private Catalog catalog = Catalog.EMPTY;
+  private int release = 1;
+
+  /** Goes on as release 0.{@code minor}.0. */
+  OldCluster under(int minor) {
+    release = minor;
+    return this;
+  }
+
+  OldCluster run(String sql) {
+    Statement.Ddl ddl =
+        (Statement.Ddl)
+            ParsedStatement.parseAll(sql.replace("$KAFKA", KAFKA))
+                .getFirst()
+                .bind(catalog, List.of())
+                .statement();
+    int firstId = catalog.nextId();
+    catalog =
+        Transactions.applyAtOnce(
+                catalog,
+                StateReuse.plan(
+                    ddl, upgraded().rewriting(each -> each.withDefects(List.of())), 2, List.of()),
+                List.of())
+            .rewriting(relation -> relation.id().value() < firstId ? relation : aged(relation));
+    return this;
+  }
+
+  /** Creates a view whose WITH query is planned anew for each use, as 0.1.0 did. */
+  OldCluster withUses(String name, String best, String query) {
+    String create = "CREATE MATERIALIZED VIEW " + name + " AS ";
+    run(create + query.replace("best", "(" + best + ") b"));
+    Relation.View view = (Relation.View) catalog.get(idOf(name));
+    String sql = create + "WITH best AS (" + best + ") " + query;
+    catalog =
+        catalog.updating(
+            aged(
+                new Relation.View(
+                    view.id(), name, view.columns(), sql, view.plan(), Map.of(), false)));
+    return this;
+  }
+
+  private Relation aged(Relation relation) {
+    return switch (relation) {
+      case Relation.View view -> {
+        KeptState state = view.inheritance();
+        yield view.inheriting(
+            view.plan(),
+            Math.min(view.layoutVersion(), release - 1),
+            state == null || release == 3
+                ? state
+                : new KeptState(
+                    state.predecessor(), state.kept(), state.spared(), List.of(), List.of(), 0));
+      }
+      case Relation.Table table when release < 3 ->
+          new Relation.Table(
+              table.id(), table.name(), table.columns(), table.primaryKey(), table.notNull());
+      case Relation.Source source -> {
+        read(source.id(), release == 3 ? RejectedOffsets.NONE : null);
+        Map<String, String> options = new TreeMap<>(source.options());
+        options.compute("key_version", (_, _) -> release == 3 ? "3" : null);
+        yield source.with(options, false);
+      }
+      default -> relation;
+    };
+  }
+
+  private void read(RelationId source, @Nullable RejectedOffsets rejected) {
+    sources.put(
+        source,
+        new SourceProgress(
+            "log",
+            new long[] {0},
+            new long[] {9},
+            new int[0],
+            0,
+            0,
+            release == 1 ? 0 : 1000,
+            0,
+            0,
+            rejected,
+            null));
+  }
+
+  /** Counts a rejected event, as 0.2.0 and 0.3.0 did. */
+  OldCluster reject(String source) {
+    errors.add(new ViewError(idOf(source), SqlState.INVALID_PARAMETER_VALUE, "rejected", "", 1));
+    return this;
+  }
+
+  /** Lists a source's rejections, as the first epoch after 0.2.0 does. */
+  OldCluster list(String source, RejectedOffsets rejected) {
+    read(idOf(source), rejected);
+    return this;
+  }
+
+  private RelationId idOf(String name) {
+    return catalog.find(name).orElseThrow().id();
+  }
+
+  RestorePoint backup() {
+    CommittedEpoch epoch =
+        new CommittedEpoch(
+            Stamp.ORIGIN,
+            0,
+            0,
+            0,
+            catalog.version(),
+            new TreeMap<>(sources),
+            new TreeMap<>(),
+            errors);
+    return new RestorePoint(2, epoch, catalog, StateFormat.UNMIGRATED);
+  }
+
+  Catalog upgraded() {
+    return new Upgrade().begin(backup()).catalog();
+  }
+
+  /** Returns the relations in which an upgrade finds defects. */
+  List<String> spoiled() {
+    return spoiledIn(upgraded());
+  }
+
+  static List<String> spoiledIn(Catalog catalog) {
+    return catalog.userRelations().stream()
+        .filter(relation -> !relation.defects().isEmpty())
+        .map(Relation::name)
+        .toList();
+  }
+}

@@ -1,0 +1,79 @@
+package io.tidemark.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.RestorePoint;
+import io.tidemark.protocol.StateFormat;
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.types.RelationId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The migration is logged in steps, and a coordinator may restart after any of them. */
+class UpgradeTest {
+  private final OldCluster cluster =
+      new OldCluster()
+          .run(
+              "CREATE SOURCE items (id int PRIMARY KEY, x float8) WITH ($KAFKA, envelope = 'upsert')")
+          .run("CREATE MATERIALIZED VIEW v AS SELECT sum(x::numeric) FROM items");
+
+  private static ClusterState restartedAfter(ClusterState state, CommitLogRecord record) {
+    var _ = state.apply(Codec.decode(Codec.encode(record), CommitLogRecord.class));
+    return ClusterState.restore(state.snapshot());
+  }
+
+  private static ClusterState stateOf(RestorePoint point) {
+    return restartedAfter(ClusterState.empty(), new CommitLogRecord.Restore(point));
+  }
+
+  @Test
+  void everyReadableCatalogIsMigratedOnce() {
+    RestorePoint old = cluster.backup();
+    RelationId view = old.catalog().find("v").orElseThrow().id();
+    ClusterState state =
+        restartedAfter(
+            stateOf(old), new CommitLogRecord.SuspendView(view, "for a second catalog", 1, true));
+    state = restartedAfter(state, new Upgrade().begin(state));
+    state = restartedAfter(state, new Upgrade().begin(ClusterState.empty()));
+
+    assertThat(state.format()).isEqualTo(StateFormat.RUNNABLE);
+    assertThat(new Upgrade().finish(state)).isEmpty();
+    assertThat(List.of(state.history().catalogOf(old.epoch()), state.history().newestCatalog()))
+        .doesNotHaveDuplicates()
+        .allSatisfy(catalog -> {
+          assertThat(((Relation.View) catalog.get(view)).graph()).isNotNull();
+          assertThat(OldCluster.spoiledIn(catalog)).containsExactly("v");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theFirstEpochTellsWhetherTheFirstReleaseRejectedUpserts(boolean wasStored) {
+    RejectedOffsets.Collector one = new RejectedOffsets.Collector();
+    one.add(0, 3);
+    cluster.list("items", wasStored ? one.result().doubtfulBefore(new long[] {9}) : one.result());
+    RestorePoint listed = cluster.backup();
+    ClusterState state =
+        stateOf(new RestorePoint(2, listed.epoch(), listed.catalog(), StateFormat.RUNNABLE));
+
+    state = restartedAfter(state, new Upgrade().finish(state).orElseThrow());
+
+    assertThat(state.format()).isEqualTo(StateFormat.MIGRATED);
+    assertThat(OldCluster.spoiledIn(state.history().newestCatalog()))
+        .isEqualTo(wasStored ? List.of("items") : List.of());
+  }
+
+  @Test
+  void aBackupWithAcceptedStateIsNotJudgedAgain() {
+    Catalog accepted = cluster.upgraded().rewriting(relation -> relation.withDefects(List.of()));
+    RestorePoint backup = new RestorePoint(2, cluster.backup().epoch(), accepted).restored();
+    assertThat(OldCluster.spoiledIn(new Upgrade().begin(backup).catalog())).isEmpty();
+  }
+}

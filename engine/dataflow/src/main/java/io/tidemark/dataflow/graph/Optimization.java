@@ -1,0 +1,29 @@
+package io.tidemark.dataflow.graph;
+
+import java.util.List;
+
+/**
+ * A choice of the compiler that shapes a view's state. A graph records those that it was compiled
+ * with, so that a replacement can do without a newer one where that lets it keep the state.
+ */
+public enum Optimization {
+  /** Adds rows up before a join. */
+  EAGER_AGGREGATION,
+  /** Keeps the rows that are compared with a changing value in that order, in place of a join. */
+  MOVING_BOUNDS,
+  /** Joins with many constant rows without storing either side. */
+  WIDE_CROSS_JOINS,
+  /** Keys a join by periods of time. */
+  INTERVAL_JOINS,
+  /** Has a join look one side up in the aggregate that made it. */
+  SHARED_JOIN_SIDES,
+  /** Has a ranking look its losers up in the aggregate that made them. */
+  RANKED_GROUPS,
+  /** Spreads groups and indexes over bands of shards. */
+  BANDS,
+  /** Keeps the values of a retractable min or max by hash, and not in order. */
+  HASHED_EXTREMES;
+
+  /** Those of new views. */
+  public static final List<Optimization> ALL = List.of(values());
+}

@@ -1,0 +1,56 @@
+package io.tidemark.plan;
+
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.Collection;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says that an earlier release may have stored wrong state for a view or an upsert source. The
+ * state is kept and stays up to date, but reads that depend on it fail until it has been built
+ * again or an administrator has accepted it.
+ *
+ * @param cause for the user
+ * @param operator the position in a view's graph, counted from 1, of the operator that no later
+ *     version may keep. It is 0 for a source.
+ * @param column the source's column whose values are in doubt, or null if whole rows are
+ */
+public record Defect(String cause, int operator, @Nullable String column) {
+  /** Fails if a query's result depends on state that has a defect. */
+  public static void refuseRead(Rel plan, Collection<RelationId> lineage, Catalog catalog) {
+    for (RelationId id : lineage) {
+      Relation holder = catalog.get(id);
+      for (Defect defect : holder.defects()) {
+        if (defect.column == null
+            || ColumnUses.of(plan, catalog).contains(new ColumnUses.Use(id, defect.column))) {
+          throw new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, defect.describe(holder));
+        }
+      }
+    }
+  }
+
+  /** Returns the same version of a catalog, in which some relations have one more defect. */
+  public static Catalog addAll(Map<RelationId, Defect> defects, Catalog catalog) {
+    return catalog.rewriting(relation ->
+        relation.withDefects(
+            Stream.concat(
+                    relation.defects().stream(), Stream.ofNullable(defects.get(relation.id())))
+                .distinct()
+                .toList()));
+  }
+
+  /** Returns the cause, and the ways on. */
+  public String describe(Relation holder) {
+    String ways =
+        holder instanceof Relation.Source
+            ? "create the source again, or send those keys' whole records again and then run ALTER SOURCE ... ACCEPT STATE"
+            : holder instanceof Relation.View view && view.isIndex()
+                ? "queries do without this index until it is dropped and created again"
+                : "run its CREATE OR REPLACE to compute it again, or ALTER MATERIALIZED VIEW ... ACCEPT STATE if its rows are right";
+    return "\"%s\" may be wrong, since %s; %s".formatted(holder.name(), cause, ways);
+  }
+}
