@@ -18,10 +18,26 @@ sound events of 6 MB. Only the measured size counts now. That correction has no 
 
 **Cost.** Such an event also fails if its operator is held for another reason, although 18 MB did pass on those nodes. A view that skips rows then goes on without it, and lists it.
 
-**What is left.** A table's row cannot be treated so, since another worker might not fail its retraction. Its operator is still built again, from the table.
-So is one whose event finds the heap full of others' data in each of 20 more epochs.
-Either then needs the history of the events that it had counted, so this is a known issue. The expected failure
-`views/one-row-that-fills-the-heap-drops-totals.py` shows the first kind, and `RESUME` gets `55000`. The second kind has no script here.
+**What that left in 0.3.0.** A table's row cannot be failed so, since another worker might not fail its retraction. Nor can an event that finds the heap
+full of others' data. And if a single formula needed more than the heap, the trial itself failed, and nothing was measured. After 20 more rollbacks
+each of these still cost the operator its state. So did a view that a worker could not compile, and a held operator that kept overrunning.
 
-A tester of the correction showed a third kind, `views/one-large-value-drops-totals.py`: if a single formula needs more than the heap, the trial itself fails, and
-nothing is measured. The first version had covered that, but skipped sound events with no error, which is worse. Giving the trial an account of its own was not tried.
+**The second fix: stop the input.** All of those took one path, a `SuspendView` record without holding, which is no longer logged for a view in use.
+`BlockedViews` stops all that feeds the view instead: its sources, the writes to its tables, and the operators of the views below it, whose backlogs and
+timers also make rows. Nothing changes, so nothing is missed. The trial of an event has an account of its own now. It fails the event only
+if that alone had taken a fifth of the heap, so a poisonous event does not stop its source for good.
+
+| Option | Why not |
+| --- | --- |
+| Log `StopSource` | A heap that clients fill for ten seconds would stop revenue until somebody resumed the source. It does nothing for tables. |
+| Keep the block in the catalog | It needs a stored format, and a record to end it. A block that a new leader forgets costs a few rollbacks, and a restart on larger nodes tries again by itself. |
+| Try again after a fixed minute | One refused `INSERT` would close its table for a minute. The wait starts at a second and doubles. That replaces the 20 tolerated shortages. |
+| Let only the view fall behind, on its own offsets | That is better for its sources' other readers, and is planned. It needs this rule anyway, for when the stored input reaches its quota. |
+| Block for an index too | `SettingAsideTest` promises that writes go on beside a broken index. An index has nothing that its relation lacks, so it is still set aside. |
+
+A wrong guess: a large write under a block could simply be failed. Taking it back sends the view retractions, which may fail too, and a `TRUNCATE`
+keeps no rows to take back. So it stands still, and is undone or finished when the wait ends.
+
+**Tests.** `SettingAsideTest.aViewThatCannotStoreItsInputStopsItAndLosesNothing`, `ViewFailuresTest`, two of `StagedWritesTest`, and, on a real heap, one each of `FailingViewsTest` and `CostlyInputTest`.
+
+**What is left.** A blocked view makes the other views of its sources stale. `DROP SOURCE` still deletes rejected events under a blocked view that reads them.

@@ -9,6 +9,7 @@ import io.tidemark.coordinator.reads.Announcer;
 import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.ReadableEpochs;
+import io.tidemark.plan.BlockedInputs;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.ClusterReport;
@@ -218,6 +219,11 @@ final class ClusterReporter {
   private SourceReport source(Relation.Source source, ClusterState state, SourceWatch watch) {
     SourceProgress progress = state.history().latest().sources().get(source.id());
     String stopped = state.whyStopped(source.id());
+    if (stopped == null) {
+      stopped =
+          new BlockedInputs(state.history().newestCatalog(), state.history().latest().errors())
+              .why(source.id());
+    }
     if (stopped != null) {
       return new SourceReport(source.name(), "stopped", null, stopped);
     }

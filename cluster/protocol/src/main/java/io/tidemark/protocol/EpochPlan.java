@@ -49,7 +49,14 @@ public record EpochPlan(
 
   public EpochPlan withCatalog(Catalog definitions) {
     return new EpochPlan(
-        stamp, definitions, eventBudget, freeDiskShare, isReserveLow, feeds, loads, caution);
+        stamp,
+        caution.runnable(definitions),
+        eventBudget,
+        freeDiskShare,
+        isReserveLow,
+        feeds,
+        loads,
+        caution);
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.tidemark.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.plan.FailureCause;
 import io.tidemark.plan.SessionOrder;
 import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
@@ -85,12 +86,9 @@ public sealed interface ToCoordinator {
     }
   }
 
-  /**
-   * Says, until the next generation begins, that a view or upsert source has ended this one.
-   *
-   * @param canHold whether the operator can keep its input for later
-   */
-  record ViewFailed(long generation, RelationId view, String reason, int operator, boolean canHold)
+  /** Says, until the next generation begins, that a view or upsert source has ended this one. */
+  record ViewFailed(
+      long generation, RelationId view, String reason, int operator, FailureCause cause)
       implements ToCoordinator {}
 
   /** What holds each byte on a worker, sent every few seconds. */

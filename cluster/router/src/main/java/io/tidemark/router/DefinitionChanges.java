@@ -147,12 +147,16 @@ final class DefinitionChanges {
 
   private static Statement.Ddl plan(Statement.Ddl ddl, Snapshot snapshot) {
     Catalog catalog = catalogFor(ddl, snapshot);
-    List<ViewError> errors = ((EpochSnapshot) snapshot).committed().errors();
+    // A blocked view has missed nothing, so its next version may keep all its state.
+    List<ViewError> errors =
+        ((EpochSnapshot) snapshot)
+            .committed().errors().stream().filter(error -> !error.blocks()).toList();
     Statement.Ddl planned =
         NewViews.compile(
             StateReuse.plan(ddl, catalog, snapshot.shardCount(), errors),
             catalog,
             snapshot.shardCount());
+
     checkCompiles(planned, catalog, snapshot);
     return planned;
   }

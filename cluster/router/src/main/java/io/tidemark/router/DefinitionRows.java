@@ -38,7 +38,7 @@ final class DefinitionRows {
                   Statement.ObjectKind.of(relation).noun(),
                   staleness(relation, snapshot),
                   timeZone(relation),
-                  snapshot.catalog().suspended().get(relation.id()),
+                  states.whySuspended(relation.id()),
                   states.of(relation.id()).label())));
     } else if (table.equals(SystemRelations.DEPENDENCIES)) {
       published.forEach(relation ->

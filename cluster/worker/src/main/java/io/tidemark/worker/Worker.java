@@ -423,7 +423,7 @@ public final class Worker {
     if (cause instanceof ViewFailure failure) {
       reportUntilRecovery(
           new ToCoordinator.ViewFailed(
-              failed, failure.view(), failure.reason(), failure.operator(), failure.canHold()));
+              failed, failure.view(), failure.reason(), failure.operator(), failure.kind()));
     }
     // The pause keeps a failure that recurs from filling the log.
     control.schedule(

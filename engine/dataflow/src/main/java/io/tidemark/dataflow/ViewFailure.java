@@ -2,6 +2,7 @@ package io.tidemark.dataflow;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.FailureCause;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.types.HeapGuard;
@@ -17,6 +18,7 @@ public final class ViewFailure extends RuntimeException {
   private final int view;
   private final int operator;
   private final boolean canHold;
+  private final FailureCause kind;
 
   /**
    * Who is to blame.
@@ -31,7 +33,15 @@ public final class ViewFailure extends RuntimeException {
   }
 
   private ViewFailure(Culprit culprit, Throwable cause) {
+    this(
+        culprit,
+        cause,
+        cause instanceof HeapGuard.Exhausted ? FailureCause.MEMORY : FailureCause.OTHER);
+  }
+
+  private ViewFailure(Culprit culprit, Throwable cause, FailureCause kind) {
     super(reasonFor(cause), cause);
+    this.kind = kind;
     view = SkippedRows.viewOf(culprit.view).orElse(culprit.view).value();
     operator = view == culprit.view.value() ? culprit.operator : 0;
     canHold = operator > 0 && culprit.canHold;
@@ -50,6 +60,15 @@ public final class ViewFailure extends RuntimeException {
   /** Fails a view that has thrown nothing. */
   public static ViewFailure because(Culprit culprit, String reason) {
     return new ViewFailure(culprit, new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, reason));
+  }
+
+  /** Fails a view whose operators cannot be made. */
+  public static ViewFailure uncompiled(RelationId view, Throwable thrown) {
+    return new ViewFailure(new Culprit(view, 0), thrown, FailureCause.COMPILATION);
+  }
+
+  public FailureCause kind() {
+    return kind;
   }
 
   /** Returns the view or upsert source that failed. */

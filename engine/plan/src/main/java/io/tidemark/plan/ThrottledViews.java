@@ -12,15 +12,20 @@ import java.util.stream.Stream;
  * The views and upsert sources that have lately been too much for an epoch.
  *
  * @param slowed those that take their input in small steps, as do the operators that feed them
- * @param halted the upsert sources that have failed even so, and leave their input waiting
+ * @param halted those whose operators all leave their work waiting: upsert sources that have failed
+ *     even so, and the {@link BlockedInputs}
  * @param waiting for views that are being resumed, the held operators whose turn has not come
+ * @param blocked the errors of the views that cannot even store their input
+ * @param uncompiled those of them that workers cannot compile
  */
 public record ThrottledViews(
     List<RelationId> slowed,
     List<RelationId> halted,
-    SortedMap<RelationId, List<Integer>> waiting) {
+    SortedMap<RelationId, List<Integer>> waiting,
+    List<ViewError> blocked,
+    List<RelationId> uncompiled) {
   public static final ThrottledViews NONE =
-      new ThrottledViews(List.of(), List.of(), Collections.emptySortedMap());
+      new ThrottledViews(List.of(), List.of(), Collections.emptySortedMap(), List.of(), List.of());
 
   /**
    * Returns the same with the operators waiting that come after a held one which is still behind.
@@ -38,7 +43,7 @@ public record ThrottledViews(
                 .min()
                 .ifPresent(first ->
                     later.put(view, held.stream().filter(operator -> operator > first).toList())));
-    return new ThrottledViews(slowed, halted, later);
+    return new ThrottledViews(slowed, halted, later, blocked, uncompiled);
   }
 
   private static boolean delaysABuild(ViewError error, Catalog catalog) {
@@ -56,6 +61,19 @@ public record ThrottledViews(
   /** Returns the same with some more views slowed. */
   public ThrottledViews slowing(Collection<RelationId> views) {
     return new ThrottledViews(
-        Stream.concat(slowed.stream(), views.stream()).distinct().toList(), halted, waiting);
+        Stream.concat(slowed.stream(), views.stream()).distinct().toList(),
+        halted,
+        waiting,
+        blocked,
+        uncompiled);
+  }
+
+  /** Returns a catalog as workers run it: without the operators that they cannot compile. */
+  public Catalog runnable(Catalog catalog) {
+    Catalog rest = catalog;
+    for (RelationId view : uncompiled) {
+      rest = rest.suspending(view, "it cannot be compiled").asVersion(catalog.version());
+    }
+    return rest;
   }
 }

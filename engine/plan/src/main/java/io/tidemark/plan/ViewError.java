@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,17 +166,35 @@ public record ViewError(
   }
 
   /**
-   * Returns an epoch's errors that fail all reads, after one for each view that its catalog has
-   * suspended. Those that last for good come first, since the others may only follow from them.
+   * Returns an epoch's errors that fail all reads, with one for each view that its catalog has
+   * suspended. Blocks come first and then what lasts for good, since the others may only follow
+   * from them.
    */
   public static List<ViewError> withSuspensions(List<ViewError> errors, Catalog catalog) {
-    return Stream.concat(
-            catalog.suspended().entrySet().stream()
-                .map(view -> suspended(view.getKey(), view.getValue())),
-            errors.stream()
-                .filter(error -> !error.confined && !catalog.suspended().containsKey(error.view))
-                .sorted(Comparator.comparing(error -> !error.lastsForGood())))
-        .toList();
+    List<ViewError> all = new ArrayList<>(errors.stream().filter(ViewError::blocks).toList());
+    List<RelationId> blocked = all.stream().map(ViewError::view).toList();
+    catalog.suspended().forEach((view, reason) -> all.add(suspended(view, reason)));
+    errors.stream()
+        .filter(error -> !error.confined && !catalog.suspended().containsKey(error.view))
+        .filter(error -> !error.blocks() && !(error.passes() && blocked.contains(error.view)))
+        .sorted(Comparator.comparing(error -> !error.lastsForGood()))
+        .forEach(all::add);
+    return List.copyOf(all);
+  }
+
+  /** Says that a view stands still with all that it reads. The message names the view at fault. */
+  public static ViewError blocked(RelationId view, String message) {
+    return of(view, RelationState.BLOCKED, message, 1);
+  }
+
+  /** Says that a view has to be built again. */
+  public static ViewError broken(RelationId view, String message) {
+    return of(view, RelationState.BROKEN, message, 1);
+  }
+
+  /** Returns whether all that the view reads must wait. */
+  public boolean blocks() {
+    return kind == RelationState.BLOCKED;
   }
 
   /** Says that a view is no longer kept up to date. */
@@ -209,6 +227,9 @@ public record ViewError(
   }
 
   public SqlException in(String viewName) {
+    if (blocks()) {
+      return new SqlException(state, message);
+    }
     if (isLargeWrite()) {
       return new SqlException(
           state, "%s to \"%s\" at this epoch; try a later one".formatted(message, viewName));

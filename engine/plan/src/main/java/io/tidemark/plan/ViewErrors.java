@@ -21,8 +21,13 @@ public final class ViewErrors {
   public static List<ViewError> after(
       List<ViewError> before, List<ViewError> changes, Catalog catalog) {
     Map<List<Object>, ViewError> byCause = new LinkedHashMap<>();
+    // A block is no count of changes: each epoch states those that it has.
     for (ViewError error :
-        Stream.concat(before.stream().flatMap(each -> inherited(each, catalog)), changes.stream())
+        Stream.concat(
+                before.stream()
+                    .filter(each -> !each.blocks())
+                    .flatMap(each -> inherited(each, catalog)),
+                changes.stream())
             .toList()) {
       // A count without an operator is from release 0.1.0, and any operator's rows may end it.
       List<Object> cause = causeOf(error, 0);

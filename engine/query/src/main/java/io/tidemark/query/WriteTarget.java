@@ -6,10 +6,20 @@ import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import org.jspecify.annotations.Nullable;
 
 /** The shard of users' tables in one epoch, and those who hear of its changes. */
 public record WriteTarget(
     Catalog catalog, ShardWriter shard, long epoch, long timeMicros, Listener listener) {
+  /** Refuses a change of a table that one of its views could not take. */
+  public void requireUnblocked(RelationId table) {
+    SqlException refusal = listener.whyBlocked(table);
+    if (refusal != null) {
+      throw refusal;
+    }
+  }
+
   /** Hears what writes do. */
   @FunctionalInterface
   public interface Listener {
@@ -19,6 +29,11 @@ public record WriteTarget(
     /** Returns the most that it can make of one row. */
     default RowCost costOf(RelationId table) {
       return RowCost.NONE;
+    }
+
+    /** Returns why it cannot take a table's changes just now, or null if it can. */
+    default @Nullable SqlException whyBlocked(RelationId table) {
+      return null;
     }
 
     /** Takes a change of what the epoch's queries cannot read. */

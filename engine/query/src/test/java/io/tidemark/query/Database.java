@@ -41,6 +41,7 @@ public final class Database {
   private DataflowPlan plan;
   private Dataflow dataflow;
   private int firstNewId;
+  private SqlException blocked;
   private long epoch;
 
   Database(List<? extends ShardWriter> shards) {
@@ -131,6 +132,11 @@ public final class Database {
     return Transaction.rowCount(result);
   }
 
+  /** Says why no view can take changes, or with null that all can. */
+  void block(SqlException why) {
+    blocked = why;
+  }
+
   /** Runs an epoch with some writes in it. */
   void runEpoch(List<ViewError> notes, long timeMicros, Consumer<WriteTarget> writes) {
     writes.accept(
@@ -149,6 +155,11 @@ public final class Database {
               @Override
               public RowCost costOf(RelationId table) {
                 return dataflow.costOf(table);
+              }
+
+              @Override
+              public SqlException whyBlocked(RelationId table) {
+                return blocked;
               }
 
               @Override

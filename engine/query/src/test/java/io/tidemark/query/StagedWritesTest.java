@@ -34,6 +34,9 @@ class StagedWritesTest {
   private static final String LOAD =
       "INSERT INTO %s SELECT n, n %% 10 FROM generate_series(%d, %d) n";
 
+  private final SqlException refusal =
+      new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "blocked");
+
   private final Database database =
       Database.onHeap(2)
           .create(
@@ -383,6 +386,38 @@ class StagedWritesTest {
     assertHolds("counted", "2|3");
     commit(client.deleteByKeys("DELETE FROM counted"));
     diskFull = false;
+  }
+
+  @Test
+  void aLoadUnderABlockedViewStandsStillAndIsThenTakenBack() {
+    WriteResult begun = send(client.request(upload(), LOAD.formatted("keyed", 1, 60_000)));
+    assertStandsStillWhileBlocked();
+    assertThatThrownBy(() -> finish(begun)).hasMessage("blocked");
+    assertHolds("keyed", "0|null");
+  }
+
+  @Test
+  void aTruncationUnderABlockedViewIsRefusedUnlessItHasBegun() {
+    commit(client.request(upload(), LOAD.formatted("keyed", 1, 60_000)));
+    database.block(refusal);
+    assertThatThrownBy(() -> commit(client.request("TRUNCATE keyed"))).hasMessage("blocked");
+    assertHolds("keyed", "60000|270000");
+
+    database.block(null);
+    WriteResult begun = send(client.request("TRUNCATE keyed"));
+    assertStandsStillWhileBlocked();
+    finish(begun);
+    assertHolds("keyed", "0|null");
+  }
+
+  private void assertStandsStillWhileBlocked() {
+    List<String> before = client.query("SELECT * FROM keyed_sum");
+    database.block(refusal);
+    idle();
+    idle();
+    assertThat(client.query("SELECT * FROM keyed_sum")).isEqualTo(before);
+    assertThat(locks()).isOne();
+    database.block(null);
   }
 
   @Test

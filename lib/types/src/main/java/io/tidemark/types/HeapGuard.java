@@ -51,18 +51,20 @@ public final class HeapGuard {
   public static final class Exhausted extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private static final String NO_ROOM = " has no room for";
+    private final long bytes;
 
     Exhausted(long bytes) {
       super(
-          "it needs over %d MB in one epoch, which a worker's heap of %d MB"
-                  .formatted(bytes >> 20, HEAP_BYTES >> 20)
-              + NO_ROOM);
+          "it needs over %d MB in one epoch, which a worker's heap of %d MB has no room for"
+              .formatted(bytes >> 20, HEAP_BYTES >> 20));
+      this.bytes = bytes;
     }
 
-    /** Returns whether a failure's reason is such a message. */
-    public static boolean caused(String reason) {
-      return reason.endsWith(NO_ROOM);
+    /**
+     * Returns whether the account had asked for more than a view may send even in an empty heap.
+     */
+    public boolean isOversized() {
+      return bytes > MAX_SENT_BYTES;
     }
   }
 

@@ -12,8 +12,7 @@ class HeapGuardTest {
   void aStoredValueMayGrowToATenthOfTheHeap() {
     assertThatCode(() -> HeapGuard.admitStored(0, TENTH)).doesNotThrowAnyException();
     assertThatThrownBy(() -> HeapGuard.admitStored(TENTH, TENTH + 1))
-        .isInstanceOf(HeapGuard.Exhausted.class)
-        .matches(refusal -> HeapGuard.Exhausted.caused(String.valueOf(refusal.getMessage())));
+        .isInstanceOf(HeapGuard.Exhausted.class);
   }
 
   @Test

@@ -1,10 +1,12 @@
 package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.FailureCause;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
@@ -21,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** An index or an upsert source that keeps failing is set aside, and all else goes on. */
 class SettingAsideTest {
@@ -41,7 +45,8 @@ class SettingAsideTest {
     await(session().write("INSERT INTO notes VALUES ($1, 7)", 1));
     RelationId index = await(session().latest()).catalog().find("by_topic").orElseThrow().id();
     for (long generation = 0; generation < 6; generation++) {
-      report(new ToCoordinator.ViewFailed(generation, index, "it is broken", 1, false));
+      report(
+          new ToCoordinator.ViewFailed(generation, index, "it is broken", 1, FailureCause.OTHER));
     }
 
     await(session().write("INSERT INTO notes VALUES ($1, 7)", 2));
@@ -49,6 +54,61 @@ class SettingAsideTest {
         .containsExactly("it is broken");
     assertThat(query("SELECT id FROM notes WHERE topic = 7")).containsExactly("1", "2");
     await(session().define("DROP INDEX by_topic"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aViewThatCannotStoreItsInputStopsItAndLosesNothing(FailureCause cause) {
+    for (String ddl :
+        List.of(
+            "CREATE SOURCE cheques (payer BIGINT, payee BIGINT, amount BIGINT) WITH (connector = 'simulated')",
+            "CREATE TABLE others (id BIGINT PRIMARY KEY)",
+            "CREATE MATERIALIZED VIEW counted AS SELECT count(*) AS n FROM cheques",
+            "CREATE MATERIALIZED VIEW recent AS SELECT id FROM notes WHERE to_timestamp(topic) < now()",
+            "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM (SELECT payer FROM cheques UNION ALL SELECT id FROM recent) u")) {
+      await(session().define(ddl));
+    }
+    await(session().write("INSERT INTO notes VALUES ($1, 7)", 1));
+    appendCheques();
+    simulation.runFor(Duration.ofSeconds(2));
+    RelationId view = await(session().latest()).catalog().find("v").orElseThrow().id();
+
+    for (long generation = 0; generation < 24; generation++) {
+      int operator = cause == FailureCause.COMPILATION ? 0 : 1;
+      report(new ToCoordinator.ViewFailed(generation, view, "it is broken", operator, cause));
+    }
+    appendCheques();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    String why = "\"v\" cannot take its input";
+    assertThat(query("SELECT n FROM counted")).containsExactly("20");
+    assertThat(query("SELECT state, error FROM tidemark.sources").getFirst())
+        .startsWith("stopped")
+        .contains(why);
+    assertThat(query("SELECT name FROM tidemark.relations WHERE state <> 'live'"))
+        .containsExactly("recent", "v");
+    assertThatThrownBy(() -> await(session().write("INSERT INTO notes VALUES ($1, 7)", 2)))
+        .hasMessageContaining(why);
+    assertThat(await(session().write("INSERT INTO others VALUES ($1)", 1))).isOne();
+
+    if (cause == FailureCause.COMPILATION) {
+      simulation.nodes().forEach(SimulatedNode::crash);
+      simulation.nodes().forEach(SimulatedNode::restart);
+    }
+    simulation.runFor(Duration.ofSeconds(cause == FailureCause.MEMORY ? 61 : 5));
+    await(session().define("ALTER MATERIALIZED VIEW v RESUME"));
+    await(session().write("INSERT INTO notes VALUES ($1, 7)", 3));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(query("SELECT * FROM v")).containsExactly("42");
+    Relation.View now = (Relation.View) await(session().latest()).catalog().find("v").orElseThrow();
+    assertThat(now.id().equals(view) || now.backfills().isEmpty()).as("it kept its state").isTrue();
+  }
+
+  private void appendCheques() {
+    for (int i = 0; i < 20; i++) {
+      bank.logs.get("cheques").append(0, i, 1, 1);
+    }
   }
 
   /** The simulated reader knows nothing of upserts, so its events lack columns that they need. */

@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * What waits for the views that have a lasting backlog, or that are filling a disk. A published
- * view holds its sources, which shows as their staleness. One that is still building holds its
- * replays, and only those sources that it has caught up with.
+ * What waits for the views that have a lasting backlog, are filling a disk, or are blocked. A
+ * published view holds its sources, which shows as their staleness. One that is still building
+ * holds its replays, and only those sources that it has caught up with.
  */
 public record Backpressure(Set<RelationId> held) {
   /** Holds the sources of some relations, unless no source would be left to gain from that. */
@@ -38,7 +38,15 @@ public record Backpressure(Set<RelationId> held) {
         catalog.find(error.view()).ifPresent(view -> all.hold(view, catalog, latest));
       }
     }
+
     return all;
+  }
+
+  /** Returns the same with some more relations held. */
+  Backpressure and(List<RelationId> more) {
+    Set<RelationId> all = new HashSet<>(held);
+    all.addAll(more);
+    return new Backpressure(all);
   }
 
   private void hold(Relation relation, Catalog catalog, CommittedEpoch latest) {

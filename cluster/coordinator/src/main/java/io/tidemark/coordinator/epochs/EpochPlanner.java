@@ -14,6 +14,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededDeletes;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.Upserts;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.CommittedEpoch;
@@ -101,7 +102,17 @@ final class EpochPlanner {
     watch.follow(catalog);
     sources.keySet().removeIf(source -> catalog.find(source).isEmpty());
     SourceWatch.sourcesOf(catalog).forEach(this::discover);
-    backpressure = Backpressure.of(catalog, state.history().latest(), workers.diskHogs());
+    ThrottledViews caution =
+        pacing
+            .failures()
+            .caution(
+                catalog,
+                state.history().latest().errors(),
+                id -> state.whyStopped(id) != null,
+                clock.nanos());
+    backpressure =
+        Backpressure.of(catalog, state.history().latest(), workers.diskHogs())
+            .and(caution.halted());
 
     SortedMap<RelationId, Long> oldest = new TreeMap<>();
     sources.forEach((id, progress) -> {
@@ -129,19 +140,13 @@ final class EpochPlanner {
     return new Planned(
         new EpochPlan(
             stamp,
-            changed ? catalog : null,
+            changed ? caution.runnable(catalog) : null,
             pacing.eventsPerLane(workers.worstStrain(), feeds),
             workers.worstStrain().freeDiskShare(),
             workers.worstStrain().isReserveLow(),
             feeds,
             loads,
-            pacing
-                .failures()
-                .caution(
-                    catalog,
-                    state.history().latest().errors(),
-                    id -> state.whyStopped(id) != null,
-                    clock.nanos())),
+            caution),
         catalog,
         new TreeMap<>(sources));
   }

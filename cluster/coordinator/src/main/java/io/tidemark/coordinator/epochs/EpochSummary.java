@@ -256,7 +256,10 @@ final class EpochSummary {
   private List<ViewError> errors() {
     return ViewErrors.after(
         previous.errors(),
-        results.stream().flatMap(result -> result.errors().stream()).toList(),
+        Stream.concat(
+                planned.plan().caution().blocked().stream(),
+                results.stream().flatMap(result -> result.errors().stream()))
+            .toList(),
         planned.catalog());
   }
 }

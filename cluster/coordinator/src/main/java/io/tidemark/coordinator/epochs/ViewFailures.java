@@ -1,12 +1,13 @@
 package io.tidemark.coordinator.epochs;
 
 import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.plan.BlockedInputs;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.FailureCause;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.ToCoordinator;
-import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,12 +20,14 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides what becomes of a view that fails, which rolls all views back. It is slowed, until it has
- * kept up for a minute. If it fails meanwhile it is suspended, and an upsert source is stopped.
+ * kept up for a minute. If it fails meanwhile it is suspended, and an upsert source is stopped. If
+ * that does not help either, it is {@linkplain BlockedViews blocked}. No step gives state up.
  */
 public final class ViewFailures {
   private static final Logger LOG = LoggerFactory.getLogger(ViewFailures.class);
@@ -33,9 +36,6 @@ public final class ViewFailures {
   /** A slowed view asks for little, so a heap that is full is mostly others' doing, and passes. */
   private static final int TOLERATED_SHORTAGES = 2;
 
-  /** An operator that is held already would lose its state, so all else waits much longer. */
-  private static final int TOLERATED_SHORTAGES_WHILE_HELD = 20;
-
   /** When each slowed view last failed or was behind. */
   private final SortedMap<RelationId, Long> slowed = new TreeMap<>();
 
@@ -43,6 +43,7 @@ public final class ViewFailures {
   private final Map<RelationId, List<Long>> shortages = new HashMap<>();
 
   private final Set<RelationId> stoppedSources = new HashSet<>();
+  private final BlockedViews blocked = new BlockedViews(REMEMBERED_NANOS);
 
   /** The generation of each view's last failure, which several workers may report. */
   private final Map<RelationId, Long> generations = new HashMap<>();
@@ -62,12 +63,8 @@ public final class ViewFailures {
       LOG.warn("Slowing {} down, because it has failed: {}", relation.name(), report.reason());
       return Optional.empty();
     }
-    // An operator that fails although it is held, and is not being resumed, has to go without rows.
-    boolean heldInVain = catalog.holds(id, report.operator()) && !isResuming(id, catalog);
-    boolean isShortage = HeapGuard.Exhausted.caused(report.reason());
-    if (isShortage
-        && countShortage(id, nowNanos)
-            <= (heldInVain ? TOLERATED_SHORTAGES_WHILE_HELD : TOLERATED_SHORTAGES)) {
+    boolean isShortage = report.cause() == FailureCause.MEMORY;
+    if (isShortage && countShortage(id, nowNanos) <= TOLERATED_SHORTAGES) {
       return Optional.empty();
     }
     LOG.error("Setting {} aside, because it keeps failing: {}", relation.name(), report.reason());
@@ -75,14 +72,27 @@ public final class ViewFailures {
       stoppedSources.add(id);
       return Optional.of(new CommitLogRecord.StopSource(id, report.reason()));
     }
+    shortages.remove(id);
+    boolean canHold =
+        report.operator() > 0
+            && (!catalog.holds(id, report.operator()) || BlockedViews.isResuming(id, catalog));
+    if (!canHold && hasStateOfItsOwn(relation)) {
+      blocked.block(relation, report.cause(), report.reason(), nowNanos);
+      return Optional.empty();
+    }
     // What the rest of a burst sends to a held operator in one epoch, that one must take at once.
     if (!isShortage) {
       slowed.remove(id);
+      blocked.retain(slowed.keySet());
     }
-    shortages.remove(id);
+
     return Optional.of(
-        new CommitLogRecord.SuspendView(
-            id, report.reason(), report.operator(), report.canHold() && !heldInVain));
+        new CommitLogRecord.SuspendView(id, report.reason(), report.operator(), canHold));
+  }
+
+  /** A suspension just fails a build, and an index is only a copy of its relation's rows. */
+  private static boolean hasStateOfItsOwn(Relation relation) {
+    return relation instanceof Relation.View view && !view.building() && !view.isIndex();
   }
 
   /** Notes a shortage, and returns how many a view has lately had. */
@@ -104,13 +114,24 @@ public final class ViewFailures {
       return resuming;
     }
     slowed.keySet().removeIf(id -> catalog.find(id).isEmpty());
-    slowed.replaceAll((id, nanos) -> isBehind(catalog.get(id), errors, catalog) ? nowNanos : nanos);
+    slowed.replaceAll((id, nanos) ->
+        isBehind(catalog.get(id), errors, catalog) || blocked.isBlocked(id, catalog, nowNanos)
+            ? nowNanos
+            : nanos);
     slowed.values().removeIf(nanos -> nowNanos - nanos > REMEMBERED_NANOS);
     stoppedSources.retainAll(slowed.keySet());
+    blocked.retain(slowed.keySet());
+    List<ViewError> blocks = blocked.errors(catalog, nowNanos);
     return new ThrottledViews(
         List.copyOf(slowed.keySet()),
-        stoppedSources.stream().filter(isStopped).sorted().toList(),
-        resuming.waiting());
+        Stream.concat(
+                stoppedSources.stream().filter(isStopped),
+                new BlockedInputs(catalog, blocks).all().stream())
+            .sorted()
+            .toList(),
+        resuming.waiting(),
+        blocks,
+        blocked.uncompiled());
   }
 
   private static boolean isBehind(Relation relation, List<ViewError> errors, Catalog catalog) {

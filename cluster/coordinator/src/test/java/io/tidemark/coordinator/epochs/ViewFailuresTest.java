@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.FailureCause;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewError;
@@ -39,10 +40,20 @@ class ViewFailuresTest {
 
   private Optional<CommitLogRecord> fail(String reason) {
     ToCoordinator.ViewFailed report =
-        new ToCoordinator.ViewFailed(++generation, VIEW, reason, 1, true);
+        new ToCoordinator.ViewFailed(
+            ++generation,
+            VIEW,
+            reason,
+            1,
+            reason.equals(FULL) ? FailureCause.MEMORY : FailureCause.OTHER);
     Optional<CommitLogRecord> verdict = failures.judge(report, catalog, nanos);
     assertThat(failures.judge(report, catalog, nanos)).isEmpty();
     return verdict;
+  }
+
+  private List<RelationId> haltedAfter(long millis) {
+    nanos += Duration.ofMillis(millis).toNanos();
+    return failures.caution(catalog, List.of(), _ -> false, nanos).halted();
   }
 
   private List<RelationId> slowedAfter(int seconds, ViewError... errors) {
@@ -60,12 +71,18 @@ class ViewFailuresTest {
   }
 
   @Test
-  void anOperatorIsHeldAndStopsOnlyIfThatDoesNotHelp() {
-    for (boolean holds : List.of(true, false)) {
+  void anOperatorIsHeldAndItsInputWaitsEverLongerIfThatDoesNotHelp() {
+    assertThat(fail("it is broken")).isEmpty();
+    assertThat(fail("it is broken"))
+        .contains(new CommitLogRecord.SuspendView(VIEW, "it is broken", 1, true));
+    catalog = catalog.suspending(VIEW, "it is broken", 1, true);
+    assertThat(fail("it is broken")).isEmpty();
+    assertThat(haltedAfter(0)).isEmpty();
+
+    for (int seconds : List.of(1, 2, 4, 8, 16, 32, 60, 60)) {
       assertThat(fail("it is broken")).isEmpty();
-      assertThat(fail("it is broken"))
-          .contains(new CommitLogRecord.SuspendView(VIEW, "it is broken", 1, holds));
-      catalog = catalog.suspending(VIEW, "it is broken", 1, holds);
+      assertThat(haltedAfter(1000L * seconds - 1)).containsExactly(VIEW);
+      assertThat(haltedAfter(1)).isEmpty();
     }
   }
 
@@ -85,12 +102,12 @@ class ViewFailuresTest {
   }
 
   @Test
-  void aHeldOperatorOutlastsAHeapThatStaysFullForAWhile() {
+  void aHeldOperatorOutlastsAHeapThatStaysFull() {
     assertThat(List.of(fail(FULL), fail(FULL), fail(FULL), fail(FULL)).getLast()).isPresent();
     catalog = catalog.suspending(VIEW, FULL, 1, true);
-    for (int shortage = 0; shortage < 20; shortage++) {
+    for (int shortage = 0; shortage < 100; shortage++) {
       assertThat(fail(FULL)).isEmpty();
     }
-    assertThat(fail(FULL)).contains(new CommitLogRecord.SuspendView(VIEW, FULL, 1, false));
+    assertThat(haltedAfter(0)).containsExactly(VIEW);
   }
 }

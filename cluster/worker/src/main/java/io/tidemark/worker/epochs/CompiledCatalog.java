@@ -32,7 +32,7 @@ final class CompiledCatalog {
     try {
       plan = DataflowPlan.of(catalog, shards, clockNanos, earlier == null ? null : earlier.plan);
     } catch (RuntimeException | StackOverflowError e) {
-      throw ViewFailure.blaming(new ViewFailure.Culprit(firstThatFails(catalog, shards), 0), e);
+      throw ViewFailure.uncompiled(firstThatFails(catalog, shards), e);
     }
     this.forSources = new Dataflow[lanes];
     this.forStages = new Dataflow[lanes];

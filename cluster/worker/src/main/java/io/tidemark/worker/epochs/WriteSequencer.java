@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.pipeline.RowCost;
+import io.tidemark.plan.BlockedInputs;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.ViewError;
@@ -39,6 +40,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts users' writes in order and into epochs. Each outcome is stored in the same shard and epoch
@@ -181,7 +183,11 @@ final class WriteSequencer {
         Dataflow.EpochContext context) {
       WriteTarget target =
           new WriteTarget(
-              catalog, shard, epoch, context.timeMicros(), listener(shard, views, context));
+              catalog,
+              shard,
+              epoch,
+              context.timeMicros(),
+              listener(catalog, shard, views, context));
       for (Queued queued : writes) {
         RequestId id = queued.write.id();
         Receipts known = receipts.computeIfAbsent(id.client(), client -> load(shard, client));
@@ -197,8 +203,19 @@ final class WriteSequencer {
     }
 
     private WriteTarget.Listener listener(
-        ShardWriter shard, Dataflow views, Dataflow.EpochContext context) {
+        Catalog catalog, ShardWriter shard, Dataflow views, Dataflow.EpochContext context) {
+      BlockedInputs blocked = new BlockedInputs(catalog, context.caution().blocked());
       return new WriteTarget.Listener() {
+        @Override
+        public @Nullable SqlException whyBlocked(RelationId table) {
+          String why = blocked.why(table);
+          return why == null
+              ? null
+              : new SqlException(
+                  SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                  "the write had no effect, since " + why);
+        }
+
         @Override
         public void changed(RelationId table, Batch rows) {
           views.tableChanged(table, rows, shard, context);

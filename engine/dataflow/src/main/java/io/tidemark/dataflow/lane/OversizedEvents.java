@@ -6,6 +6,7 @@ import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.dataflow.pipeline.RowPicker;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.HeapGuard;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.BitSet;
@@ -13,9 +14,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Fails the events of which a route makes more than its held operator can store. That operator
- * would otherwise lose all its state. An event is never retracted, so it does no harm that the
- * limit depends on the worker.
+ * Fails the events of which a route makes more than its held operator can store. Their source would
+ * otherwise wait at them for good, and with it all its other views. An event is never retracted, so
+ * it does no harm that the limit depends on the worker.
  */
 final class OversizedEvents {
   private final Pipeline pipeline;
@@ -49,13 +50,23 @@ final class OversizedEvents {
 
   /**
    * The cost is only the worst case, so the event is tried alone, one value at a time. A heap that
-   * is full even for that says nothing about the event, and fails the epoch.
+   * others have filled says nothing about the event, and fails the epoch.
    */
   private boolean isOversized(Batch event) {
     long bytes = 0;
     for (int output = 0; output < pipeline.outputs().size() && bytes <= maxBytes; output++) {
-      Batch made = new PipelineRunner(pipeline.select(List.of(output))).run(event);
-      bytes += made.size() == 0 ? 0 : stringBytes(made, 0, IntStream.of(0));
+      HeapGuard.Account outer = HeapGuard.chargeTo(new HeapGuard.Account());
+      try {
+        Batch made = new PipelineRunner(pipeline.select(List.of(output))).run(event);
+        bytes += made.size() == 0 ? 0 : stringBytes(made, 0, IntStream.of(0));
+      } catch (HeapGuard.Exhausted e) {
+        if (!e.isOversized()) {
+          throw e;
+        }
+        return true;
+      } finally {
+        HeapGuard.chargeTo(outer);
+      }
     }
     return bytes > maxBytes;
   }

@@ -166,6 +166,11 @@ public final class ShardWrites {
       throw forClient(e);
     }
     List<TableChange> changes = resolved.stream().map(Resolved::change).toList();
+    for (TableChange change : changes) {
+      if (change.changedRows() > 0) {
+        target.requireUnblocked(change.table().id());
+      }
+    }
     if (changes.stream().mapToLong(change -> change.added().byteCount()).sum()
         > SMALL_UPDATE_BYTES) {
       // Old versions stay until they are merged away, so even an UPDATE takes space.

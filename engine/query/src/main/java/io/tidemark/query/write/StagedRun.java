@@ -26,6 +26,7 @@ import io.tidemark.types.codec.RowCodec;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,13 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
               SqlState.CANNOT_CONNECT_NOW,
               "the transaction was given up before its writes ended, and had no effect; try again"));
     }
-    for (boolean room = true; ; ) {
+
+    SqlException blocked = whyBlocked();
+    // Rows that were removed for good cannot come back, so such a write can only wait.
+    if (blocked != null && !removesForGood()) {
+      fail(blocked);
+    }
+    for (boolean room = blocked == null; ; ) {
       boolean undoing = write.phase == Phase.UNDOING;
       if (undoing
           ? write.nextStep == 0
@@ -91,6 +98,26 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
     }
     checkNextPiece(admission);
     return admission.spend(0, 0);
+  }
+
+  private boolean removesForGood() {
+    return write.nextPiece < write.pieces && (deletedKeys() != null || onlyTruncates());
+  }
+
+  /** Fails a write that has changed no row yet, if a view could not take its changes. */
+  void refuseIfBlocked() {
+    SqlException blocked = whyBlocked();
+    if (blocked != null) {
+      fail(blocked);
+    }
+  }
+
+  private @Nullable SqlException whyBlocked() {
+    return write.tableIds().stream()
+        .map(target.listener()::whyBlocked)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Cuts a change that has been checked into steps. */

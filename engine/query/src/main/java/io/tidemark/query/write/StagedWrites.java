@@ -219,6 +219,7 @@ final class StagedWrites {
     write.phase = Phase.APPLYING;
     write.build = build;
     write.tableIds().forEach(table -> target.listener().note(ViewError.largeWrites(table, 1)));
+    new StagedRun(write, target, area).refuseIfBlocked();
     advance(write);
     return outcomeOf(write);
   }

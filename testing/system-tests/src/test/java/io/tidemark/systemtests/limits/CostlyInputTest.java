@@ -232,6 +232,36 @@ class CostlyInputTest extends SmallClusterTest {
                 input == Input.UPSERTS ? ", envelope = 'upsert'" : ""));
   }
 
+  @Test
+  void anEventOfWhichOneFormulaFillsTheHeapFailsAsARow() throws Exception {
+    kafka.createTopic("letters", 1);
+    small.run(
+        "CREATE SOURCE letters (body text) WITH (connector = 'kafka', topic = 'letters', brokers = '%s', format = 'json')"
+            .formatted(kafka.address()));
+    String query =
+        IntStream.range(0, 16)
+            .mapToObj("repeat(repeat(body || %d, 8), 2)"::formatted)
+            .collect(Collectors.joining(", ", "SELECT count(*) n, min(concat(", ")) FROM letters"));
+    small.run("CREATE MATERIALIZED VIEW first_letter AS " + query);
+    for (String body : List.of("!", "x".repeat(900_000))) {
+      long offset =
+          producer
+              .send(new ProducerRecord<>("letters", "{\"body\":\"" + body + "\"}"))
+              .get()
+              .offset();
+      small.run("SELECT wait_for_offset('letters', 0, %d)".formatted(offset));
+    }
+    kafka.expire("letters", 2);
+
+    small.run("ALTER MATERIALIZED VIEW first_letter RESUME");
+    small.assertFails("SELECT n FROM first_letter", "54000", "computed from one event");
+    small.run(
+        "CREATE OR REPLACE MATERIALIZED VIEW first_letter WITH (on_error = 'skip') AS " + query);
+
+    assertThat(small.run("SELECT n FROM first_letter")).isEqualTo("1");
+    small.run("DROP SOURCE letters CASCADE");
+  }
+
   /** Adds rows, none of which may be refused for their number or size. */
   private void add(Input input, String topic, CostlyRows rows) throws Exception {
     steps.add(rows.description());

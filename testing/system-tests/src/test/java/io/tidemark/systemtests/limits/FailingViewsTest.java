@@ -84,6 +84,28 @@ class FailingViewsTest extends SmallClusterTest {
   }
 
   @Test
+  void aRowThatAHeldOperatorCannotStoreIsRefusedAndTheViewMissesNothing() throws SQLException {
+    small.run("CREATE TABLE texts (body text)");
+    String maxima =
+        IntStream.range(0, 200)
+            .mapToObj("max(body || %1$d) m%1$d"::formatted)
+            .collect(Collectors.joining(", "));
+    small.run(
+        "CREATE MATERIALIZED VIEW longest AS SELECT count(*) n, %s FROM texts".formatted(maxima));
+    small.run("INSERT INTO texts VALUES ('a')");
+
+    small.assertFails(
+        "INSERT INTO texts VALUES (repeat('b', 900000))",
+        "55000",
+        "\"longest\" cannot take its input");
+
+    small.run("ALTER MATERIALIZED VIEW longest RESUME");
+    small.run("INSERT INTO texts VALUES ('c')");
+    assertThat(small.run("SELECT n || m7 FROM longest")).isEqualTo("2c7");
+    small.run("DROP TABLE texts CASCADE");
+  }
+
+  @Test
   void aViewThatWouldFillTheHeapInSmallPiecesIsSlowed() throws Exception {
     small.run("CREATE TABLE scores (id int PRIMARY KEY, points int)");
     small.run("CREATE TABLE scale (factor int)");
