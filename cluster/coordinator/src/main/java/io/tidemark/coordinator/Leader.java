@@ -250,6 +250,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       supervise();
       expirePins();
       writeTimers.lapsed(state, gateways).forEach(this::append);
+      watch.noteSettings();
       resumptions.step();
       unapplied.forgetApplied(state);
       if (state.format() == StateFormat.RUNNABLE) {

@@ -2,7 +2,7 @@ package io.tidemark.protocol;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.LogHoles;
-import io.tidemark.plan.NeededDeletes;
+import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.ThrottledViews;
 import io.tidemark.types.RelationId;
@@ -83,7 +83,7 @@ public record EpochPlan(
       long @Nullable [] ends,
       boolean reading,
       long horizonMillis,
-      NeededDeletes deletes,
+      NeededRecords deletes,
       @Nullable LogHoles holes,
       boolean listsStoredRejections,
       List<Replay> replays) {

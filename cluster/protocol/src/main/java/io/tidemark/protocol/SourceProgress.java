@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param currentMillis the same with the events that waited behind open transactions
  * @param beganMillis the wall time before which nothing was read, or 0 if that is not known
  * @param deletesGoneMillis compaction has been free to remove the deletes from before this wall
- *     time
+ *     time. It is 0 if the topic was never seen to be compacted.
  * @param sightedMillis the source's name still stood for this log at this wall time, or 0
  * @param rejected null if an earlier release has read the source and the list is yet to be made
  * @param holes null if there have been none

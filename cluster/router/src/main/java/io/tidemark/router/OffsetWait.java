@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 final class OffsetWait {
   private static final Duration BETWEEN_WAKE_UPS = Duration.ofMillis(50);
 
-  /** With its brokers down a source is not seen, and what it has read counts. */
+  /** How long one leader gets to see the topic, once the offsets are past the event's. */
   private static final Duration TIME_TO_NOTICE = Duration.ofSeconds(3);
 
   private final Visibility visibility;
@@ -31,6 +31,8 @@ final class OffsetWait {
   private final int partition;
   private final long offset;
   private boolean awaitsSign;
+  private long awaitedGeneration;
+  private long awaitedNanos;
 
   /** When the call was made by the leader's clock, since this node's may be wrong. */
   private long calledMillis = Long.MIN_VALUE;
@@ -85,9 +87,22 @@ final class OffsetWait {
               .formatted(source, stopped));
     }
     SourceProgress now = requireNonNull(epoch.sources().get(read.id()));
-    awaitsSign = true;
-    return now.sightedMillis() > calledMillis
-        || clock.nanos() - startedNanos > TIME_TO_NOTICE.toNanos();
+    long generation = epoch.committed().stamp().generation();
+    if (!awaitsSign || generation != awaitedGeneration) {
+      awaitsSign = true;
+      awaitedGeneration = generation;
+      awaitedNanos = clock.nanos();
+    }
+    if (now.sightedMillis() > calledMillis) {
+      return true;
+    }
+    if (clock.nanos() - awaitedNanos > TIME_TO_NOTICE.toNanos()) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the topic of source \"%s\" cannot be reached, so the offset that was read may be of an earlier topic of that name; try again once it answers"
+              .formatted(source));
+    }
+    return false;
   }
 
   /**

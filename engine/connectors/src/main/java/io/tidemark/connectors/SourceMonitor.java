@@ -1,5 +1,6 @@
 package io.tidemark.connectors;
 
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,10 +90,14 @@ public interface SourceMonitor extends AutoCloseable {
    * @param deletes whether it removes the oldest, whatever their keys
    * @param compacts whether it removes those whose key has a later one
    * @param known false if the log does not say, so that it must be taken to do both
-   * @param deleteRetentionMillis for how long compaction keeps a delete at least
+   * @param deleteRetentionMillis for how long compaction keeps a delete at least, or {@link
+   *     Long#MAX_VALUE} for ever
    */
   record Cleanup(boolean deletes, boolean compacts, boolean known, long deleteRetentionMillis) {
     public static final Cleanup DELETE = new Cleanup(true, false, true, 0);
     public static final Cleanup UNKNOWN = new Cleanup(true, true, false, 0);
+
+    /** For how long settings that were seen are taken to hold. A log keeps no history of them. */
+    public static final Duration LASTS = Duration.ofSeconds(5);
   }
 }

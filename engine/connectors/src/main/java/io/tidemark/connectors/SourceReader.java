@@ -1,7 +1,7 @@
 package io.tidemark.connectors;
 
 import io.tidemark.plan.LogHoles;
-import io.tidemark.plan.NeededDeletes;
+import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.types.Batch;
 import java.util.Optional;
@@ -52,7 +52,7 @@ public interface SourceReader extends AutoCloseable {
   /**
    * Has reading fail where the log may have forgotten one of these deletes. At first it needs none.
    */
-  default void needs(NeededDeletes deletes) {}
+  default void needs(NeededRecords deletes) {}
 
   /**
    * Has reading fail where the log has lost an event before these offsets, by partition. Only what

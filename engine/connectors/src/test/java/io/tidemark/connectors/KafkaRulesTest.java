@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceMonitor.Unreachable;
 import io.tidemark.connectors.SourceReader.Backlog;
-import io.tidemark.plan.NeededDeletes;
+import io.tidemark.plan.NeededRecords;
 import io.tidemark.testkit.KafkaBroker;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -257,7 +257,7 @@ class KafkaRulesTest {
     assertThat(topic.awaitFound(_ -> true).cleanup().deleteRetentionMillis())
         .isEqualTo(Duration.ofDays(1).toMillis());
 
-    topic.reader.needs(new NeededDeletes(now, now, now - 1, new long[0], List.of()));
+    topic.reader.needs(new NeededRecords(now, now, now - 1, new long[0], List.of()));
     TestTopic.await(() -> {
       topic.received.rows.clear();
       topic.seek(0, 0);
@@ -265,10 +265,10 @@ class KafkaRulesTest {
       return topic.numbers().equals(List.of(11, 3));
     });
 
-    topic.reader.needs(new NeededDeletes(now, now, now + 1, new long[0], List.of()));
+    topic.reader.needs(new NeededRecords(now, now, now + 1, new long[0], List.of()));
     topic.seek(0, 0);
     topic.readUntil(() -> topic.reader.failure().isPresent() || topic.reader.position(0) == 3);
-    assertThat(topic.reader.failure().orElse("")).contains(NeededDeletes.MAY_BE_GONE, "raised");
+    assertThat(topic.reader.failure().orElse("")).contains(NeededRecords.MAY_BE_GONE, "raised");
   }
 
   @Test

@@ -37,12 +37,13 @@ public record LogHoles(
    *
    * @param cleanBefore the gaps before this offset hide no successor of a record that was read. It
    *     is {@link #UNSURVEYED} until the first gap is met.
+   * @param deletesBefore no survey has seen a delete at or after this offset
    */
-  public record FirstRead(int partition, long from, long to, long cleanBefore) {
+  public record FirstRead(int partition, long from, long to, long cleanBefore, long deletesBefore) {
     public static final long UNSURVEYED = Long.MAX_VALUE;
 
-    public FirstRead withCleanBefore(long offset) {
-      return new FirstRead(partition, from, to, offset);
+    public FirstRead(int partition, long from, long to, long cleanBefore) {
+      this(partition, from, to, cleanBefore, 0);
     }
 
     private FirstRead plus(FirstRead other) {
@@ -50,7 +51,8 @@ public record LogHoles(
           partition,
           Math.min(from, other.from),
           Math.max(to, other.to),
-          Math.min(cleanBefore, other.cleanBefore));
+          Math.min(cleanBefore, other.cleanBefore),
+          Math.max(deletesBefore, other.deletesBefore));
     }
   }
 

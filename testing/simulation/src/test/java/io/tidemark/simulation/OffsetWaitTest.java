@@ -33,7 +33,7 @@ class OffsetWaitTest {
 
     log.setReachable(false);
     simulation.runFor(Duration.ofSeconds(3));
-    assertThat(settled(waitFor(0))).isCompleted();
+    assertThat(settled(waitFor(0)).exceptionNow()).hasMessageContaining("cannot be reached");
 
     log.setReachable(true);
 

@@ -3,6 +3,7 @@ package io.tidemark.coordinator.epochs;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceReader;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Build;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -199,15 +201,15 @@ final class Backfills {
   }
 
   /**
-   * Returns up to where a view needs every event of a log: as far as its source has read that, or
-   * as far as the versions that are being replaced have.
+   * Returns up to where a view needs every event of a log: all the way, or, if it accepts losses,
+   * as far as the versions that are being replaced have read.
    */
   private long[] wholeBefore(Catalog catalog, RelationId view, SourceProgress progress) {
     Build build = catalog.buildOf(view).orElseThrow();
     long[] ends =
         BackfillStarts.acceptsLoss(build, (Relation.View) catalog.get(view))
             ? new long[0]
-            : progress.offsets();
+            : LongStream.of(progress.offsets()).map(_ -> SourceReader.UNLIMITED).toArray();
     for (RelationId old : build.discards() ? List.<RelationId>of() : build.replaces()) {
       for (RelationId source : Coverage.sourcesUnder(catalog, old)) {
         SourceProgress counted = state.history().latest().sources().get(source);

@@ -4,7 +4,7 @@ import io.tidemark.connectors.SourceReader;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.NeededDeletes;
+import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
@@ -73,7 +73,7 @@ public final class EarlyWarmUps {
                 null,
                 true,
                 SourceReader.UNLIMITED,
-                NeededDeletes.NONE,
+                NeededRecords.NONE,
                 null,
                 false,
                 List.of()));

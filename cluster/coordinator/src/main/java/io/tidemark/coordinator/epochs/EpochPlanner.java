@@ -12,7 +12,7 @@ import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.LogHoles;
-import io.tidemark.plan.NeededDeletes;
+import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.Upserts;
@@ -203,8 +203,9 @@ final class EpochPlanner {
         builds.ends(source, stamp.epoch()),
         reading,
         horizonMillis,
-        neededDeletes(
+        neededRecords(
             (Relation.Source) catalog.get(source),
+            live,
             progress,
             starts,
             completeMillis(progress, state.history().latest(), stamp, clock.wallMillis()),
@@ -252,14 +253,16 @@ final class EpochPlanner {
    * A delete matters only if the tables have its key, so none does from before the first read.
    * After that read a key may come from any partition, also one that has had no record so far.
    */
-  static NeededDeletes neededDeletes(
+  static NeededRecords neededRecords(
       Relation.Source source,
+      boolean hasViews,
       SourceProgress progress,
       long[] starts,
       long completeMillis,
       long nowMillis) {
     if (!Upserts.feed(source)) {
-      return NeededDeletes.NONE;
+      return NeededRecords.events(
+          hasViews, progress.deletesGoneMillis(), source.gaps().compacted());
     }
     long[] firstOffsets = new long[starts.length];
     Arrays.setAll(
@@ -269,7 +272,7 @@ final class EpochPlanner {
                     && progress.offsets()[p] == progress.origins()[p]
                 ? starts[p]
                 : -1);
-    return new NeededDeletes(
+    return new NeededRecords(
         nowMillis,
         Math.max(completeMillis, progress.beganMillis()),
         progress.deletesGoneMillis(),
@@ -321,6 +324,10 @@ final class EpochPlanner {
       log.accept(new CommitLogRecord.StopSource(source, "its topic was deleted and created again"));
     }
     SourceProgress latest = committed == null ? known : committed;
+    // While nobody watched, a compacted topic may have kept its deletes for no time at all.
+    long unwatchedMillis = watch.unwatchedMillis(source, latest.sightedMillis());
+    long goneMillis =
+        known.deletesGoneMillis() == 0 ? 0 : Math.max(known.deletesGoneMillis(), unwatchedMillis);
     sources.put(
         source,
         new SourceProgress(
@@ -337,7 +344,7 @@ final class EpochPlanner {
                     relation.gaps().acceptedMillis(),
                     latest.completeMillis(),
                     clock.wallMillis()),
-            deletesGoneMillis(known.deletesGoneMillis(), found, clock.wallMillis())));
+            deletesGoneMillis(goneMillis, found, clock.wallMillis())));
   }
 
   /**
@@ -361,7 +368,7 @@ final class EpochPlanner {
       long earlierMillis, SourceMonitor.@Nullable Found found, long nowMillis) {
     long millis =
         found != null && found.cleanup().known() && found.cleanup().compacts()
-            ? found.askedMillis() - found.cleanup().deleteRetentionMillis()
+            ? Math.max(1, found.askedMillis() - found.cleanup().deleteRetentionMillis())
             : 0;
     return Math.min(nowMillis, Math.max(earlierMillis, millis));
   }

@@ -4,12 +4,11 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.NeededDeletes;
+import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
-import io.tidemark.plan.Upserts;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.SourceProgress;
@@ -130,7 +129,7 @@ public final class Resumptions {
 
   private Verdict decide(Statement.PauseSource resume, Relation.Source source, long sinceMillis) {
     SourceProgress progress = state.history().latest().sources().get(source.id());
-    if (!resume.skipsGaps() && missesDeletes(state.whyStopped(source.id()))) {
+    if (!resume.skipsGaps() && missesRecords(state.whyStopped(source.id()))) {
       // A longer retention would let the trial pass, but brings no delete back.
       return new Refuse(
           "source %s cannot go on: %s".formatted(source.name(), state.whyStopped(source.id())));
@@ -178,13 +177,13 @@ public final class Resumptions {
    */
   private Verdict skipGaps(
       Relation.Source source, SourceProgress progress, SourceMonitor.Found found) {
-    boolean compacted = missesDeletes(state.whyStopped(source.id()));
-    if (!compacted && Upserts.feed(source) && found.cleanup().compacts()) {
+    boolean compacted = missesRecords(state.whyStopped(source.id()));
+    if (!compacted && found.cleanup().compacts()) {
       TrialRead trial = watch.trial(source, progress);
       if (!trial.isOver(found.ends())) {
         return new Wait();
       }
-      compacted = missesDeletes(trial.failure().orElse(null));
+      compacted = missesRecords(trial.failure().orElse(null));
     }
     long[] offsets = source.gaps().past(progress.offsets());
     SourceGaps gaps =
@@ -198,8 +197,8 @@ public final class Resumptions {
     return new GoOn(gaps);
   }
 
-  private static boolean missesDeletes(@Nullable String failure) {
-    return failure != null && failure.contains(NeededDeletes.MAY_BE_GONE);
+  private static boolean missesRecords(@Nullable String failure) {
+    return failure != null && failure.contains(NeededRecords.MAY_BE_GONE);
   }
 
   private Verdict tryReading(

@@ -62,7 +62,11 @@ public final class SourceWatch implements AutoCloseable {
   private final SortedSet<RelationId> readByOthers = new TreeSet<>();
 
   private record Watched(
-      Map<String, String> options, SourceMonitor monitor, long sinceNanos, LogEnds ends) {}
+      Map<String, String> options,
+      SourceMonitor monitor,
+      long sinceNanos,
+      LogEnds ends,
+      SettingsWatch settings) {}
 
   public SourceWatch(Clock clock, Connectors connectors) {
     this.clock = clock;
@@ -91,9 +95,14 @@ public final class SourceWatch implements AutoCloseable {
           source.id(),
           _ ->
               new Watched(
-                  source.options(), connectors.monitor(source), clock.nanos(), new LogEnds()));
+                  source.options(),
+                  connectors.monitor(source),
+                  clock.nanos(),
+                  new LogEnds(),
+                  new SettingsWatch()));
       if (finding(source.id()) instanceof SourceMonitor.Found found) {
         requireNonNull(watched.get(source.id())).ends.add(found);
+
         seen.add(source.id());
       }
       if (isUnreachable(source.id())) {
@@ -102,6 +111,7 @@ public final class SourceWatch implements AutoCloseable {
         unreachableNanos.remove(source.id());
       }
     }
+    noteSettings();
   }
 
   public SourceMonitor.Finding finding(RelationId source) {
@@ -122,6 +132,24 @@ public final class SourceWatch implements AutoCloseable {
     return last != null && last.identity().equals(identity) && last.askedMillis() <= nowMillis
         ? last.askedMillis()
         : 0;
+  }
+
+  /** Notes that the topics' settings are being seen, also while no epoch is planned. */
+  public void noteSettings() {
+    watched
+        .values()
+        .forEach(entry -> {
+          if (entry.monitor.latest() instanceof SourceMonitor.Found found) {
+            entry.settings.see(found.askedMillis());
+          }
+        });
+  }
+
+  /** See {@link SettingsWatch#unwatchedMillis}. */
+  long unwatchedMillis(RelationId source, long committedMillis) {
+    return requireNonNull(watched.get(source))
+        .settings
+        .unwatchedMillis(committedMillis, clock.wallMillis());
   }
 
   @Nullable LogEnds ends(RelationId source) {

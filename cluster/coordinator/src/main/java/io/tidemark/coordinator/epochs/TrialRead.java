@@ -19,7 +19,8 @@ final class TrialRead implements SourceReader.Sink, AutoCloseable {
     reader = connectors.reader(source, new BitSet());
     starts = source.gaps().past(progress.offsets());
     reader.needs(
-        EpochPlanner.neededDeletes(source, progress, starts, progress.completeMillis(), nowMillis));
+        EpochPlanner.neededRecords(
+            source, true, progress, starts, progress.completeMillis(), nowMillis));
     int[] marks = EpochPlanner.marksAt(progress, starts);
     for (int partition = 0; partition < starts.length; partition++) {
       reader.seek(progress.identity(), partition, starts[partition]);

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.coordinator.epochs.Resumptions;
 import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.fakes.ManualClock;
-import io.tidemark.plan.NeededDeletes;
+import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.RequestId;
@@ -31,7 +31,7 @@ class ResumptionsTest {
   ResumptionsTest() {
     log.define(source("orders"), source("next"));
     missingDeletes = log.id("next");
-    log.state.apply(new CommitLogRecord.StopSource(missingDeletes, NeededDeletes.MAY_BE_GONE));
+    log.state.apply(new CommitLogRecord.StopSource(missingDeletes, NeededRecords.MAY_BE_GONE));
   }
 
   @Test

@@ -7,7 +7,7 @@ import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.LogHoles;
-import io.tidemark.plan.NeededDeletes;
+import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
 import java.util.BitSet;
@@ -30,7 +30,7 @@ final class SourcePosition implements AutoCloseable {
   private final SortedMap<Integer, Integer> marks = new TreeMap<>();
   private String identity = "";
   private WantedColumns columns = new WantedColumns(new BitSet());
-  private NeededDeletes deletes = NeededDeletes.NONE;
+  private NeededRecords deletes = NeededRecords.NONE;
   private long[] wholeBefore = {};
   private long @Nullable [] ends;
   private @Nullable LogHoles holes;
@@ -126,8 +126,11 @@ final class SourcePosition implements AutoCloseable {
   }
 
   /** See {@link SourceReader#needs}. */
-  synchronized void needs(NeededDeletes needed) {
+  synchronized void needs(NeededRecords needed) {
     deletes = needed;
+    if (reader != null) {
+      reader.needs(needed);
+    }
   }
 
   /** See {@link SourceReader#watch}. */
@@ -175,7 +178,6 @@ final class SourcePosition implements AutoCloseable {
         return 0;
       }
       open = reader();
-      open.needs(deletes);
     }
     return open.poll(maxEvents, horizonMillis, sink);
   }
@@ -234,6 +236,7 @@ final class SourcePosition implements AutoCloseable {
   private SourceReader reader() {
     if (reader == null) {
       SourceReader opened = connectors.reader(source, columns);
+      opened.needs(deletes);
       opened.needsAllBefore(wholeBefore);
       if (holes != null) {
         opened.watch(holes, new long[0]);

@@ -114,7 +114,9 @@ final class SourceReading implements AutoCloseable {
             ? new long[0]
             : feed.replays().stream()
                 .map(EpochPlan.Replay::wholeBefore)
-                .max(Comparator.comparingLong(offsets -> LongStream.of(offsets).sum()))
+                .max(
+                    Comparator.comparingDouble(
+                        offsets -> LongStream.of(offsets).asDoubleStream().sum()))
                 .orElse(new long[0]));
     if (!reading) {
       live.close();
@@ -143,6 +145,7 @@ final class SourceReading implements AutoCloseable {
       SourcePosition cursor =
           replays.computeIfAbsent(
               replay.view(), _ -> new SourcePosition(connectors, source, onArrival));
+      cursor.needs(feed.deletes().forReplay());
       cursor.needsAllBefore(replay.wholeBefore());
       cursor.expectBefore(new Places(feed.starts(), feed.marks()));
       cursor.assign(feed.identity(), columns, partitions, starts, new int[0], false);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.NeededDeletes;
+import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
@@ -41,7 +41,7 @@ class SourceReadingTest {
             null,
             isRead,
             0,
-            NeededDeletes.NONE,
+            NeededRecords.NONE,
             null,
             false,
             List.of());

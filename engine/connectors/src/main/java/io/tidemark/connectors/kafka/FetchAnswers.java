@@ -64,22 +64,24 @@ final class FetchAnswers {
   }
 
   final HoleFinder holes = new HoleFinder();
+  final RangeCheck ranges;
 
   private final TopicLink link;
   private final Partitions partitions;
   private final FetchBudget budget;
-  private final Tombstones tombstones;
+  private final GapRule gapRule;
   private final Map<Integer, Integer> damagedFetches = new HashMap<>();
   private final Map<Integer, Integer> outdatedFetches = new HashMap<>();
   private volatile long[] wholeBefore = {};
   private volatile Places expected = new Places(new long[0], new int[0]);
   private long served;
 
-  FetchAnswers(TopicLink link, Partitions partitions, FetchBudget budget, Tombstones tombstones) {
+  FetchAnswers(TopicLink link, Partitions partitions, FetchBudget budget, GapRule gapRule) {
     this.link = link;
     this.partitions = partitions;
     this.budget = budget;
-    this.tombstones = tombstones;
+    this.gapRule = gapRule;
+    ranges = new RangeCheck(link, partitions, this::isCurrent);
   }
 
   void needsAllBefore(long[] offsets) {
@@ -134,9 +136,8 @@ final class FetchAnswers {
       link.refreshElsewhere();
       return Next.RETRY;
     }
-    throw new UnreadableLog(
-        "offset %d is not in the log: retention removed unread events, or the log was truncated"
-            .formatted(asked.offset()));
+    ranges.doubt(asked);
+    return Next.RETRY;
   }
 
   /**
@@ -217,10 +218,15 @@ final class FetchAnswers {
       return Next.MAKE_ROOM;
     }
     try {
-      FetchedBatches fetched = FetchedBatches.of(data, granted);
+      FetchedBatches fetched =
+          gapRule.withoutFences(
+              asked.offset(), FetchedBatches.of(data, granted), data.highWatermark());
+      if (fetched == null || mustLookBack(asked, fetched)) {
+        return Next.GO_ON;
+      }
       requireWhole(asked, fetched);
       requireSameLog(partition.index, fetched);
-      boolean first = tombstones.isFirst(asked);
+      boolean first = gapRule.isFirst(asked);
       GapSurvey survey =
           holes.surveyFor(
               leader.id(), partition.index, asked.offset(), fetched, data.highWatermark(), first);
@@ -231,7 +237,7 @@ final class FetchAnswers {
         return Next.GO_ON;
       }
       if (!holes.hasOnlyOldGaps(partition.index, asked.offset(), fetched)
-          && !tombstones.allow(asked, fetched)) {
+          && !gapRule.allow(asked, fetched)) {
         return Next.GO_ON;
       }
       holes.search(
@@ -253,6 +259,12 @@ final class FetchAnswers {
       if (granted > 0) {
         budget.fetched.giveBack(granted);
       }
+    }
+  }
+
+  private boolean mustLookBack(Asked asked, FetchedBatches fetched) {
+    synchronized (partitions) {
+      return isCurrent(asked) && asked.partition().looksBackBefore(fetched);
     }
   }
 

@@ -27,11 +27,25 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
  * @param committed the batches that hold events, without markers and aborted transactions
  * @param all the whole batches of any kind
  * @param heapBytes the memory that the committed batches keep
+ * @param emptied the first offsets of the batches that compaction has thinned, but that never held
+ *     an event: markers and aborted records
+ * @param gapless whether the offsets between the batches are known to have held no record
  */
 record FetchedBatches(
-    List<DefaultRecordBatch> committed, List<DefaultRecordBatch> all, long heapBytes) {
+    List<DefaultRecordBatch> committed,
+    List<DefaultRecordBatch> all,
+    long heapBytes,
+    Set<Long> emptied,
+    boolean gapless) {
   /** The objects that stand for a batch, which may be larger than its bytes. */
   private static final int BYTES_PER_BATCH = 128;
+
+  /** How many transactions may have begun at once without having written a record yet. */
+  private static final int MOST_OPEN_FENCES = 64;
+
+  FetchedBatches(List<DefaultRecordBatch> committed, List<DefaultRecordBatch> all, long heapBytes) {
+    this(committed, all, heapBytes, Set.of(), false);
+  }
 
   /** Returns the memory that a copy of the whole batches would take. */
   static long heapBytes(MemoryRecords records) {
@@ -54,6 +68,7 @@ record FetchedBatches(
         new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
     upcoming.addAll(Objects.requireNonNullElse(data.abortedTransactions(), List.of()));
     Set<Long> abortingProducers = new HashSet<>();
+    Set<Long> emptied = new HashSet<>();
     Map<Long, Long> lastMarkers = new HashMap<>();
     List<DefaultRecordBatch> committed = new ArrayList<>();
     List<DefaultRecordBatch> all = new ArrayList<>();
@@ -64,6 +79,11 @@ record FetchedBatches(
       batch.ensureValid();
       while (!upcoming.isEmpty() && upcoming.element().firstOffset() <= batch.lastOffset()) {
         abortingProducers.add(upcoming.remove().producerId());
+      }
+      if (!isWhole(batch)
+          && (batch.isControlBatch()
+              || (batch.isTransactional() && abortingProducers.contains(batch.producerId())))) {
+        emptied.add(batch.baseOffset());
       }
       if (batch.isControlBatch()) {
         long since = lastMarkers.getOrDefault(batch.producerId(), -1L);
@@ -81,7 +101,44 @@ record FetchedBatches(
       }
       all.add(batch);
     }
-    return new FetchedBatches(committed, all, committed.isEmpty() ? 0 : heapBytes);
+    return new FetchedBatches(committed, all, committed.isEmpty() ? 0 : heapBytes, emptied, false);
+  }
+
+  private static boolean isWhole(DefaultRecordBatch batch) {
+    return batch.countOrNull() == batch.nextOffset() - batch.baseOffset();
+  }
+
+  boolean hasTransactions() {
+    return all.stream().anyMatch(RecordBatch::isTransactional);
+  }
+
+  /**
+   * Returns whether each missing offset can be the fence with which Redpanda begins a transaction.
+   * A fence takes an offset, but is never served. So a transaction must follow each, among these
+   * batches or in the rest of the log.
+   */
+  boolean gapsFitFences(long offset, long logEnd) {
+    Set<Long> writing = new HashSet<>();
+    long expected = offset;
+    long fences = 0;
+    for (DefaultRecordBatch batch : all) {
+      fences += Math.max(0, batch.baseOffset() - expected);
+      if (!isWhole(batch) || fences > MOST_OPEN_FENCES) {
+        return false;
+      }
+      if (batch.isTransactional() && writing.add(batch.producerId())) {
+        fences = Math.max(0, fences - 1);
+      }
+      if (batch.isControlBatch()) {
+        writing.remove(batch.producerId());
+      }
+      expected = Math.max(expected, batch.nextOffset());
+    }
+    return fences <= Math.max(0, logEnd - expected);
+  }
+
+  FetchedBatches asGapless() {
+    return new FetchedBatches(committed, all, heapBytes, emptied, true);
   }
 
   /** Returns whether compaction has removed a record at or after the offset. */
@@ -93,10 +150,11 @@ record FetchedBatches(
   boolean hasGapBetween(long offset, long end) {
     long expected = offset;
     for (DefaultRecordBatch batch : all) {
-      if (expected >= end) {
+      if (gapless || expected >= end) {
         break;
       }
-      if (hasGap(batch, expected)) {
+      if (batch.baseOffset() > expected
+          || (hasGap(batch, expected) && !emptied.contains(batch.baseOffset()))) {
         return true;
       }
       expected = Math.max(expected, batch.nextOffset());
@@ -107,7 +165,9 @@ record FetchedBatches(
   /** Returns whether a record is missing between an offset and the batch's end. */
   static boolean hasGap(DefaultRecordBatch batch, long from) {
     return batch.baseOffset() > from
-        || (batch.nextOffset() > from && countFrom(batch, from) < batch.nextOffset() - from);
+        || (!isWhole(batch)
+            && batch.nextOffset() > from
+            && countFrom(batch, from) < batch.nextOffset() - from);
   }
 
   private static long countFrom(DefaultRecordBatch batch, long offset) {

@@ -4,7 +4,7 @@ import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.FetchAnswers.Asked;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
-import io.tidemark.plan.NeededDeletes;
+import io.tidemark.plan.NeededRecords;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,7 +100,7 @@ final class Fetcher {
   private final Partitions partitions;
   private final FetchBudget budget;
   private final Clock clock;
-  private final Tombstones tombstones;
+  private final GapRule gapRule;
   private final FetchAnswers answers;
   private final Map<Node, Line> lines = new HashMap<>();
   private final long startedNanos;
@@ -125,16 +125,16 @@ final class Fetcher {
     this.partitions = partitions;
     this.budget = budget;
     this.clock = clock;
-    tombstones = new Tombstones(link, clock);
-    answers = new FetchAnswers(link, partitions, budget, tombstones);
+    gapRule = new GapRule(link, clock);
+    answers = new FetchAnswers(link, partitions, budget, gapRule);
     startedNanos = clock.nanos();
     retryNanos = clock.nanos();
     aimNanos = clock.nanos();
     secondOpinionNanos = clock.nanos();
   }
 
-  void needs(NeededDeletes deletes) {
-    tombstones.needs(deletes);
+  void needs(NeededRecords deletes) {
+    gapRule.needs(deletes);
   }
 
   HoleFinder holes() {
@@ -248,8 +248,10 @@ final class Fetcher {
         wakeAt(line.pausedUntilNanos);
       } else if (clock.nanos() - pacedNanos(line) < 0 && areCaughtUp(led)) {
         wakeAt(pacedNanos(line));
-      } else if (tombstones.wantsSetting() && link.brokers().ready(leader)) {
-        tombstones.ask(leader);
+      } else if (answers.ranges.wants(layout, leader) && link.brokers().ready(leader)) {
+        answers.ranges.ask(layout, leader);
+      } else if (gapRule.wantsSetting() && link.brokers().ready(leader)) {
+        gapRule.ask(leader);
       } else if (link.brokers().ready(leader)) {
         if (line.searched) {
           send(layout, leader, line, led, byLeader.size());

@@ -8,10 +8,12 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * Tells the gaps that a first read finds in a partition from those of a cleaning that overtakes it.
  * Up to its last gap a log has one record of each key, so no record that is there after that gap
  * was seen has a successor before it. The survey therefore looks for the last gap, and then checks
- * that all that has been read so far is still there.
+ * that all that has been read so far is still there. Not every broker cleans so thoroughly, so it
+ * also notes the deletes, which may expire before the reader comes.
  */
 final class GapSurvey {
   final int broker;
+  final SeenDeletes deletes = new SeenDeletes();
 
   private final FirstRead read;
   private final long readTo;
@@ -45,6 +47,9 @@ final class GapSurvey {
         }
         cleanBefore = batch.nextOffset();
       }
+      if (any instanceof DefaultRecordBatch batch && !looksBack) {
+        deletes.add(batch);
+      }
       offset = Math.max(offset, any.nextOffset());
     }
     if (offset < end() && offset >= logEnd) {
@@ -67,7 +72,7 @@ final class GapSurvey {
   }
 
   FirstRead result() {
-    return read.withCleanBefore(cleanBefore);
+    return new FirstRead(read.partition(), read.from(), read.to(), cleanBefore, deletes.end());
   }
 
   private long end() {

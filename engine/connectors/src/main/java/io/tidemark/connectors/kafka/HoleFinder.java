@@ -22,6 +22,9 @@ final class HoleFinder {
   /** By partition, the broker whose replica this reader has surveyed. */
   private final Map<Integer, Integer> surveyedAt = new HashMap<>();
 
+  /** By partition, the deletes that its first survey saw, if this reader made that. */
+  private final Map<Integer, SeenDeletes> seenDeletes = new HashMap<>();
+
   private long knownMillis;
   private volatile boolean watching;
   private volatile LogHoles all = LogHoles.NONE;
@@ -30,6 +33,7 @@ final class HoleFinder {
     watching = true;
     knownMillis = Math.max(knownMillis, known.latestMillis());
     all = all.after(committed).plus(known);
+    seenDeletes.keySet().removeIf(partition -> all.firstReadOf(partition) == null);
   }
 
   LogHoles all() {
@@ -60,9 +64,16 @@ final class HoleFinder {
   }
 
   /** Returns whether a survey has shown that a fetch's gaps hide nothing from this source. */
-  boolean hasOnlyOldGaps(int partition, long offset, FetchedBatches fetched) {
+  synchronized boolean hasOnlyOldGaps(int partition, long offset, FetchedBatches fetched) {
     long cleanBefore = cleanBefore(partition);
-    return offset < cleanBefore && !fetched.hasGapFrom(cleanBefore);
+    FirstRead read = all.firstReadOf(partition);
+    if (read == null || offset >= cleanBefore || fetched.hasGapFrom(cleanBefore)) {
+      return false;
+    }
+    SeenDeletes seen = seenDeletes.get(partition);
+    return offset >= read.deletesBefore()
+        || !fetched.hasGapFrom(offset)
+        || (seen != null && seen.areAllIn(offset, fetched));
   }
 
   private long cleanBefore(int partition) {
@@ -74,7 +85,12 @@ final class HoleFinder {
 
   /** Takes a survey that is over. */
   synchronized void note(GapSurvey survey) {
-    surveyedAt.put(survey.result().partition(), survey.broker);
+    int partition = survey.result().partition();
+    FirstRead read = all.firstReadOf(partition);
+    if (read != null && read.cleanBefore() == FirstRead.UNSURVEYED) {
+      seenDeletes.put(partition, survey.deletes);
+    }
+    surveyedAt.put(partition, survey.broker);
     note(survey.result());
   }
 

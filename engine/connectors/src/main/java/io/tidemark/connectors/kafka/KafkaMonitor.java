@@ -6,17 +6,12 @@ import io.tidemark.connectors.kafka.TopicLink.Layout;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
@@ -39,11 +34,22 @@ final class KafkaMonitor implements SourceMonitor {
 
   private static final long SECOND_OPINION_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** How long Kafka allows itself to find a time's offset in tiered storage. */
+  private static final int LOOK_UP_MILLIS = 30_000;
+
   /** A request, and what takes its answer and returns what is wrong with it, or null. */
   private record Question(
       Node broker,
       AbstractRequest.Builder<?> request,
-      Function<ClientResponse, @Nullable String> reader) {}
+      int waitMillis,
+      Function<ClientResponse, @Nullable String> reader) {
+    Question(
+        Node broker,
+        AbstractRequest.Builder<?> request,
+        Function<ClientResponse, @Nullable String> reader) {
+      this(broker, request, 0, reader);
+    }
+  }
 
   /** The questions about one layout, and what their answers come to. */
   private static final class Round {
@@ -52,6 +58,9 @@ final class KafkaMonitor implements SourceMonitor {
     final List<Question> unsent = new ArrayList<>();
     final List<Node> awaited = new ArrayList<>();
     Finding finding;
+
+    /** The brokers that are looking up an offset by time. */
+    final List<Node> searching = new ArrayList<>();
 
     Round(Layout layout, long startNanos, Finding finding) {
       this.layout = layout;
@@ -70,6 +79,7 @@ final class KafkaMonitor implements SourceMonitor {
   private final LinkThread thread;
   private final Clock clock;
   private @Nullable Round round;
+  private @Nullable Found lastFound;
   private long nextRoundNanos;
   private long secondOpinionNanos;
 
@@ -134,7 +144,13 @@ final class KafkaMonitor implements SourceMonitor {
       return true;
     }
     if (clock.nanos() - current.startNanos > PATIENCE_NANOS) {
-      publish(new Unreachable(link.brokers().trouble(current.awaited.getFirst())));
+      Node slow = current.awaited.getFirst();
+      publish(
+          new Unreachable(
+              current.searching.contains(slow)
+                  ? "the broker at %s:%d is still looking up the offsets of start_at"
+                      .formatted(slow.host(), slow.port())
+                  : link.brokers().trouble(slow)));
       link.refreshElsewhere();
     }
     return false;
@@ -211,8 +227,10 @@ final class KafkaMonitor implements SourceMonitor {
         || !(asking.finding instanceof Found found)) {
       return;
     }
-    if (latest instanceof Found before
+    Found before = lastFound;
+    if (before != null
         && before.chosen() != null
+        && before.identity().equals(found.identity())
         && before.ends().length == found.ends().length) {
       asking.finding = found.beginningAt(before.chosen());
       return;
@@ -230,30 +248,18 @@ final class KafkaMonitor implements SourceMonitor {
     }
   }
 
-  /** A topic whose settings the login may not see may lose records in either way. */
   private Question cleanup(Round asking) {
     Node broker = asking.layout.leaders().values().iterator().next();
     return new Question(
         broker,
-        link.settingQuestion(
-            TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.DELETE_RETENTION_MS_CONFIG),
+        TopicQuestions.cleanup(link.topic()),
         response -> {
           if (!(response.responseBody() instanceof DescribeConfigsResponse answer)) {
             return link.brokers().trouble(broker);
           }
           for (var topic : answer.data().results()) {
-            Map<String, String> settings = new HashMap<>();
-            topic.configs().forEach(setting -> settings.put(setting.name(), setting.value()));
-            String policy = settings.get(TopicConfig.CLEANUP_POLICY_CONFIG);
-            if (policy != null && asking.finding instanceof Found found) {
-              asking.finding =
-                  found.with(
-                      new Cleanup(
-                          policy.contains(TopicConfig.CLEANUP_POLICY_DELETE),
-                          policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT),
-                          true,
-                          Long.parseLong(
-                              settings.getOrDefault(TopicConfig.DELETE_RETENTION_MS_CONFIG, "0"))));
+            if (asking.finding instanceof Found found) {
+              asking.finding = found.with(TopicQuestions.cleanupIn(topic));
             }
           }
           return null;
@@ -262,23 +268,10 @@ final class KafkaMonitor implements SourceMonitor {
 
   private Question offsets(
       Layout layout, Node leader, long which, Places answers, IsolationLevel seen) {
-    ListOffsetsTopic topic = new ListOffsetsTopic().setName(link.topic());
-    layout
-        .leaders()
-        .forEach((index, broker) -> {
-          if (broker.equals(leader)) {
-            topic
-                .partitions()
-                .add(
-                    new ListOffsetsPartition()
-                        .setPartitionIndex(index)
-                        .setCurrentLeaderEpoch(layout.leaderEpochs().getOrDefault(index, -1))
-                        .setTimestamp(which));
-          }
-        });
     return new Question(
         leader,
-        ListOffsetsRequest.Builder.forConsumer(false, seen).setTargetTimes(List.of(topic)),
+        TopicQuestions.offsets(link.topic(), layout, leader, which, seen),
+        which < 0 ? 0 : LOOK_UP_MILLIS,
         response -> readOffsets(leader, response, answers));
   }
 
@@ -309,10 +302,17 @@ final class KafkaMonitor implements SourceMonitor {
     // Read first, because asking for readiness starts the next attempt to connect.
     boolean failed = brokers.failed(broker);
     if (brokers.ready(broker)) {
+      if (question.waitMillis() > 0) {
+        asking.searching.add(broker);
+      }
       brokers.send(
           broker,
           question.request(),
-          response -> settle(asking, broker, question.reader().apply(response)));
+          question.waitMillis(),
+          response -> {
+            asking.searching.remove(broker);
+            settle(asking, broker, question.reader().apply(response));
+          });
       return true;
     }
     if (failed) {
@@ -333,5 +333,6 @@ final class KafkaMonitor implements SourceMonitor {
       LOG.warn("Cannot read topic {}: {}", link.topic(), reason);
     }
     latest = finding;
+    lastFound = finding instanceof Found found ? found : lastFound;
   }
 }

@@ -4,7 +4,7 @@ import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.plan.LogHoles;
-import io.tidemark.plan.NeededDeletes;
+import io.tidemark.plan.NeededRecords;
 import io.tidemark.runtime.Clock;
 import java.util.Map;
 import java.util.Optional;
@@ -64,7 +64,7 @@ final class KafkaReader implements SourceReader {
   }
 
   @Override
-  public void needs(NeededDeletes deletes) {
+  public void needs(NeededRecords deletes) {
     fetcher.needs(deletes);
   }
 

@@ -97,6 +97,9 @@ final class PartitionBuffer {
   /** Whether the record before the fetch offset has to be looked at again before any other. */
   private boolean looksBack;
 
+  /** Whether it has been looked at since the last fetch was taken. */
+  private boolean hasLookedBack;
+
   PartitionBuffer(Object lock, FetchBudget budget, String identity, int index, long offset) {
     this.lock = lock;
     this.budget = budget;
@@ -145,7 +148,7 @@ final class PartitionBuffer {
   /** Returns the leader epoch under which the record before the fetch offset was written. */
   Optional<Integer> lastFetchedEpoch() {
     return Optional.of(Marks.leaderEpoch(fetchedMark))
-        .filter(epoch -> epoch >= 0 && leastNextEpoch < 0);
+        .filter(epoch -> epoch >= 0 && leastNextEpoch < 0 && !looksBack);
   }
 
   /**
@@ -161,11 +164,29 @@ final class PartitionBuffer {
     return looksBack;
   }
 
+  /**
+   * Returns whether batches have to wait for a look at the record before them, because they are a
+   * later leader's. That one may have replaced the log's tail, which Redpanda does not report.
+   */
+  boolean looksBackBefore(FetchedBatches fetched) {
+    looksBack =
+        !hasLookedBack
+            && fetchedMark != SourceReader.NO_MARK
+            && fetchOffset > 0
+            && !fetched.all().isEmpty()
+            && fetched.all().getFirst().partitionLeaderEpoch() > Marks.leaderEpoch(fetchedMark);
+    return looksBack;
+  }
+
   /** Takes the batch that now holds or follows the last record read, or null if there is none. */
   void lookedBack(@Nullable RecordBatch batch) throws UnreadableLog {
-    if (batch != null && batch.partitionLeaderEpoch() < leastNextEpoch) {
+    if (batch != null
+        && (batch.partitionLeaderEpoch() < leastNextEpoch
+            || (batch.baseOffset() < fetchOffset
+                && batch.partitionLeaderEpoch() > Marks.leaderEpoch(fetchedMark)))) {
       throw truncation();
     }
+    hasLookedBack = true;
     looksBack = false;
   }
 
@@ -222,6 +243,7 @@ final class PartitionBuffer {
         && fetched.all().getFirst().partitionLeaderEpoch() < leastNextEpoch) {
       throw truncation();
     }
+    hasLookedBack = false;
     heldBytes += fetched.heapBytes();
     // It falls if an unread tail is lost. Kept higher, it would stand for an endless backlog.
     stableEnd = lastStableOffset < 0 ? stableEnd : lastStableOffset;
@@ -308,6 +330,7 @@ final class PartitionBuffer {
     fetchedMark = deliveredMark;
     leastNextEpoch = SourceReader.NO_MARK;
     looksBack = false;
+    hasLookedBack = false;
     undecided = false;
     parked = true;
   }

@@ -15,11 +15,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.message.DescribeConfigsRequestData;
-import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
@@ -83,17 +79,6 @@ final class TopicLink implements AutoCloseable {
 
   String topic() {
     return source.topic();
-  }
-
-  /** Returns the request for some of the topic's settings. */
-  DescribeConfigsRequest.Builder settingQuestion(String... names) {
-    DescribeConfigsResource topic =
-        new DescribeConfigsResource()
-            .setResourceType(ConfigResource.Type.TOPIC.id())
-            .setResourceName(topic())
-            .setConfigurationKeys(List.of(names));
-    return new DescribeConfigsRequest.Builder(
-        new DescribeConfigsRequestData().setResources(List.of(topic)));
   }
 
   Brokers brokers() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.LogHoles;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
@@ -149,5 +150,28 @@ class HoleFinderTest {
     assertThat(finder.all().holes()).containsExactly(new LogHoles.Hole(0, 9, 22, 121));
     finder.watch(LogHoles.NONE, new long[] {22});
     assertThat(finder.all().holes()).isEmpty();
+  }
+
+  @Test
+  void aDeleteThatExpiresAfterTheSurveyLeavesNoOldGap() {
+    beginFirstRead();
+    DefaultRecordBatch delete =
+        (DefaultRecordBatch)
+            MemoryRecords.withRecords(4, Compression.NONE, new SimpleRecord(new byte[1], null))
+                .firstBatch();
+    List<DefaultRecordBatch> log = new ArrayList<>(fetched(7, 8, 9).all());
+    log.addFirst(delete);
+    GapSurvey survey = requireNonNull(finder.surveyFor(BROKER, 0, 2, fetched(4), 10, false));
+    survey.take(log, 10);
+    finish(finder, survey, 0, 1);
+    FetchedBatches whole = new FetchedBatches(log, log, 0);
+
+    assertThat(finder.hasOnlyOldGaps(0, 2, whole)).isTrue();
+    assertThat(finder.hasOnlyOldGaps(0, 2, fetched(7, 8, 9))).isFalse();
+
+    HoleFinder next = new HoleFinder();
+    next.watch(finder.all(), new long[] {2});
+    assertThat(next.hasOnlyOldGaps(0, 2, fetched(7, 8, 9))).isFalse();
+    assertThat(next.hasOnlyOldGaps(0, 5, fetched(7, 8, 9))).isTrue();
   }
 }

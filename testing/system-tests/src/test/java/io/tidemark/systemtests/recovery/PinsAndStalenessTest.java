@@ -98,7 +98,7 @@ class PinsAndStalenessTest {
       kafka.kill();
       Thread.sleep(Duration.ofSeconds(3));
       assertThat(run(strict, TOTAL)).isEqualTo("error 57P03");
-      assertThat(run(admin, "SELECT wait_for_offset('s', 0, 1)")).isEqualTo("t");
+      assertThat(run(admin, "SELECT wait_for_offset('s', 0, 1)")).isEqualTo("error 57P03");
       assertThat(run(admin, TOTAL)).isEqualTo("11");
       kafka.restart();
       produce(kafka, 100);

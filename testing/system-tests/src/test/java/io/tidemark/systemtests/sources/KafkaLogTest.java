@@ -243,6 +243,63 @@ class KafkaLogTest {
     assertThat(site.source("state", "first")).isEqualTo("running");
   }
 
+  @Test
+  void aSourceThatOnlyAppendsStopsWhereCompactionHasTakenUnreadEvents() throws Exception {
+    createCompacted("thinned", 0, List.of(1));
+    put("thinned", "b", 1);
+    site.createSource("thinned", "n INT", site.kafka.address(), "");
+    site.run("CREATE MATERIALIZED VIEW thinned_sum AS SELECT sum(n) FROM thinned");
+    pause("thinned");
+    put("thinned", "a", 10);
+    put("thinned", "a", null);
+    compactUntilGone("thinned", "a");
+
+    site.run("ALTER SOURCE thinned RESUME");
+    await(() -> site.source("state", "thinned"), "stopped");
+    assertThatThrownBy(() -> site.run("ALTER SOURCE thinned RESUME"))
+        .hasMessageContaining("events that views count");
+    site.run("ALTER SOURCE thinned RESUME WITH (history = 'available')");
+    assertThat(gapsOf("thinned")).isEqualTo("0|1|" + endOf("thinned"));
+    put("thinned", "c", 100);
+    site.await("TABLE thinned_sum", "101");
+
+    site.run(
+        "CREATE SOURCE thin (n INT) WITH (connector = 'kafka', brokers = '%s', topic = 'thinned', format = 'json')"
+            .formatted(site.kafka.address()));
+    String first = "CREATE MATERIALIZED VIEW thin_sum %s AS SELECT sum(n) FROM thin";
+    assertThatThrownBy(() -> site.run(first.formatted("")))
+        .hasMessageContaining("compaction has removed events");
+    site.run(first.formatted("WITH (history = 'available')"));
+    assertThat(site.query("TABLE thin_sum")).isEqualTo("101");
+  }
+
+  @Test
+  void aGapStopsAnUpsertSourceIfNobodyCouldWatchForHowLongDeletesWereKept() throws Exception {
+    readTwoKeys("unwatched", 3_600_000);
+    move("unwatched", 2);
+    pause("unwatched");
+    Commands.run("sh", "-c", "kill -s STOP " + second.pid()).checkedOutput();
+    try {
+      Thread.sleep(5500);
+    } finally {
+      Commands.run("sh", "-c", "kill -s CONT " + second.pid()).checkedOutput();
+    }
+    put("unwatched", "c", 1);
+    put("unwatched", "c", 2);
+    await(
+        () -> {
+          put("unwatched", "filler", 0);
+          return keys("unwatched").stream().filter("c"::equals).count();
+        },
+        1L);
+
+    site.run("ALTER SOURCE unwatched RESUME");
+    await(() -> site.source("state", "unwatched"), "stopped");
+    assertThat(site.source("error", "unwatched")).contains("nobody could watch");
+    site.run("ALTER SOURCE unwatched RESUME WITH (history = 'available')");
+    site.await("SELECT k FROM unwatched_rows", "a,b,c,filler");
+  }
+
   /** The last copy has no record of the leader epoch under which the source last read. */
   @Test
   void aNewCopyOfACompactedLogIsNoTruncation() throws Exception {

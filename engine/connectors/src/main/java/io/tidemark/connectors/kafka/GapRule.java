@@ -1,0 +1,185 @@
+package io.tidemark.connectors.kafka;
+
+import io.tidemark.connectors.SourceMonitor.Cleanup;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.plan.NeededRecords;
+import io.tidemark.runtime.Clock;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges the offsets that a fetch has passed without a record. Such a gap stops the reader, unless
+ * it is known to have held nothing that is needed.
+ *
+ * <p>That is known of the offsets that transactions take for themselves. An upsert source needs
+ * only deletes, since a record that compaction removed has a successor. Kafka keeps a delete for at
+ * least {@code delete.retention.ms}, so only a reader that trails by more can miss one.
+ */
+final class GapRule {
+  private static final long SETTING_LASTS_NANOS = Cleanup.LASTS.toNanos();
+
+  /** What the leader has said, and when that was heard. */
+  private record Needed(NeededRecords deletes, Moment heard) {}
+
+  private final TopicLink link;
+  private final Clock clock;
+  private volatile Needed needed;
+
+  private @Nullable Cleanup cleanup;
+  private boolean wanted;
+
+  /** Whether a fetch waits for the setting, and whether that has been asked for since. */
+  private boolean awaited;
+
+  private boolean rechecked;
+
+  private long outdatedNanos;
+  private boolean asking;
+  private boolean metTransactions;
+
+  GapRule(TopicLink link, Clock clock) {
+    this.link = link;
+    this.clock = clock;
+    needed = new Needed(NeededRecords.NONE, Moment.now(clock));
+    outdatedNanos = clock.nanos();
+  }
+
+  /** See {@link SourceReader#needs}. */
+  void needs(NeededRecords deletes) {
+    if (!deletes.equals(needed.deletes)) {
+      needed = new Needed(deletes, Moment.now(clock));
+    }
+  }
+
+  /** Returns whether nothing was read from the partition before this fetch. */
+  boolean isFirst(FetchAnswers.Asked asked) {
+    return needed.deletes.beginsAt(asked.partition().index, asked.offset());
+  }
+
+  /** Returns whether the topic's setting is to be asked for before the next fetch. */
+  boolean wantsSetting() {
+    return wanted && !asking;
+  }
+
+  /**
+   * Returns the batches, without their gaps if those are {@linkplain FetchedBatches#gapsFitFences
+   * fences}. Compaction can leave the same gaps, so the topic must never have been seen compacted.
+   * It returns null if its settings are not known yet, and the batches have to be fetched again.
+   */
+  @Nullable FetchedBatches withoutFences(long offset, FetchedBatches fetched, long logEnd) {
+    metTransactions = metTransactions || fetched.hasTransactions();
+    if (!metTransactions
+        || needed.deletes.wasEverCompacted()
+        || !fetched.hasGapFrom(offset)
+        || !fetched.gapsFitFences(offset, logEnd)) {
+      return fetched;
+    }
+    Cleanup settings = settings();
+    if (settings == null) {
+      return null;
+    }
+    return settings.compacts() ? fetched : fetched.asGapless();
+  }
+
+  /** Returns the topic's settings as last seen, and has them asked for if that is due. */
+  private @Nullable Cleanup settings() {
+    wanted = clock.nanos() - outdatedNanos >= 0;
+    awaited |= cleanup == null;
+    return cleanup;
+  }
+
+  /**
+   * Returns whether the batches may be read. If not, the topic's setting is not known yet, and they
+   * have to be fetched again.
+   */
+  boolean allow(FetchAnswers.Asked asked, FetchedBatches fetched) throws UnreadableLog {
+    Needed latest = needed;
+    NeededRecords deletes = latest.deletes;
+    if (!deletes.isAnyNeeded()
+        || isFirst(asked)
+        || !fetched.hasGapFrom(deletes.firstNeeded(asked.partition().index, asked.offset()))) {
+      return true;
+    }
+    if (deletes.allEvents()) {
+      throw loss(asked, "events that views count");
+    }
+    Cleanup settings = settings();
+    if (settings == null) {
+      return false;
+    }
+    long leaderMillis = deletes.nowMillis() + latest.heard.ageMillis(clock);
+    long sinceMillis = deletes.sinceMillis();
+    // The leader's word may have been long on its way, which only this node's clock can show.
+    long behindMillis = Math.max(leaderMillis, clock.wallMillis()) - sinceMillis;
+    if (asked.deletesKnown() != null) {
+      long ageMillis = asked.deletesKnown().ageMillis(clock);
+      behindMillis = Math.min(behindMillis, ageMillis);
+      sinceMillis = Math.max(sinceMillis, leaderMillis - ageMillis);
+    }
+    boolean trails = behindMillis >= settings.deleteRetentionMillis();
+    boolean compacted = settings.compacts() || deletes.wasEverCompacted();
+    if (compacted && !trails && sinceMillis > deletes.goneBeforeMillis()) {
+      awaited = false;
+      rechecked = false;
+      return true;
+    }
+    if (wanted && !rechecked) {
+      // A setting that is outdated may let a fetch pass, but may not stop the source.
+      awaited = true;
+      return false;
+    }
+
+    String cause;
+    if (!settings.known()) {
+      cause = "the login lacks the right DESCRIBE_CONFIGS to see delete.retention.ms";
+    } else if (!compacted) {
+      cause = "the topic was never seen compacted, so the broker may also have lost them";
+    } else if (trails) {
+      cause =
+          "reading trails by more than the topic's delete.retention.ms of "
+              + settings.deleteRetentionMillis();
+    } else {
+      cause =
+          "reading trailed by more than the topic's delete.retention.ms before that was raised, or while nobody could watch that setting";
+    }
+    throw loss(asked, "deletes: " + cause);
+  }
+
+  private static UnreadableLog loss(FetchAnswers.Asked asked, String what) {
+    return new UnreadableLog(
+        "compaction has removed records after offset %d%s%s; RESUME WITH (history = 'available') goes on without them"
+            .formatted(asked.offset(), NeededRecords.MAY_BE_GONE, what));
+  }
+
+  /** Asks a broker that is ready. */
+  void ask(Node broker) {
+    link.brokers().send(broker, TopicQuestions.cleanup(link.topic()), asked()::accept);
+  }
+
+  /** Notes that the setting is being asked for, and returns what takes the answer. */
+  Consumer<ClientResponse> asked() {
+    asking = true;
+    boolean forWaitingFetch = awaited;
+    long askedNanos = clock.nanos();
+    return response -> onAnswer(response, forWaitingFetch, askedNanos);
+  }
+
+  private void onAnswer(ClientResponse response, boolean forWaitingFetch, long askedNanos) {
+    asking = false;
+    if (response.responseBody() instanceof DescribeConfigsResponse answer) {
+      for (var result : answer.data().results()) {
+        if (!(Errors.forCode(result.errorCode()).exception() instanceof RetriableException)) {
+          cleanup = TopicQuestions.cleanupIn(result);
+          rechecked = forWaitingFetch;
+          wanted = false;
+          outdatedNanos = askedNanos + SETTING_LASTS_NANOS;
+        }
+      }
+    }
+  }
+}

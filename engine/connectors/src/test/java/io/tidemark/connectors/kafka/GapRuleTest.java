@@ -1,0 +1,201 @@
+package io.tidemark.connectors.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.fakes.ManualClock;
+import io.tidemark.plan.NeededRecords;
+import io.tidemark.plan.SourceGaps;
+import io.tidemark.runtime.Clock;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.junit.jupiter.api.Test;
+
+/** A reader passes gaps of compaction, while {@code delete.retention.ms} changes. */
+class GapRuleTest {
+  private final ManualClock clock = new ManualClock();
+  private long skewMillis;
+  private final Clock readersClock =
+      new Clock() {
+        @Override
+        public long nanos() {
+          return clock.nanos();
+        }
+
+        @Override
+        public long wallMillis() {
+          return clock.wallMillis() + skewMillis;
+        }
+      };
+  private final GapRule gapRule = new GapRule(null, readersClock);
+
+  @Test
+  void onlyAnAnswerFromAfterAGapWasSeenStopsTheReader() throws UnreadableLog {
+    assertThat(passesGapAfter(0)).isFalse();
+    answer(10_000);
+    assertThat(passesGapAfter(6000)).isTrue();
+    answer(10_000);
+
+    assertThat(passesGapAfter(15_000)).isFalse();
+    answer(20_000);
+    assertThat(passesGapAfter(15_000)).isTrue();
+
+    assertThat(passesGapAfter(30_000)).isFalse();
+    answer(20_000);
+    assertThatThrownBy(() -> passesGapAfter(30_000)).hasMessageContaining("of 20000");
+  }
+
+  @Test
+  void aReaderWhoseClockIsBehindStopsAllTheSame() {
+    skewMillis = -3_600_000;
+    clock.advance(Duration.ofSeconds(20));
+    needsSince(0, -1);
+    answer(10_000);
+
+    assertThatThrownBy(() -> passesGap(null)).hasMessageContaining("of 10000");
+  }
+
+  @Test
+  void soDoesOneWhoseClockWasSetBackSinceItSawTheLogsEnd() {
+    Moment caughtUp = Moment.now(readersClock);
+    clock.advance(Duration.ofSeconds(20));
+    skewMillis = -15_000;
+    needsSince(0, -1);
+    answer(10_000);
+
+    assertThatThrownBy(() -> passesGap(caughtUp)).hasMessageContaining("of 10000");
+  }
+
+  @Test
+  void aClockThatIsAheadNeitherHidesALoweredSettingNorStopsAReaderThatKeepsUp()
+      throws UnreadableLog {
+    skewMillis = 3_600_000;
+    Moment early = Moment.now(readersClock);
+    clock.advance(Duration.ofSeconds(20));
+    needsSince(0, 15_000);
+    answer(60_000);
+
+    assertThat(passesGap(Moment.now(readersClock))).isTrue();
+    assertThatThrownBy(() -> passesGap(early)).hasMessageContaining("raised");
+  }
+
+  @Test
+  void aTopicThatKeepsDeletesForEverLosesNone() throws UnreadableLog {
+    answer(-1);
+    assertThat(passesGapAfter(Duration.ofDays(400).toMillis())).isTrue();
+  }
+
+  @Test
+  void aGapInATopicThatWasNeverCompactedMayHaveHeldAnyRecord() {
+    clock.advance(Duration.ofSeconds(20));
+    needsSince(clock.wallMillis(), 0);
+    answer("delete", 60_000);
+    assertThatThrownBy(() -> passesGap(null)).hasMessageContaining("never seen compacted");
+  }
+
+  @Test
+  void aSourceThatOnlyAppendsPassesOnlyTheGapsThatWereWaived() throws UnreadableLog {
+    gapRule.needs(NeededRecords.events(true, 1, List.of(new SourceGaps.Gap(0, 0, 5))));
+    assertThat(passesGap(null)).isTrue();
+
+    gapRule.needs(NeededRecords.events(true, 1, List.of(new SourceGaps.Gap(0, 0, 4))));
+    assertThatThrownBy(() -> passesGap(null)).hasMessageContaining("events that views count");
+  }
+
+  @Test
+  void eachTransactionMayHaveAFenceUnlessItsTopicWasCompacted() throws UnreadableLog {
+    assertThat(gapRule.withoutFences(0, fetched(event(1, 7)), 2)).isNull();
+    answer("delete", 0);
+    assertThat(hasGap(4, event(2, 7), event(3, 8))).isFalse();
+    assertThat(hasGap(4, event(2, 7), event(3, 7))).isTrue();
+    // The other fence's transaction may come in the next fetch.
+    assertThat(hasGap(9, event(2, 7), event(3, 7))).isFalse();
+    assertThat(hasGap(9000, event(100, 7))).isTrue();
+
+    answer("compact", 0);
+    assertThat(hasGap(2, event(1, 7))).isTrue();
+    answer("delete", 0);
+    gapRule.needs(NeededRecords.events(true, 1, List.of()));
+    assertThat(hasGap(2, event(1, 7))).isTrue();
+  }
+
+  @Test
+  void theRecordsOfAnAbortedBatchAreNoLoss() throws UnreadableLog {
+    ByteBuffer bytes = ByteBuffer.allocate(100);
+    DefaultRecordBatch.writeEmptyHeader(
+        bytes, (byte) 2, 7, (short) 0, 0, 0, 4, 0, TimestampType.CREATE_TIME, 0, true, false);
+    PartitionData data =
+        new PartitionData().setRecords(MemoryRecords.readableRecords(bytes.flip()));
+    assertThat(FetchedBatches.of(data, 0).hasGapFrom(0)).isTrue();
+
+    data.setAbortedTransactions(List.of(new AbortedTransaction().setProducerId(7)));
+    assertThat(FetchedBatches.of(data, 0).hasGapFrom(0)).isFalse();
+  }
+
+  private boolean hasGap(long logEnd, MemoryRecords... batches) throws UnreadableLog {
+    return gapRule.withoutFences(0, fetched(batches), logEnd).hasGapFrom(0);
+  }
+
+  private static FetchedBatches fetched(MemoryRecords... batches) throws UnreadableLog {
+    ByteBuffer bytes = ByteBuffer.allocate(1000);
+    List.of(batches).forEach(batch -> bytes.put(batch.buffer()));
+    return FetchedBatches.of(
+        new PartitionData().setRecords(MemoryRecords.readableRecords(bytes.flip())), 0);
+  }
+
+  private static MemoryRecords event(long offset, long producer) {
+    return MemoryRecords.withTransactionalRecords(
+        offset, Compression.NONE, producer, (short) 0, 0, 0, new SimpleRecord(new byte[1]));
+  }
+
+  private void needsSince(long millis, long goneBeforeMillis) {
+    gapRule.needs(
+        new NeededRecords(clock.wallMillis(), millis, goneBeforeMillis, new long[0], List.of()));
+  }
+
+  private boolean passesGapAfter(long pauseMillis) throws UnreadableLog {
+    needsSince(clock.wallMillis(), -1);
+    clock.advance(Duration.ofMillis(pauseMillis));
+    return passesGap(null);
+  }
+
+  private boolean passesGap(Moment caughtUp) throws UnreadableLog {
+    PartitionBuffer partition = new PartitionBuffer(this, new FetchBudget(1 << 20), "log", 0, 0);
+    MemoryRecords later =
+        MemoryRecords.withRecords(5, Compression.NONE, new SimpleRecord(new byte[1]));
+    return gapRule.allow(
+        new FetchAnswers.Asked(partition, 0, 0, caughtUp, false, -1),
+        FetchedBatches.of(new PartitionData().setRecords(later), 0));
+  }
+
+  private void answer(long retentionMillis) {
+    answer("compact", retentionMillis);
+  }
+
+  private void answer(String policy, long retentionMillis) {
+    DescribeConfigsResult result =
+        new DescribeConfigsResult()
+            .setConfigs(
+                List.of(
+                    new DescribeConfigsResourceResult().setName("cleanup.policy").setValue(policy),
+                    new DescribeConfigsResourceResult()
+                        .setName("delete.retention.ms")
+                        .setValue("" + retentionMillis)));
+    DescribeConfigsResponse body =
+        new DescribeConfigsResponse(new DescribeConfigsResponseData().setResults(List.of(result)));
+    gapRule.asked().accept(new ClientResponse(null, null, "1", 0, 0, false, null, null, body));
+  }
+}
