@@ -1,0 +1,31 @@
+# Running the tests side by side
+
+**The problem.** `.ci/run` took 43 minutes on 32 CPUs, for about 370 CPU-minutes. The modules ran one after another, each with one JVM, and
+the system tests shared four.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Maven's `-T`, and more forks | Not tried. A module's tests hold up the modules above it, and Surefire can neither order classes across modules nor keep CPUs for one. |
+| CPUs of its own for every class | Not tried. With 4 CPUs each, the system tests alone would take all of the time allowed. |
+| One runner over all modules, with recorded costs | Chosen. |
+| Nodes with only the quick compiler | `JdbcTest` took 39 CPU-seconds instead of 77, once each on a busy machine. Left out, so that tests run the nodes as users do. It is the largest saving left. |
+| The nodes' cache of classes | 44 CPU-seconds instead of those 39, which is noise. Making it takes 17 s. |
+| Huge pages for the tests' JVMs | Six seeds of the simulation took 251 CPU-seconds instead of 282. Kept. |
+| The parallel collector as well | 239 CPU-seconds. Left out, since no node uses it. |
+
+A class that shares CPUs always sees 16 of them. Its nodes then have six lanes each in every run, whatever else runs. A timed class has 4 CPUs, and
+so two lanes in each node where it had eleven.
+
+## No test was lost
+
+The sources had 1,498 test methods, and the first run reported on 1,498. A dry run of Surefire listed 1,321, since it leaves out those with
+parameters, and all were among them. The runner fails a run in which a method that JUnit found has no result.
+
+## Wrong guesses
+
+- `time` showed 161 of the first run's 269 CPU-minutes. Nodes leave their parents, so the runner follows each job's processes itself.
+- With `-q`, Maven hides the very warnings that `-Werror` fails on.
+- We expected many chance failures. The first run shared its machine with eight other builds, at a load of 150, and took 21 minutes with
+  `ClusterSimulationTest` stopped halfway. Only `FaultsUnderLoadTest` failed, on a cluster that fell behind. It now has 16 CPUs instead of 12.
