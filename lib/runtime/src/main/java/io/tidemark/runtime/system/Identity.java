@@ -11,7 +11,8 @@ import java.util.zip.CRC32C;
  * Whose a data folder is. Its file holds one checksummed line twice, so that it survives damage.
  */
 record Identity(int format, String clusterId, String node, Creation creation) {
-  static final int FORMAT = 2;
+  /** Rises when an earlier release could not read what this one writes anywhere in the folder. */
+  static final int FORMAT = 3;
 
   /** The format that does not name the creation. */
   private static final int FIRST_FORMAT = 1;

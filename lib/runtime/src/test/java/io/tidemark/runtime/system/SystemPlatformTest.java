@@ -1,5 +1,7 @@
 package io.tidemark.runtime.system;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,14 +77,15 @@ class SystemPlatformTest {
     assertThatThrownBy(() -> open("ann", "red"))
         .hasMessageEndingWith("not to node ann of cluster red");
     Files.write(
-        folder.resolve("identity"), new Identity(3, "blue", "ann", Creation.UNKNOWN).toFile());
-    assertThatThrownBy(() -> open("ann", "blue")).hasMessageContaining("has format 3");
+        folder.resolve("identity"), new Identity(99, "blue", "ann", Creation.UNKNOWN).toFile());
+    assertThatThrownBy(() -> open("ann", "blue")).hasMessageContaining("has format 99");
   }
 
-  @Test
-  void aFolderKeepsItsEarlierFormatUntilItsStateHasOpened() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aFolderKeepsItsEarlierFormatUntilItsStateHasOpened(int format) throws IOException {
     Path file = folder.resolve("identity");
-    byte[] earlier = new Identity(1, "blue", "ann", Creation.UNRECORDED).toFile();
+    byte[] earlier = new Identity(format, "blue", "ann", Creation.UNRECORDED).toFile();
     Files.write(file, earlier);
 
     try (var platform = open("ann", "blue")) {
