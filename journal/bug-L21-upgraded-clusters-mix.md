@@ -32,6 +32,10 @@ full. The placement that decides must have been made with this process in view. 
 stay. A worker that starts late pays with one full copy. The tests are `OldDisksTest.aNamesakeWhoseFolderDoesNotNameItsClusterIsRebuilt` and
 `foldersThatDoNotNameTheirClusterKeepItsRows`.
 
+If the stray knows of a commit that the log contradicts, in a generation from before the ids, it is surely of another history. It used to stop the
+cluster, and is now left out with its folder whole (`HistoryCheckTest`). Rebuilding it would erase what is known to be another cluster's data. A sole
+coordinator with no other worker then waits for a witness, as it does in a cluster of any later release.
+
 **Rejected: a new creation at the upgrade.** The stray's folder would get it too, since it is upgraded in the same way. And coordinators whose disks
 predate the upgrade would draw another, and shut out the very workers that can show their log to be old. A restore has drawn a new one since 0.2.0.
 

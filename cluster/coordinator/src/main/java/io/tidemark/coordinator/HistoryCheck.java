@@ -102,7 +102,8 @@ final class HistoryCheck {
     Placement placement = state.placement();
     return knows(worker, known -> known.beganApartFrom(placement.lineage()))
         || (placement.version() > 0
-            && !placement.addresses().containsKey(worker)
+            && (!placement.addresses().containsKey(worker)
+                || knows(worker, placement::partedBeforeIds))
             && knows(worker, known -> known.generation() > 0)
             && workers.status(worker).anonymous());
   }

@@ -68,6 +68,18 @@ public record Placement(
             || survivingEpoch(committed) == committed.epoch());
   }
 
+  /**
+   * Returns whether a worker knows of a commit in a generation that had ended here by then, at a
+   * time when generations had no ids. An old copy of the log lacks commits, but never contradicts
+   * one.
+   */
+  public boolean partedBeforeIds(KnownHistory known) {
+    Stamp committed = known.committed();
+    return lineage.idOf(committed.generation() + 1) == Lineage.NO_ID
+        && !lineage.hasForgotten(committed.generation())
+        && survivingEpoch(committed) < committed.epoch();
+  }
+
   /** Returns the addresses that an earlier placement lacks. */
   public SortedMap<NodeId, String> addressesSince(Placement old) {
     return news(addresses, old.addresses);
