@@ -29,6 +29,7 @@ The figures are computed, and only the last option was built.
 reaches views by itself rather than in a batch. None of this was timed.
 
 **What is left.** Columns that an earlier release added keep their defaults. There a default that was filled in has the same bytes as one that was read, and views
-have counted both. To make them all unknown would fail every true NULL too.
+have counted both. To make them all unknown would fail every true NULL too. And a note has no Avro aliases, which may be registered only later. So a column for a
+field's new name gets the default in older rows, where a new source would read the old field.
 
 **Tests.** `AddedColumnsOfUpsertsTest` and `added-column-of-upserts.case`.

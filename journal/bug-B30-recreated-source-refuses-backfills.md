@@ -11,8 +11,10 @@ them on the list of whichever source had the name.
 **Fix.** Most reasons name a column and its type, and a source never loses a column or changes one. So an event that failed in a
 column or a type which the source lacks is left off its list. If the source has rejected that event too, it has a row of its own.
 A `numeric field overflow` names no precision, so it is left off if the stored event shows a number that fits the column.
+Nor does a source change its format or its kind of key. So a reason is also left off if only an upsert source, one with a `key_column`, or one of
+the other format gives it.
 
-**Not fixed.** Other reasons, such as a missing key or an unknown Avro schema, fit both sources. Those backfills are
+**Not fixed.** Other reasons, such as an unknown Avro schema or a malformed event of another topic, fit both sources. Those backfills are
 still refused, since to let them pass could count a corrected event twice. The error now names this possibility, and
 `history = 'available'` for a new view and `'discard'` for a replacement get past it.
 

@@ -59,6 +59,25 @@ class StoredRejectionsTest {
     assertThat(listed("column \"price\": numeric field overflow", payload)).isEqualTo(listed);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      value = {
+        "key_column = 'code'; the record's key has no \"q\"; {}; 0",
+        "format = 'json'; the record's key and its value differ in \"q\"; {}; 0",
+        "format = 'json'; the record's key: the event is not valid UTF-8; {}; 0",
+        "key_column = 'code'; the record's key: the event is not valid UTF-8; {}; 1",
+        "format = 'json'; it does not start with a zero and a schema's id; \\x7b; 0",
+        "format = 'avro'; it does not start with a zero and a schema's id; \\x7b; 1",
+        "format = 'avro'; invalid JSON: Illegal character; \uFFFDx; 0",
+        "format = 'json'; invalid JSON: Illegal character; \uFFFDx; 1",
+        "format = 'avro'; the event is not valid UTF-8; {\"code\":\"\uFFFD\"}; 1"
+      })
+  void aReasonIsNotItsOwnIfItNeedsOtherOptions(String option, String reason, String payload, int listed) {
+    assertThat(listed(option, reason, payload)).isEqualTo(listed);
+  }
+
   @Test
   void aFloodLeavesTheEventsOfTheSourceThatHadItsNameBefore() {
     Engine engine =
@@ -107,13 +126,17 @@ class StoredRejectionsTest {
   }
 
   private static long listed(String reason, String payload) {
+    return listed("format = 'json'", reason, payload);
+  }
+
+  private static long listed(String option, String reason, String payload) {
     Engine engine =
         new Engine(2, 1)
             .create(
                 """
                 CREATE SOURCE orders (q bigint, at timestamptz, code varchar(5), price numeric(4, 2),
-                  sizes int[], extra jsonb, "q"": x" int) WITH (connector = 'test')
-                """);
+                  sizes int[], extra jsonb, "q"": x" int) WITH (connector = 'test', %s)
+                """.formatted(option));
     List<String> event = List.of("orders", "0", "1", reason, payload);
     engine.change(engine.relation("tidemark.rejections"), List.of(event), 1).commit();
     return engine.storedRejections("orders").count();
