@@ -5,7 +5,8 @@
 **Cause.** A source advances only while a view or an index reads it, but its stored rows could always be queried.
 
 **Fix.** The binder refuses the query with `55000`, and says to create an index or a view. It goes by the catalog of the epoch that is read, so this also
-covers pinned epochs, subscriptions, writes that read the source, and the time in which its first view is being built.
+covers pinned epochs, subscriptions, writes that read the source, and the time in which its first view is being built. An index of the same transaction
+satisfies the binder but has read nothing, so `PendingDdl` refuses an `INSERT` that reads the source there.
 
 **Test.** `upsert-source-that-nothing-reads.case`.
 

@@ -24,8 +24,8 @@ Positions of different connectors, databases, tables or servers are never compar
 - A snapshot's rows are always applied. Their LSN says nothing about transactions that were open, so they keep the key's earlier position.
 - A repeat of a rejected record must not make the row unknown again, so rejected records have positions too.
 
-**What is left.** Flattened events have no `source`, and rows of earlier releases have no position until their next change. MySQL's and MariaDB's positions
-follow Debezium's source code, and were not tried against those databases. With GTIDs, repeats within one transaction are mostly applied. Other connectors' positions
-are not read.
+**What is left.** Flattened events have no `source`, and rows of earlier releases have no position until their next change. The positions of MySQL, MariaDB, SQL Server and Oracle
+follow Debezium's source code, and were not tried against those databases. There, repeats within a key's latest transaction are mostly applied. Other connectors' positions
+are not read. MongoDB's events have a wall time in place of the cluster's, so they prove nothing.
 
 **Tests.** `ChangePositionsTest`, `RepeatedChangesTest`, and `DebeziumRestartTest`, which starts Debezium 3.7 from a copy of its slot and its offsets.

@@ -74,7 +74,8 @@ class StoredRejectionsTest {
         "format = 'json'; invalid JSON: Illegal character; \uFFFDx; 1",
         "format = 'avro'; the event is not valid UTF-8; {\"code\":\"\uFFFD\"}; 1"
       })
-  void aReasonIsNotItsOwnIfItNeedsOtherOptions(String option, String reason, String payload, int listed) {
+  void aReasonIsNotItsOwnIfItNeedsOtherOptions(
+      String option, String reason, String payload, int listed) {
     assertThat(listed(option, reason, payload)).isEqualTo(listed);
   }
 
@@ -136,7 +137,8 @@ class StoredRejectionsTest {
                 """
                 CREATE SOURCE orders (q bigint, at timestamptz, code varchar(5), price numeric(4, 2),
                   sizes int[], extra jsonb, "q"": x" int) WITH (connector = 'test', %s)
-                """.formatted(option));
+                """
+                    .formatted(option));
     List<String> event = List.of("orders", "0", "1", reason, payload);
     engine.change(engine.relation("tidemark.rejections"), List.of(event), 1).commit();
     return engine.storedRejections("orders").count();

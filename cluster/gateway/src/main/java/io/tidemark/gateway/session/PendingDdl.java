@@ -7,6 +7,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
+import io.tidemark.plan.Upserts;
 import io.tidemark.plan.User;
 import io.tidemark.query.planning.RelationsRead;
 import io.tidemark.types.RelationId;
@@ -105,6 +106,7 @@ public final class PendingDdl {
       return RelationsRead.all(insert.rows(), catalog).stream()
           .anyMatch(id ->
               catalog.get(id) instanceof Relation.Virtual
+                  || (Upserts.feed(catalog.get(id)) && !committed.hasPublishedReader(id))
                   || (isProvisional(id) && !(catalog.get(id) instanceof Relation.Table)));
     }
     return !plan.calls().stream().allMatch(call -> call.kind().staysInSession())

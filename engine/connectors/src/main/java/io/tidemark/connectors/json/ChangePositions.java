@@ -12,20 +12,35 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the position of a change from the {@code source} of Debezium's event, for PostgreSQL, MySQL
- * and MariaDB. What it cannot read is unknown, and so never makes a change pass for a repeat.
+ * Reads the position of a change from the {@code source} of Debezium's event, for PostgreSQL,
+ * MySQL, MariaDB, SQL Server and Oracle. What it cannot read is unknown, and so never makes a
+ * change pass for a repeat.
  */
 final class ChangePositions {
   private static final List<String> LOG_FIELDS =
       List.of("connector", "name", "db", "schema", "table", "server_id");
   private static final Set<String> POSITION_FIELDS =
-      Set.of("ts_ms", "ts_us", "txId", "lsn", "sequence", "gtid", "file", "pos");
+      Set.of(
+          "ts_ms",
+          "ts_us",
+          "txId",
+          "lsn",
+          "sequence",
+          "gtid",
+          "file",
+          "pos",
+          "commit_lsn",
+          "commit_scn");
 
   /** The LSN of the commit before the change's transaction, and the change's own. */
   private static final Pattern SEQUENCE = Pattern.compile("\"\\[\\s*\\\\\"(\\d+)\\\\\"\\s*,");
 
   /** A binary log's file, such as {@code binlog.000017}, or a GTID. Both end in a counter. */
   private static final Pattern COUNTED = Pattern.compile("(.{0,255}[.:-])(\\d+)");
+
+  /** Those that fit in 64 bits: a virtual log file, a block and a slot. */
+  private static final Pattern SQL_SERVER_LSN =
+      Pattern.compile("00(\\p{XDigit}{6}):00(\\p{XDigit}{6}):(\\p{XDigit}{4})");
 
   private final Map<String, JsonValue> fields = new HashMap<>();
 
@@ -50,6 +65,8 @@ final class ChangePositions {
     return switch (text("connector")) {
       case "postgresql" -> inWriteAheadLog(log, micros);
       case "mysql", "mariadb" -> inBinaryLog(log, micros);
+      case "sqlserver" -> atCommit(log, micros, sqlServerLsn(text("commit_lsn")));
+      case "oracle" -> atCommit(log, micros, number(text("commit_scn")));
       default -> null;
     };
   }
@@ -78,6 +95,18 @@ final class ChangePositions {
     int whole = List.of(log, file.group(1), hasGtid ? gtid.group(1) : "").hashCode();
     long counter = hasGtid ? number(gtid.group(2)) : place;
     return new ChangePosition(whole, micros, UNKNOWN, place, counter);
+  }
+
+  /** Orders transactions, but not the changes within one. */
+  private static @Nullable ChangePosition atCommit(int log, long micros, long commit) {
+    return commit <= 0 ? null : new ChangePosition(log, micros, UNKNOWN, commit, commit);
+  }
+
+  private static long sqlServerLsn(String text) {
+    Matcher parts = SQL_SERVER_LSN.matcher(text);
+    return parts.matches()
+        ? Long.parseUnsignedLong(parts.group(1) + parts.group(2) + parts.group(3), 16)
+        : UNKNOWN;
   }
 
   private JsonValue field(String name) {

@@ -69,6 +69,21 @@ class ChangePositionsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "sqlserver, commit_lsn, 00000027:00000f58:0005, 00000028:00000010:0001",
+    "oracle, commit_scn, 999, 1000"
+  })
+  void ofDatabasesThatNameTheCommit(String connector, String field, String first, String second) {
+    String source = "{\"connector\":\"" + connector + "\",\"ts_ms\":%d,\"" + field + "\":\"%s\"}";
+    ChangePosition earlier = read(source.formatted(50, first));
+    ChangePosition later = read(source.formatted(50, second));
+    assertThat(earlier.precedes(later)).isTrue();
+    assertThat(later.precedes(earlier)).isFalse();
+    assertThat(read(source.formatted(40, second)).precedes(later)).isFalse();
+    assertThat(read(source.formatted(60, first)).precedes(later)).as("restored").isFalse();
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "null",

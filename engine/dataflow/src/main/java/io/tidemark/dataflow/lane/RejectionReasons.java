@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.plan.Upserts;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
@@ -16,8 +16,8 @@ import java.util.regex.Pattern;
  * Tells by its reason that a stored rejected event is not a source's own. Release 0.1.0 kept those
  * of a dropped source, under nothing but its name. But a reason may name a column and its type, and
  * a source never loses a column, nor changes one's name or type. A numeric's overflow names no
- * precision, but the event may show a number that fits. Other reasons need a format or a kind of key,
- * which a source cannot change either.
+ * precision, but the event may show a number that fits. Other reasons need a format or a kind of
+ * key, which a source cannot change either.
  */
 final class RejectionReasons {
   private static final String COLUMN = "column \"";
