@@ -53,3 +53,9 @@ another subject, the other contexts are asked too, and the source waits if one h
 
 **MongoDB's keys.** A tombstone has only `{"id": "\"a\""}`, which a table could have sent as well. A primary key named `_id` settles it without
 an option, and without looking at other records.
+
+## Cost
+
+Names are matched when a shape or a lead is learned, so the usual event does no more work. Orders of six fields were decoded from memory by
+the old and the new code, alternately in one JVM on a busy machine, in five runs. With the fields in one order, the medians were 90 to 173 ns an event
+before and 90 to 171 ns after, and at worst 1 ns more. In random order they were 738 to 907 ns before and 735 to 905 ns after. Avro was not timed.
