@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param catalog the definitions, or null if they are those of the epoch before
  * @param eventBudget how many live events each lane may read at most
+ * @param deadlineNanos how long a worker's stages should take in all; what can wait then does
  * @param freeDiskShare how much of the fullest worker's disk is free
  * @param isReserveLow whether some worker must keep the rest of its reserve for freeing space
  */
 public record EpochPlan(
     Stamp stamp,
     @Nullable Catalog catalog,
-    int eventBudget,
-    double freeDiskShare,
+    int eventBudget, long deadlineNanos, double freeDiskShare,
     boolean isReserveLow,
     List<Feed> feeds,
     List<Load> loads,
@@ -30,12 +30,12 @@ public record EpochPlan(
   /** Makes a plan for warming up, which writes nothing to a disk. */
   public EpochPlan(
       Stamp stamp, @Nullable Catalog catalog, int eventBudget, List<Feed> feeds, List<Load> loads) {
-    this(stamp, catalog, eventBudget, 1, false, feeds, loads, ThrottledViews.NONE);
+    this(stamp, catalog, eventBudget, Long.MAX_VALUE, 1, false, feeds, loads, ThrottledViews.NONE);
   }
 
   /** Returns this plan for an epoch that will never close, so that readers stay where they are. */
   public EpochPlan withoutEvents() {
-    return new EpochPlan(stamp, catalog, 0, freeDiskShare, isReserveLow, feeds, loads, caution);
+    return new EpochPlan(stamp, catalog, 0, deadlineNanos, freeDiskShare, isReserveLow, feeds, loads, caution);
   }
 
   /** Returns the largest {@linkplain Replay#budget budget} of a replay, or 0. */
@@ -51,8 +51,7 @@ public record EpochPlan(
     return new EpochPlan(
         stamp,
         caution.runnable(definitions),
-        eventBudget,
-        freeDiskShare,
+        eventBudget, deadlineNanos, freeDiskShare,
         isReserveLow,
         feeds,
         loads,

@@ -29,7 +29,7 @@ import io.tidemark.storage.node.Stores;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
-import io.tidemark.worker.context.EpochBudgetShare;
+
 import io.tidemark.worker.context.GenerationScope;
 import io.tidemark.worker.context.Lane;
 import io.tidemark.worker.context.Overruns;
@@ -117,15 +117,13 @@ public final class Worker {
     history = new HistoryKeeper(platform, control, settings.roster(), reports::changed);
     SharedSources workerSources = new SharedSources(connectors, platform.clock(), settings.lanes());
     Overruns overruns = new Overruns(platform.clock());
-    EpochBudgetShare pace = new EpochBudgetShare();
     lanes =
         IntStream.range(0, settings.lanes())
             .mapToObj(i ->
                 new Lane(
                     utilisation.measure(platform.newLaneLoop("lane-" + i)),
                     workerSources,
-                    overruns,
-                    pace))
+                    overruns))
             .toList();
     random = platform.newRandom();
     copyRandom = platform.newRandom();

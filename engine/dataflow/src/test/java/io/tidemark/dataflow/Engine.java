@@ -11,7 +11,7 @@ import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.reuse.StateReuse;
-import io.tidemark.dataflow.scratch.FanOutBudget;
+import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.Build;
@@ -121,9 +121,9 @@ final class Engine {
     return this;
   }
 
-  /** Gives bursts a share of their budgets, until the next definition. */
+  /** Gives bursts a share of their budgets. */
   Engine pace(double share) {
-    plan.paceBursts(share);
+    plan.scheduler().setShare(share);
     return this;
   }
 
@@ -209,7 +209,7 @@ final class Engine {
             shards.size(),
             new MemoryLimits(
                 new ScratchBudget(Math.max(minScratchBytes, 1L << (10 + random.nextInt(20)))),
-                new FanOutBudget(fanOutBytes),
+                new EpochScheduler(fanOutBytes),
                 1L << (5 + random.nextInt(8)),
                 8 << 20),
             plan);

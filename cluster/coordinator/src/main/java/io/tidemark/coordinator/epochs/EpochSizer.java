@@ -35,7 +35,8 @@ public final class EpochSizer {
   private final DiskPacing liveOnDisk = new DiskPacing();
   private final DiskPacing replaysOnDisk = new DiskPacing();
   private int eventsPerLane = 100_000;
-  private boolean behind;
+  private long targetNanos = PlacementLimits.SEAL_NANOS;
+ private boolean behind;
   private boolean deepBacklog;
   private boolean wasSlow;
 
@@ -51,6 +52,11 @@ public final class EpochSizer {
             ? 0
             : Math.max(TRICKLE_EVENTS, (int) (eventsPerLane * share(worst)));
     return liveOnDisk.limit(wanted, sources(feeds, EpochPlan.Feed::reading), worst);
+  }
+
+  /** Returns how long an epoch's stages should take. Its events are sized for the same time. */
+  long deadlineNanos() {
+    return targetNanos;
   }
 
   /** Takes note of the lag of an epoch that commits. */
@@ -106,8 +112,7 @@ public final class EpochSizer {
     observeBytes(results, mostEvents, plan);
     boolean full = results.stream().anyMatch(EpochResult::outOfRoom);
     usefulShare = Math.clamp(usefulShare * (full ? SHORTER : LONGER), LEAST_USEFUL_SHARE, 1);
-    long targetNanos =
-        overhead.toNanos()
+    targetNanos = overhead.toNanos()
             + (deepBacklog ? PlacementLimits.DEEP_SEAL_NANOS : PlacementLimits.SEAL_NANOS);
     builds.observe(nowNanos - closedNanos, plan, targetNanos);
     // The wait behind an earlier epoch says nothing about this one's size.

@@ -5,4 +5,4 @@ import io.tidemark.worker.sources.SharedSources;
 
 /** One of the threads that run the dataflow, with what all of them share. */
 public record Lane(
-    Loop loop, SharedSources workerSources, Overruns overruns, EpochBudgetShare pace) {}
+    Loop loop, SharedSources workerSources, Overruns overruns) {}

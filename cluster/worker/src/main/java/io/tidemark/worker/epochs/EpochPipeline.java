@@ -15,7 +15,7 @@ import io.tidemark.query.ShardRequests;
 import io.tidemark.storage.Delta;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
-import io.tidemark.worker.context.EpochBudgetShare;
+
 import io.tidemark.worker.context.GenerationScope;
 import io.tidemark.worker.context.WorkerContext;
 import io.tidemark.worker.exchange.DataMessage;
@@ -232,8 +232,6 @@ public final class EpochPipeline {
     WorkerEpoch closing = open;
     if (closing != null) {
       closing.timeMicros = barrier.timeMicros();
-    } else if (!plan.caution().slowed().isEmpty()) {
-      pace().startSlowly();
     }
     opened = plan.stamp().epoch();
     earlyBarriers.keySet().removeIf(number -> number <= opened);
@@ -257,6 +255,10 @@ public final class EpochPipeline {
           IntStream.of(duties.shards())
               .filter(shard -> closing == null || !closing.duties.leads(shard))
               .toArray();
+    }
+    if (closing == null && !plan.caution().slowed().isEmpty()) {
+      // An epoch that has failed must not be tried again alike.
+      epoch.program.plan().scheduler().setShare(0);
     }
     epoch.resting = barrier.resting();
     epochs.add(epoch);
@@ -294,8 +296,7 @@ public final class EpochPipeline {
       return;
     }
     if (++epoch.stage == 1) {
-      epoch.stagesStartNanos = context.clock().nanos();
-      epoch.program.plan().paceBursts(pace().share());
+      epoch.program.plan().scheduler().beginEpoch(epoch.plan.deadlineNanos());
     }
 
     Map<Integer, List<byte[]>> parcels = epoch.exchange.take(epoch.stage);
@@ -331,9 +332,7 @@ public final class EpochPipeline {
     }
   }
 
-  private EpochBudgetShare pace() {
-    return context.lanes().getFirst().pace();
-  }
+  
 
   private WriteSequencer.@Nullable Turn writesFor(WorkerEpoch epoch) {
     epoch.writes =
@@ -359,7 +358,7 @@ public final class EpochPipeline {
       epoch.exchange.finish(epoch.stage);
       return;
     }
-    pace().observe(context.clock().nanos() - epoch.stagesStartNanos, epoch.changedBytes);
+    epoch.program.plan().scheduler().endEpoch(epoch.changedBytes);
     epochs.removeFirst();
     uncommitted.add(epoch.result());
     context.statusChanged().run();

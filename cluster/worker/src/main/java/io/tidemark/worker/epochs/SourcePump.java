@@ -104,7 +104,7 @@ final class SourcePump {
       open = next;
       events = 0;
       flushedBytes = 0;
-      maxEpochBytes = roomInMemory() * membersPerReader(next);
+      maxEpochBytes = roomInMemory(next) * membersPerReader(next);
       wake();
     });
   }
@@ -145,10 +145,10 @@ final class SourcePump {
   }
 
   /** The leader's budget follows the pressure too, but only some epochs later. */
-  private long roomInMemory() {
+  private long roomInMemory(WorkerEpoch epoch) {
     Store store = context.store();
     long whole = store.memoryBudgetBytes() / STORE_BYTES_PER_EPOCH_BYTE / context.lanes().size();
-    return (long) (whole * lane.pace().share() * Math.max(0, 1 - store.pressure()));
+    return (long) (whole * epoch.program.plan().scheduler().share() * Math.max(0, 1 - store.pressure()));
   }
 
   /** Where members outnumber partitions, a reader also fills the room of those that read none. */

@@ -95,8 +95,7 @@ final class StageRun {
         writes.run(
             epoch.program.catalog(),
             shard.writer(),
-            new WriteRoom(
-                context.clock(),
+            new WriteRoom(epoch.program.plan().scheduler(),
                 context.store().memoryBudgetBytes(),
                 epoch.plan.eventBudget() == 0,
                 epoch.plan.freeDiskShare(),

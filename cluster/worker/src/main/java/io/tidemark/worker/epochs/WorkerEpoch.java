@@ -45,8 +45,8 @@ final class WorkerEpoch {
 
   long timeMicros;
 
-  /** When its first stage after the sources began. */
-  long stagesStartNanos;
+  
+  
 
   /** The stage that is running, or else the last one that this node finished. */
   int stage;

@@ -1,7 +1,9 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.dataflow.budget.Priority;
+import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.query.WriteAdmission;
-import io.tidemark.runtime.Clock;
+
 import io.tidemark.storage.Usage;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -47,10 +49,9 @@ final class WriteRoom {
   /** Large writes stop growing tables before the sources have to wait for them. */
   private static final double SHORT_DISK_SHARE = 0.08;
 
-  /** Bytes say nothing about slow functions. A first turn may take twice as long. */
-  private static final long TURN_NANOS = Duration.ofMillis(200).toNanos();
+  
 
-  private final Clock clock;
+  private final EpochScheduler scheduler;
   private final long startNanos;
   private final long roomBytes;
   private final boolean diskFull;
@@ -68,14 +69,14 @@ final class WriteRoom {
    * @param sentBytes rises by what the views send
    */
   WriteRoom(
-      Clock clock,
+      EpochScheduler scheduler,
       long storeBytes,
       boolean diskFull,
       double leastFreeDiskShare,
       Supplier<Usage> usage,
       LongSupplier sentBytes) {
-    this.clock = clock;
-    startNanos = clock.nanos();
+    this.scheduler = scheduler;
+    startNanos = scheduler.nanos();
     roomBytes = Math.min(MOST_BYTES, storeBytes / STORE_BYTES_PER_BYTE);
     this.diskFull = diskFull;
     this.leastFreeDiskShare = leastFreeDiskShare;
@@ -85,12 +86,12 @@ final class WriteRoom {
   }
 
   WriteAdmission forNextWrite() {
-    return new Admission(FIRST_TURN * roomBytes, FIRST_TURN * TURN_NANOS);
+    return new Admission(FIRST_TURN * roomBytes, Priority.INPUT);
   }
 
   /** Returns the admission of the writes that began in earlier epochs. */
   WriteAdmission forTheRest() {
-    return new Admission((long) (roomBytes * Math.max(0, 1 - usage.get().pressure())), TURN_NANOS);
+    return new Admission((long) (roomBytes * Math.max(0, 1 - usage.get().pressure())), Priority.BACKGROUND);
   }
 
   private long usedBytes() {
@@ -99,11 +100,11 @@ final class WriteRoom {
 
   private final class Admission implements WriteAdmission {
     private final long limitBytes;
-    private final long limitNanos;
+    private final Priority priority;
     private long ownRows = OWN_SCANNED_ROWS;
 
-    Admission(long limitBytes, long limitNanos) {
-      this.limitNanos = limitNanos;
+    Admission(long limitBytes, Priority priority) {
+ this.priority = priority;
       this.limitBytes = limitBytes;
     }
 
@@ -142,12 +143,12 @@ final class WriteRoom {
     @Override
     public boolean spend(long rows, long bytes) {
       writtenBytes += bytes + EXTRA_BYTES_PER_ROW * rows;
-      return usedBytes() < limitBytes && elapsedNanos() < limitNanos;
+      return usedBytes() < limitBytes && scheduler.hasTime(priority);
     }
 
     @Override
     public long elapsedNanos() {
-      return clock.nanos() - startNanos;
+      return scheduler.nanos() - startNanos;
     }
 
     @Override

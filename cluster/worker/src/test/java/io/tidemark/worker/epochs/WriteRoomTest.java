@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.dataflow.budget.EpochScheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,7 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
-class WriteRoomTest implements Clock {
+class WriteRoomTest  {
   private static final int MEGABYTE = 1 << 20;
   private static final long STORE_BYTES = 512L * MEGABYTE;
 
@@ -70,19 +71,13 @@ class WriteRoomTest implements Clock {
     assertThat(rest.spend(1, 1)).isFalse();
   }
 
-  @Override
-  public long nanos() {
-    return nanos;
-  }
-
-  @Override
-  public long wallMillis() {
-    return 0;
-  }
+  
 
   private WriteRoom room(boolean diskFull, double freeDiskShare, LongSupplier sentBytes) {
     Usage usage = new Usage(0, 0, 0, 0, 0, 0, 0, freeDiskShare);
-    return new WriteRoom(this, STORE_BYTES, diskFull, 1, () -> usage, sentBytes);
+    EpochScheduler scheduler = new EpochScheduler(0, () -> nanos);
+ scheduler.beginEpoch(Duration.ofMillis(400).toNanos());
+ return new WriteRoom(scheduler, STORE_BYTES, diskFull, 1, () -> usage, sentBytes);
   }
 
   private static WriteAdmission.Demand demand(long bytes, boolean grows) {

@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.dataflow.budget.EpochScheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.Dataflow;
@@ -149,7 +150,7 @@ class WriteSequencerTest implements ShardRequests {
         .run(
             Catalog.EMPTY,
             shard,
-            new WriteRoom(worker.platform().clock(), 1 << 30, false, 1, () -> empty, () -> 0),
+            new WriteRoom(new EpochScheduler(0), 1 << 30, false, 1, () -> empty, () -> 0),
             DataflowPlan.of(Catalog.EMPTY, 1).newDataflow(),
             new Dataflow.EpochContext(epoch, 0, (_, _) -> Dataflow.Phase.WAITING));
   }

@@ -79,7 +79,7 @@ class ReplicaManagerTest {
         platform.network(),
         platform.clock(),
         Stores.open(platform, STORE_BYTES),
-        List.of(new Lane(loop, null, null, null)),
+        List.of(new Lane(loop, null, null)),
         new GenerationScope(
             loop, new Utilisation(platform.clock()), Assertions::fail, Assertions::fail),
         () -> {});

@@ -4,7 +4,7 @@ import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.dataflow.scratch.Allowance;
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.plan.SortKey;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
@@ -29,7 +29,7 @@ public final class BoundFilter {
 
   private final Tables tables;
   private final boolean inclusive;
-  private final Allowance allowance;
+  private final TurnBudget budget;
   private final CountedRows rows;
   private final CountedRows bounds;
   private final KeyCodec keyCodec;
@@ -60,10 +60,10 @@ public final class BoundFilter {
       List<SortKey> order,
       boolean inclusive,
       Tables tables,
-      Allowance allowance) {
+      TurnBudget budget) {
     this.tables = tables;
     this.inclusive = inclusive;
-    this.allowance = allowance;
+    this.budget = budget;
     rows = new CountedRows(rowTypes, order);
     bounds = new CountedRows(rowTypes.subList(0, order.size()), order);
     keyCodec = KeyCodec.of(rowTypes.subList(0, order.size() - 1));
@@ -73,8 +73,8 @@ public final class BoundFilter {
   /** Takes an epoch's changes of some keys, and returns whether work is left for later. */
   public boolean process(
       Records newRows, Records newBounds, ShardWriter state, Consumer<Batch> output) {
-    allowance.beginTurn();
-    allowance.countInput(Allowance.bytesOf(newRows.keys) + Allowance.bytesOf(newBounds.keys));
+    budget.beginTurn();
+    budget.countInput(TurnBudget.bytesOf(newRows.keys) + TurnBudget.bytesOf(newBounds.keys));
     rows.sum(newRows.keys, newRows.values);
     bounds.sum(newBounds.keys, newBounds.values);
     keys.clear();
@@ -151,7 +151,7 @@ public final class BoundFilter {
   /** Passes on or takes back the rows that a key's bound has passed, and tells whether all. */
   private boolean move(byte[] key, Cuts cuts, ShardWriter state, Consumer<Batch> output) {
     for (KeyRange next; (next = cuts.firstDifference()) != null; ) {
-      if (!allowance.isLeft()) {
+      if (!budget.isLeft()) {
         return false;
       }
       int sign = cuts.hasPassed(next.from()) ? -1 : 1;
@@ -165,7 +165,7 @@ public final class BoundFilter {
         long[] weights = new long[found];
         Arrays.setAll(weights, row -> sign * passed.weight(row));
         output.accept(new Batch(passed.columns(), found, weights));
-        allowance.pay(2 * Allowance.bytesOf(page));
+        budget.pay(2 * TurnBudget.bytesOf(page));
       }
       cuts.flip(
           next.from(),

@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.join;
 
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.dataflow.scratch.Allowance;
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -24,7 +24,7 @@ public final class Expansion {
 
   private final JoinChanges changes;
   private final Backlog backlog;
-  private final Allowance allowance;
+  private final TurnBudget budget;
   private final int width;
   private final int copies;
   private final Vector[] constants;
@@ -35,9 +35,9 @@ public final class Expansion {
 
   /** Creates a join whose output has the input's columns and then the constants. */
   public Expansion(
-      List<SqlType> inputTypes, Rel.Values values, TableId backlog, Allowance allowance) {
+      List<SqlType> inputTypes, Rel.Values values, TableId backlog, TurnBudget budget) {
     this.backlog = new Backlog(backlog);
-    this.allowance = allowance;
+    this.budget = budget;
     changes = new JoinChanges(inputTypes, List.of(), true, false);
     width = inputTypes.size();
     copies = values.rows().size();
@@ -52,44 +52,50 @@ public final class Expansion {
 
   /** Takes an epoch's changes, and returns whether some are left for later. */
   public boolean process(Records input, ShardWriter state, Consumer<Batch> output) {
-    allowance.beginTurn();
+    budget.beginTurn();
     backlog.load(state);
     changes.load(input);
-    allowance.countInput(Allowance.bytesOf(changes.rows()));
+    budget.countInput(TurnBudget.bytesOf(changes.rows()));
     if (backlog.isEmpty()
         && outputBytes() <= MAX_BYTES_AT_ONCE
-        && allowance.covers(outputBytes())) {
+        && budget.covers(outputBytes())) {
       expand(0, copies, output);
       return false;
     }
     backlog.add(
         0,
         changes,
-        row -> (long) copies * (changes.rows().lengths[row] + Allowance.ROW_OVERHEAD_BYTES),
+        row -> (long) copies * (changes.rows().lengths[row] + TurnBudget.ROW_OVERHEAD_BYTES),
         MAX_BYTES_AT_ONCE,
         state);
-    while (!backlog.isEmpty() && allowance.isLeft()) {
-      changes.load(backlog.peek(state).changes());
+    if (!backlog.isEmpty()) {
+      budget.spendOn(_ -> step(state, output));
+    }
+    backlog.save(state);
+    return !backlog.isEmpty();
+  }
+
+  /** Expands a part of the backlog's first entry, and returns whether any of the backlog is left. */
+  private boolean step(ShardWriter state, Consumer<Batch> output) {
+  changes.load(backlog.peek(state).changes());
       // One wide row may be too much with all its copies.
       Backlog.Progress reached = backlog.progress();
       int from = reached == null ? 0 : reached.position().key();
       int to =
           from
               + Math.clamp(
-                  2 * MAX_BYTES_AT_ONCE / Allowance.bytesOf(changes.rows()), 1, copies - from);
+                  2 * MAX_BYTES_AT_ONCE / TurnBudget.bytesOf(changes.rows()), 1, copies - from);
       expand(from, to, output);
       if (to == copies) {
         backlog.remove(state);
       } else {
         backlog.pause(new Backlog.Progress(new SideTable.Position(to, new byte[0]), new long[0]));
-      }
-    }
-    backlog.save(state);
+}
     return !backlog.isEmpty();
   }
 
   private long outputBytes() {
-    return copies * Allowance.bytesOf(changes.rows());
+    return copies * TurnBudget.bytesOf(changes.rows());
   }
 
   /** Pairs the changes with a range of the constant rows. */
@@ -109,7 +115,7 @@ public final class Expansion {
     if (count > 0) {
       send(count, output);
     }
-    allowance.pay((to - from) * Allowance.bytesOf(changes.rows()));
+    budget.pay((to - from) * TurnBudget.bytesOf(changes.rows()));
   }
 
   private void send(int count, Consumer<Batch> output) {

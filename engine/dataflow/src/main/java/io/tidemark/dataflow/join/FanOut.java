@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.dataflow.scratch.Allowance;
+import io.tidemark.dataflow.budget.TurnBudget;
 
 /** Adds up how many pairs some changes make, and roughly how many bytes those take. */
 final class FanOut {
@@ -16,7 +16,7 @@ final class FanOut {
     mostRowBytes = Math.max(mostRowBytes, rowBytes);
     widestRowBytes = Math.max(widestRowBytes, rowBytes / Math.max(1, rows));
     bytes +=
-        changes.countOf(key) * (rowBytes + Allowance.ROW_OVERHEAD_BYTES * rows)
+        changes.countOf(key) * (rowBytes + TurnBudget.ROW_OVERHEAD_BYTES * rows)
             + changes.bytesOf(key) * rows;
   }
 

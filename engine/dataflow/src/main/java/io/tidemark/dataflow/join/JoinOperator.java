@@ -2,7 +2,7 @@ package io.tidemark.dataflow.join;
 
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.dataflow.scratch.Allowance;
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
@@ -146,7 +146,7 @@ public final class JoinOperator {
     JoinChanges changes = sides().get(number).changes;
     changes.load(input);
     sides().get(1 - number).table.open(changes.keys(), state);
-    return changes.bytes() + (long) Allowance.ROW_OVERHEAD_BYTES * changes.size();
+    return changes.bytes() + (long) TurnBudget.ROW_OVERHEAD_BYTES * changes.size();
   }
 
   FanOut measure(int number, long maxBytes, ShardWriter state) {

@@ -2,7 +2,7 @@ package io.tidemark.dataflow.join;
 
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.held.HeldChanges;
-import io.tidemark.dataflow.scratch.Allowance;
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
@@ -34,7 +34,7 @@ public final class PacedJoin {
   private final Backlog backlog;
   private final HeldChanges held;
   private final RelationId view;
-  private final Allowance allowance;
+  private final TurnBudget budget;
   private final Lag lag;
   private final Consumer<ViewError> errors;
   private final long maxCopies;
@@ -45,7 +45,7 @@ public final class PacedJoin {
       TableId backlog,
       Lag lag,
       HeldChanges held,
-      Allowance allowance,
+      TurnBudget budget,
       int shardCount,
       Consumer<ViewError> errors) {
     this.join = join;
@@ -53,7 +53,7 @@ public final class PacedJoin {
     this.view = backlog.relation();
     this.lag = lag;
     this.held = held;
-    this.allowance = allowance;
+    this.budget = budget;
     maxCopies = Long.MAX_VALUE / 2 / shardCount;
     this.errors = errors;
   }
@@ -76,14 +76,14 @@ public final class PacedJoin {
     held.load(state);
     boolean wasBehind = !backlog.isEmpty();
     join.sendTo(rows -> output.accept(counted(rows, state)));
-    allowance.beginTurn();
+    budget.beginTurn();
 
     boolean resumes = !held.isEmpty() || (wasBehind && backlog.isRecalled(state));
     if (resumes) {
-      inputs.forEach(input -> allowance.countInput(Allowance.bytesOf(input.keys)));
+      inputs.forEach(input -> budget.countInput(TurnBudget.bytesOf(input.keys)));
       keep(inputs, state);
       if (isLast) {
-        resume(state);
+        budget.spendOn(_ -> resumeStep(state));
       }
       held.save(nowMicros, state);
     } else {
@@ -93,7 +93,7 @@ public final class PacedJoin {
     // A shared table is ahead of the join until all of the epoch's changes have come.
     while (!resumes
         && !backlog.isEmpty()
-        && allowance.isLeft()
+        && budget.isLeft()
         && (isLast || !join.sharesASide())) {
       workOff(state);
     }
@@ -124,31 +124,30 @@ public final class PacedJoin {
     }
   }
 
-  /** Works held changes off, however many pairs they make, since a user has asked for that. */
-  private void resume(ShardWriter state) {
-    while (allowance.isLeft()) {
+  /** Works some held changes off, however many pairs they make, since a user has asked for that. Returns false once none is left. */
+  private boolean resumeStep(ShardWriter state) {
       if (backlog.isEmpty()) {
         HeldChanges.Page page = held.take(state);
         if (page == null) {
-          return;
-        }
-        allowance.pay(join.load(page.input(), page.changes(), state));
+ return false;
+}
+        budget.pay(join.load(page.input(), page.changes(), state));
         pairOrPutOff(page.input(), Long.MAX_VALUE, state);
       } else if (backlog.isRecalled(state)) {
         recall(state);
       } else {
-        workOff(state);
-      }
-    }
-  }
+ workOff(state);
+}
+ return true;
+}
 
   /** Moves the backlog's first entry to the held changes, or takes a step towards that. */
   private void recall(ShardWriter state) {
     Backlog.Entry entry = backlog.peek(state);
     Backlog.Progress paired = backlog.progress();
-    allowance.pay(join.load(entry.side(), entry.changes(), state));
+    budget.pay(join.load(entry.side(), entry.changes(), state));
     if (paired != null && !join.canUnpair()) {
-      Backlog.Progress reached = join.pair(entry.side(), paired, allowance::pay, state);
+      Backlog.Progress reached = join.pair(entry.side(), paired, budget::pay, state);
       if (reached == null) {
         backlog.removeRecalled(state);
       } else {
@@ -160,7 +159,7 @@ public final class PacedJoin {
         paired == null
             ? null
             : join.unpair(
-                entry.side(), backlog.unpaired(state), paired.position(), allowance::pay, state);
+                entry.side(), backlog.unpaired(state), paired.position(), budget::pay, state);
     if (reached == null) {
       held.add(entry.side(), entry.changes(), state);
       backlog.removeRecalled(state);
@@ -192,15 +191,15 @@ public final class PacedJoin {
     for (int turn = 0; turn < inputs.size() && !backlog.isStopped(); turn++) {
       int side = turn ^ join.firstSide();
       if (inputs.get(side).size() > 0) {
-        allowance.countInput(join.load(side, inputs.get(side), state));
+        budget.countInput(join.load(side, inputs.get(side), state));
         pairOrPutOff(side, MAX_PAIRS, state);
       }
     }
   }
 
   private void pairOrPutOff(int side, long maxPairs, ShardWriter state) {
-    FanOut fanOut = join.measure(side, allowance.available(), state);
-    if (backlog.isEmpty() && allowance.tryPay(fanOut.bytes())) {
+    FanOut fanOut = join.measure(side, budget.available(), state);
+    if (backlog.isEmpty() && budget.tryPay(fanOut.bytes())) {
       var _ = join.pair(side, null, _ -> true, state);
     } else if (fanOut.pairs() <= maxPairs) {
       putOff(side, fanOut, state);
@@ -213,14 +212,14 @@ public final class PacedJoin {
   private void putOff(int side, FanOut fanOut, ShardWriter state) {
     Side late = join.sides().get(side);
     late.table.putOff(late.changes, state);
-    long rowBytes = allowance.isSlowed() ? fanOut.mostRowBytes() : fanOut.widestRowBytes();
+    long rowBytes = budget.isSlowed() ? fanOut.mostRowBytes() : fanOut.widestRowBytes();
     backlog.add(side, late.changes, _ -> rowBytes, MAX_STEP_BYTES, state);
   }
 
   private void workOff(ShardWriter state) {
     Backlog.Entry entry = backlog.peek(state);
-    allowance.pay(join.load(entry.side(), entry.changes(), state));
-    Backlog.Progress reached = join.pair(entry.side(), backlog.progress(), allowance::pay, state);
+    budget.pay(join.load(entry.side(), entry.changes(), state));
+    Backlog.Progress reached = join.pair(entry.side(), backlog.progress(), budget::pay, state);
     if (reached == null) {
       backlog.remove(state);
     } else {

@@ -3,7 +3,7 @@ package io.tidemark.dataflow.join;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Unnester;
-import io.tidemark.dataflow.scratch.Allowance;
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -27,28 +27,28 @@ public final class PacedUnnest {
   private final JoinChanges changes;
   private final Unnester unnester;
   private final Backlog backlog;
-  private final Allowance allowance;
+  private final TurnBudget budget;
   private final JoinOperator.FailedPairs failures;
   private final int fixedBytes;
 
   public PacedUnnest(
-      Rel.Unnest plan, TableId backlog, Allowance allowance, JoinOperator.FailedPairs failures) {
+      Rel.Unnest plan, TableId backlog, TurnBudget budget, JoinOperator.FailedPairs failures) {
     this.backlog = new Backlog(backlog);
-    this.allowance = allowance;
+    this.budget = budget;
     this.failures = failures;
     // A backlog has retractions first, so a row that comes and goes must cancel before it is
     // queued.
     changes = new JoinChanges(plan.input().types(), List.of(), true, false);
     unnester = new Unnester(plan, ExprTrees.allColumns(plan.types().size()));
-    fixedBytes = Allowance.ROW_OVERHEAD_BYTES + VALUE_BYTES * plan.types().size();
+    fixedBytes = TurnBudget.ROW_OVERHEAD_BYTES + VALUE_BYTES * plan.types().size();
   }
 
   /** Takes an epoch's changes, and returns whether some are left for later. */
   public boolean process(Records input, ShardWriter state, Consumer<Batch> output) {
-    allowance.beginTurn();
+    budget.beginTurn();
     backlog.load(state);
     changes.load(input);
-    allowance.countInput(Allowance.bytesOf(changes.rows()));
+    budget.countInput(TurnBudget.bytesOf(changes.rows()));
     Batch rows = loaded();
     long bytes = 0;
     for (int row = 0; row < rows.size(); row++) {
@@ -60,21 +60,24 @@ public final class PacedUnnest {
         bytes += own;
       }
     }
-    if (backlog.isEmpty() && allowance.tryPay(bytes)) {
+    if (backlog.isEmpty() && budget.tryPay(bytes)) {
       send(rows, output);
       return false;
     }
     // One row can be costly, so an entry has as many as the budget for one.
     backlog.add(0, changes, row -> outputBytes(rows, row), MAX_ROW_BYTES / 4, state);
-    while (!backlog.isEmpty() && allowance.isLeft()) {
+    if (!backlog.isEmpty()) {
+ budget.spendOn(turn -> {
       changes.load(backlog.peek(state).changes());
       Batch entry = loaded();
       for (int row = 0; row < entry.size(); row++) {
-        allowance.pay(outputBytes(entry, row));
+        turn.pay(outputBytes(entry, row));
       }
       send(entry, output);
       backlog.remove(state);
-    }
+ return !backlog.isEmpty();
+});
+}
     backlog.save(state);
     return !backlog.isEmpty();
   }

@@ -1,11 +1,14 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.function.BooleanSupplier;
+import io.tidemark.dataflow.budget.Priority;
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Dataflow.Phase;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.dataflow.schedule.Route;
-import io.tidemark.dataflow.scratch.FanOutBudget;
+import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -37,8 +40,7 @@ record BackfillScan(
     Dataflow.EpochContext epoch,
     int shard,
     ShardWriter state) {
-  /** Bytes say nothing about slow functions. */
-  private static final long PART_NANOS = Duration.ofMillis(100).toNanos();
+  
 
   /** Lets the views listen that have any of the rows. */
   void tuneIn(ActiveRoutes activeRoutes) {
@@ -71,20 +73,20 @@ record BackfillScan(
 
   private void load(RelationId view, StoredRows rows, byte @Nullable [] after) {
     RowCost cost = Route.costOf(routes.stream().filter(route -> route.view().equals(view)));
-    FanOutBudget budget = wiring.limits.fanOut();
-    // All shards and all building views share the stage's budget.
-    long maxBytes =
-        Math.min(budget.turnBytes(view, wiring.limits.loadBytes()), budget.available(view));
-    budget.spend(view, maxBytes);
-    long startNanos = budget.nanos();
-    long madeBefore = wiring.madeBytes();
-    LongPredicate goesOn =
-        storedBytes ->
-            storedBytes < maxBytes
-                && wiring.madeBytes() - madeBefore < 2 * maxBytes
-                && budget.nanos() - startNanos < PART_NANOS;
+    TurnBudget budget = new TurnBudget(wiring.limits.scheduler(), view, Priority.BACKGROUND);
+    // The rows may grow to twice their stored size on their way.
+    budget.beginTurn(2 * wiring.limits.loadBytes());
+    long maxBytes = Math.min(wiring.limits.loadBytes(), budget.available());
+    long[] paidUpTo = {wiring.madeBytes()};
+    BooleanSupplier pay =
+        () -> {
+          long due = Math.max(0, wiring.madeBytes() - paidUpTo[0]);
+          paidUpTo[0] += due;
+          return budget.pay(due);
+        };
+    LongPredicate goesOn = storedBytes -> pay.getAsBoolean() && storedBytes < maxBytes;
     byte[] last = rows.load(state, after, maxBytes, cost, goesOn, activeRoutesOf(view));
-    budget.spend(view, Math.max(0, wiring.madeBytes() - madeBefore) - maxBytes);
+    var _ = pay.getAsBoolean();
     if (after == null && last == null) {
       return;
     }

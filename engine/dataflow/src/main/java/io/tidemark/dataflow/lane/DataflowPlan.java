@@ -2,7 +2,7 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.schedule.StageSchedule;
-import io.tidemark.dataflow.scratch.FanOutBudget;
+import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.Catalog;
@@ -32,7 +32,10 @@ public final class DataflowPlan {
         new StageSchedule(catalog, shardCount, earlier == null ? null : earlier.schedule);
     this.index = new TaskIndex(schedule, shardCount, earlier == null ? null : earlier.index);
     this.shardCount = shardCount;
-    limits.fanOut().distrust(index::inflates);
+    limits.scheduler().distrust(index::inflates);
+ if (earlier != null) {
+ limits.scheduler().setShare(earlier.scheduler().share());
+ }
   }
 
   /**
@@ -60,9 +63,9 @@ public final class DataflowPlan {
     return schedule.lastStage();
   }
 
-  /** Gives bursts and slowed views only a share of their budgets, from the next stage on. */
-  public void paceBursts(double share) {
-    limits.fanOut().pace(share);
+  /** Returns what shares each epoch among the work that can wait. */
+  public EpochScheduler scheduler() {
+    return limits.scheduler();
   }
 
   /** Returns what views read of a source's events. */
@@ -82,7 +85,7 @@ public final class DataflowPlan {
             schedule,
             index,
             shardCount,
-            new MemoryLimits(new ScratchBudget(0), new FanOutBudget(0), 0, 0))
+            new MemoryLimits(new ScratchBudget(0), new EpochScheduler(0), 0, 0))
         .makeAllParts(view -> catalog.get(view) instanceof Relation.View own && own.building());
   }
 

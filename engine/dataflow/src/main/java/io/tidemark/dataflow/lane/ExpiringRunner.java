@@ -4,7 +4,7 @@ import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.OperatorNode;
-import io.tidemark.dataflow.scratch.Allowance;
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.time.ChunkTimerTable;
 import io.tidemark.dataflow.time.RowTimerTable;
 import io.tidemark.dataflow.time.TimedChanges;
@@ -19,7 +19,7 @@ import java.util.List;
 /** Passes on rows while their conditions on {@code now()} hold, and remembers when that changes. */
 final class ExpiringRunner implements NodeRunner {
   private final RelationId view;
-  private final Allowance allowance;
+  private final TurnBudget budget;
   private final ErrorLog errors;
   private final int costPerByte;
   private final CountedRows arriving;
@@ -29,11 +29,11 @@ final class ExpiringRunner implements NodeRunner {
   private final TimedChanges timedChanges = new TimedChanges();
   private final BytesVector presentCounts = new BytesVector();
 
-  ExpiringRunner(OperatorNode.Expiring node, Allowance allowance, ErrorLog errors) {
+  ExpiringRunner(OperatorNode.Expiring node, TurnBudget budget, ErrorLog errors) {
     view = node.table().relation();
-    this.allowance = allowance;
+    this.budget = budget;
     this.errors = errors;
-    costPerByte = node.retractable() ? Allowance.ORDERED_ROW_COST : 1;
+    costPerByte = node.retractable() ? TurnBudget.ORDERED_ROW_COST : 1;
     arriving = new CountedRows(node.input().types(), node.input().key());
     leaving = new CountedRows(node.outputTypes(), List.of());
     timetable = Timetable.of(node.rule(), node.outputTypes().size());
@@ -44,15 +44,15 @@ final class ExpiringRunner implements NodeRunner {
   @Override
   public void run(Turn turn, List<Records> inputs, ActiveRoutes activeRoutes) {
     Records records = inputs.getFirst();
-    allowance.beginTurn();
-    allowance.countInput(Allowance.bytesOf(records.keys));
+    budget.beginTurn();
+    budget.countInput(TurnBudget.bytesOf(records.keys));
     int fallenBehind =
         timers.takeDue(
             turn.timeMicros(),
             turn.state(),
             (rows, counts) -> {
               activeRoutes.publish(leaving.decode(rows, counts));
-              return allowance.pay(costPerByte * Allowance.bytesOf(rows));
+              return budget.pay(costPerByte * TurnBudget.bytesOf(rows));
             });
     errors.addCondition(ViewError.bursts(view, fallenBehind));
     if (records.size() > 0) {

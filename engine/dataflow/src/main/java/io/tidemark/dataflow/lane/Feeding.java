@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.budget.Priority;
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.exchange.Records;
@@ -18,19 +20,15 @@ import java.util.function.Consumer;
  * slowed, is making far more of them than they are, or is still behind.
  */
 final class Feeding {
-  /** Output within this multiple of the input is bounded as the input is. */
-  private static final int FREE_GROWTH = 8;
-
-  /** How much a task may send beyond that, on one lane and in one stage. */
-  private static final long MAX_EXCESS_BYTES = Runtime.getRuntime().maxMemory() / 32;
-
-  private static final long MAX_SLOWED_FREE_BYTES = 256 << 10;
+  /** A slowed task may take twice what comes, so that its queue ends, but only up to this input. */
+  private static final long MAX_SLOWED_INPUT_BYTES = 128 << 10;
 
   private final StageSchedule schedule;
   private final Wiring wiring;
   private final ActiveRoutes activeRoutes;
   private final int shardCount;
-  private final long[] excessBytes;
+ private final long slowedTurnBytes;
+  
 
   /**
    * By task: how far one wide row has taken it beyond its share, which the next shards make up for.
@@ -42,17 +40,17 @@ final class Feeding {
   private final long[] inflatedBytes;
 
   private long lastEpoch;
-  private boolean inStage;
-  private long stageStartNanos;
+  
+  
 
   Feeding(StageSchedule schedule, Wiring wiring, ActiveRoutes activeRoutes, int shardCount) {
     this.schedule = schedule;
     this.wiring = wiring;
     this.activeRoutes = activeRoutes;
     this.shardCount = shardCount;
-    excessBytes = new long[schedule.tasks().size()];
-    overdrawnBytes = new long[excessBytes.length];
-    inflatedBytes = new long[excessBytes.length];
+ slowedTurnBytes = wiring.limits.slowedBytes(shardCount);
+    overdrawnBytes = new long[schedule.tasks().size()];
+ inflatedBytes = new long[overdrawnBytes.length];
     Arrays.fill(inflatedBytes, -1);
   }
 
@@ -61,17 +59,8 @@ final class Feeding {
       lastEpoch = epoch.number();
       Arrays.setAll(overdrawnBytes, task -> overdrawnBytes[task] / 2);
     }
-    if (!inStage) {
-      inStage = true;
-      Arrays.fill(excessBytes, 0);
-      stageStartNanos = wiring.limits.fanOut().nanos();
-      wiring.limits.fanOut().slow(epoch.caution().slowed(), wiring.limits.slowedBytes(shardCount));
-    }
-  }
-
-  void leaveStage() {
-    inStage = false;
-  }
+    wiring.limits.scheduler().slow(epoch.caution().slowed(), slowedTurnBytes);
+ }
 
   NodeRunner.Turn turnOf(
       StageSchedule.Task task, int shard, ShardWriter state, Dataflow.EpochContext epoch) {
@@ -87,12 +76,8 @@ final class Feeding {
 
   private boolean mayBurst(StageSchedule.Task task) {
     int records = wiring.inbox.size(task.firstChannel());
-    return records > 0 && records * inflatedBytesOf(task) > excessLeft(task);
-  }
-
-  private long excessLeft(StageSchedule.Task task) {
-    return wiring.limits.fanOut().paced(MAX_EXCESS_BYTES) - excessBytes[task.number()];
-  }
+    return records > 0 && inflatedBytesOf(task) > 0 && records * inflatedBytesOf(task) > usualBudget(task, 0).available();
+ }
 
   private long inflatedBytesOf(StageSchedule.Task task) {
     if (inflatedBytes[task.number()] < 0) {
@@ -111,54 +96,48 @@ final class Feeding {
   }
 
   void atOnce(StageSchedule.Task task, List<Records> inputs, NodeRunner.Turn turn) {
-    Passes.forEach(
-        task,
-        inputs,
-        shardCount,
-        (pass, isLast) -> run(task, pass, turn.with(turn.state(), isLast)));
+    // Other tasks pay for their own output, or cannot make much more than they get.
+    TurnBudget budget = inflatedBytesOf(task) > 0 && task.canQueue() ? usualBudget(task, bytesOf(inputs)) : null;
+    long sentBefore = budget == null ? 0 : wiring.sentBytes();
+    Passes.forEach(task, inputs, shardCount, (pass, isLast) -> run(task, pass, turn.with(turn.state(), isLast)));
+    if (budget != null) {
+      budget.pay(Math.max(0, wiring.sentBytes() - sentBefore));
+    }
   }
 
   void throughQueue(StageSchedule.Task task, List<Records> inputs, NodeRunner.Turn turn) {
-    long bytes = allowedBytes(task, bytesOf(inputs), turn);
+    TurnBudget budget = isSlowed(task, turn) ? slowedBudget(task, bytesOf(inputs)) : usualBudget(task, bytesOf(inputs));
     Consumer<ViewError> errors = wiring.errors.at(task)::addCondition;
     boolean hasBacklog = NodeRunners.hasBacklog(task, turn.state());
     InputQueue queue = new InputQueue(task, turn.state());
     queue.add(inputs);
     boolean isDue =
-        queue.isEmpty() ? hasBacklog || task.node().runsWithoutInput(turn.shard()) : bytes > 0;
-    long used = 0;
+        queue.isEmpty() ? hasBacklog || task.node().runsWithoutInput(turn.shard()) : budget.available() > 0;
     if (isDue && (!turn.isHeld() || task.addsUpWhileHeld())) {
-      used =
-          new SmallSteps(
-                  wiring, () -> wiring.limits.fanOut().nanos() - stageStartNanos, turn.state())
-              .take(
-                  queue,
-                  Math.max(1, bytes),
-                  isSlowed(task, turn) ? 0 : 2L * Passes.recordCount(inputs),
-                  (step, state) -> run(task, step, turn.with(state, queue.isEmpty())));
+      new SmallSteps(wiring, turn.state(), queue, (step, state) -> run(task, step, turn.with(state, queue.isEmpty())))
+   .take(budget, isSlowed(task, turn) ? 0 : 2L * Passes.recordCount(inputs));
     }
-    overdrawnBytes[task.number()] = Math.max(0, used - bytes);
+    overdrawnBytes[task.number()] = budget.debtBytes();
     queue.save(turn.timeMicros(), errors);
   }
 
-  /** A task may take more than comes, so that its queue ends. */
-  private long allowedBytes(StageSchedule.Task task, long inputBytes, NodeRunner.Turn turn) {
+  private TurnBudget usualBudget(StageSchedule.Task task, long inputBytes) {
+    TurnBudget budget = new TurnBudget(wiring.limits.scheduler(), task.view(), Priority.INPUT);
+    budget.beginTurn();
+    budget.countInput(inputBytes);
+    return budget;
+  }
+
+  private TurnBudget slowedBudget(StageSchedule.Task task, long inputBytes) {
     boolean alone = task.node().inputs().getFirst().placement().equals(Distribution.singleton());
-    long share =
-        wiring.limits.slowedBytes(alone ? 1 : shardCount)
-            + Math.min(2 * inputBytes, MAX_SLOWED_FREE_BYTES);
-    return isSlowed(task, turn)
-        ? wiring.limits.fanOut().paced(share) - overdrawnBytes[task.number()]
-        : Math.max(0, excessLeft(task)) + FREE_GROWTH * inputBytes;
+    TurnBudget budget = new TurnBudget(wiring.limits.scheduler(), task.view(), Priority.INPUT);
+    budget.beginSlowedTurn(alone ? wiring.limits.slowedBytes(1) : slowedTurnBytes, overdrawnBytes[task.number()]);
+    budget.countInput(budget.debtBytes() > 0 ? 0 : Math.min(inputBytes, MAX_SLOWED_INPUT_BYTES));
+    return budget;
   }
 
   private void run(StageSchedule.Task task, List<Records> records, NodeRunner.Turn turn) {
-    long before = wiring.sentBytes();
     wiring.runner(task, Passes.recordCount(records)).run(turn, records, activeRoutes);
-    long sent = wiring.sentBytes() - before;
-    if (sent > 0) {
-      excessBytes[task.number()] += Math.max(0, sent - FREE_GROWTH * bytesOf(records));
-    }
   }
 
   private static long bytesOf(List<Records> inputs) {

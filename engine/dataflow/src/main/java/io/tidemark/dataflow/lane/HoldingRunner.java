@@ -2,7 +2,7 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.held.HeldChanges;
-import io.tidemark.dataflow.scratch.Allowance;
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.storage.ShardWriter;
 import java.util.List;
 
@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param behind takes the held changes. Once they are all in, the node is run without any.
  */
-record HoldingRunner(NodeRunner node, NodeRunner behind, HeldChanges held, Allowance allowance)
+record HoldingRunner(NodeRunner node, NodeRunner behind, HeldChanges held, TurnBudget budget)
     implements NodeRunner {
   @Override
   public void run(Turn turn, List<Records> inputs, ActiveRoutes activeRoutes) {
@@ -22,17 +22,22 @@ record HoldingRunner(NodeRunner node, NodeRunner behind, HeldChanges held, Allow
       return;
     }
     held.add(0, inputs.getFirst(), state);
-    allowance.beginTurn();
-    allowance.countInput(Allowance.bytesOf(inputs.getFirst().keys));
-    while (!turn.isHeld() && turn.isLast() && allowance.isLeft()) {
-      HeldChanges.Page page = held.take(state);
-      if (page == null) {
-        node.run(turn, List.of(new Records()), activeRoutes);
-        break;
-      }
-      behind.run(turn, List.of(page.changes()), activeRoutes);
-      allowance.pay(Allowance.bytesOf(page.changes().keys));
+    budget.beginTurn();
+    budget.countInput(TurnBudget.bytesOf(inputs.getFirst().keys));
+    if (!turn.isHeld() && turn.isLast()) {
+      budget.spendOn(_ -> step(turn, activeRoutes));
     }
     held.save(turn.timeMicros(), state);
+  }
+
+  private boolean step(Turn turn, ActiveRoutes activeRoutes) {
+    HeldChanges.Page page = held.take(turn.state());
+    if (page == null) {
+      node.run(turn, List.of(new Records()), activeRoutes);
+      return false;
+    }
+    behind.run(turn, List.of(page.changes()), activeRoutes);
+    budget.pay(TurnBudget.bytesOf(page.changes().keys));
+    return true;
   }
 }

@@ -127,8 +127,6 @@ public final class LocalDataflow implements Dataflow {
       int stage, int shard, List<byte[]> parcels, ShardWriter state, EpochContext epoch) {
     feeding.enterStage(epoch);
     wiring.enterStage(state);
-    wiring.limits.accounts().enter(epoch.number(), stage);
-
     open(parcels);
     due.clear();
     index.addPending(stage, shard, epoch, due);
@@ -367,7 +365,6 @@ public final class LocalDataflow implements Dataflow {
 
   @Override
   public Output flush() {
-    feeding.leaveStage();
     return wiring.flush();
   }
 }

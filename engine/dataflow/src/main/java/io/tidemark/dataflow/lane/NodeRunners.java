@@ -23,8 +23,8 @@ import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.schedule.StageSchedule;
-import io.tidemark.dataflow.scratch.Allowance;
-import io.tidemark.dataflow.scratch.FanOutBudget;
+import io.tidemark.dataflow.budget.TurnBudget;
+import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.dataflow.topn.AppendedTopN;
 import io.tidemark.dataflow.topn.CandidateFilter;
@@ -57,7 +57,7 @@ record NodeRunners(
     StageSchedule schedule,
     ErrorLog errors,
     Consumer<Batch> rejections,
-    FanOutBudget fanOut,
+    EpochScheduler scheduler,
     int shardCount) {
   NodeRunner of(StageSchedule.Task task) {
     return switch (task.node()) {
@@ -72,7 +72,7 @@ record NodeRunners(
                 rejections.accept(row);
               });
       case OperatorNode.Expiring node ->
-          new ExpiringRunner(node, new Allowance(fanOut, task.view()), errors);
+          new ExpiringRunner(node, new TurnBudget(scheduler, task.view()), errors);
       case OperatorNode.Repeating node ->
           new OperatorRunner(
               node, (inputs, _, output) -> output.accept(inputs.getFirst().repeated(node.times())));
@@ -194,7 +194,7 @@ record NodeRunners(
           lists,
           lists,
           new HeldChanges(ViewGraph.heldTable(node.table()), lagOf(node.table())),
-          new Allowance(fanOut, task.view()));
+          new TurnBudget(scheduler, task.view()));
     }
     return kept == null ? lists : refreshing(task.view(), node, lists, lists::refresh);
   }
@@ -205,7 +205,7 @@ record NodeRunners(
       NodeRunner ranking,
       RefreshingRunner.Refresh refresh) {
     return new RefreshingRunner(
-        node, ranking, refresh, queueLagOf(node), new Allowance(fanOut, view));
+        node, ranking, refresh, queueLagOf(node), new TurnBudget(scheduler, view));
   }
 
   private NodeRunner holding(RelationId view, OperatorNode node, Operator operator) {
@@ -214,7 +214,7 @@ record NodeRunners(
         new OperatorRunner(node, operator),
         new OperatorRunner(node, behind),
         heldChangesOf(node),
-        new Allowance(fanOut, view));
+        new TurnBudget(scheduler, view));
   }
 
   private NodeRunner ranking(
@@ -231,7 +231,7 @@ record NodeRunners(
             ViewGraph.copiesTable(table),
             node.forgetsLosers(),
             LongLists.SEGMENT_ROWS,
-            new Allowance(fanOut, view));
+            new TurnBudget(scheduler, view));
     Operator top =
         node.forgetsLosers()
             ? new AppendedTopN(node.topN(), table, lists)
@@ -268,7 +268,7 @@ record NodeRunners(
     TableId table = node.tables().rows();
     BoundFilter filter =
         new BoundFilter(
-            rows.types(), rows.key(), node.inclusive(), node.tables(), new Allowance(fanOut, view));
+            rows.types(), rows.key(), node.inclusive(), node.tables(), new TurnBudget(scheduler, view));
     Lag lag = lagOf(table);
     return (turn, inputs, activeRoutes) ->
         lag.note(
@@ -281,7 +281,7 @@ record NodeRunners(
   private NodeRunner expanding(RelationId view, OperatorNode.Expanding node) {
     Expansion expansion =
         new Expansion(
-            node.input().types(), node.constants(), node.table(), new Allowance(fanOut, view));
+            node.input().types(), node.constants(), node.table(), new TurnBudget(scheduler, view));
     Lag lag = lagOf(node.table());
     return (turn, inputs, activeRoutes) ->
         lag.note(
@@ -296,7 +296,7 @@ record NodeRunners(
         new PacedUnnest(
             node.unnest(),
             node.table(),
-            new Allowance(fanOut, view),
+            new TurnBudget(scheduler, view),
             (rows, row, error) ->
                 errors.add(
                     view, error, () -> ErrorLog.describe(types, rows, row), rows.weight(row)));
@@ -351,7 +351,7 @@ record NodeRunners(
             node.backlog(),
             lagOf(node.backlog()),
             heldChangesOf(node),
-            new Allowance(fanOut, view),
+            new TurnBudget(scheduler, view),
             shardCount,
             schedule.relationOf(view).building() ? errors::addCondition : NodeRunners::fail);
     return (turn, inputs, activeRoutes) -> {

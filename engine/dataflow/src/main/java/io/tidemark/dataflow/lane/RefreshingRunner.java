@@ -5,7 +5,7 @@ import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.ViewGraph;
-import io.tidemark.dataflow.scratch.Allowance;
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
@@ -40,16 +40,16 @@ final class RefreshingRunner implements NodeRunner {
   private final Refresh refresh;
   private final TableId stale;
   private final Lag lag;
-  private final Allowance allowance;
+  private final TurnBudget budget;
   private final CountedRows rows;
   private final KeyCodec partitions;
 
   RefreshingRunner(
-      OperatorNode.Top node, NodeRunner ranking, Refresh refresh, Lag lag, Allowance allowance) {
+      OperatorNode.Top node, NodeRunner ranking, Refresh refresh, Lag lag, TurnBudget budget) {
     this.ranking = ranking;
     this.refresh = refresh;
     this.lag = lag;
-    this.allowance = allowance;
+    this.budget = budget;
     stale = ViewGraph.queueTable(node.table());
     NodeInput input = node.input();
     rows = new CountedRows(input.types(), input.key());
@@ -85,11 +85,11 @@ final class RefreshingRunner implements NodeRunner {
 
   /** Returns whether stale partitions may be left. */
   private boolean refreshSome(ShardWriter state, ActiveRoutes activeRoutes) {
-    allowance.beginTurn();
+    budget.beginTurn();
     Records page = new Records();
     Records done = new Records();
     byte[] after = null;
-    boolean goesOn = allowance.isLeft();
+    boolean goesOn = budget.isLeft();
     boolean more;
     do {
       more = state.scanPage(stale, KeyRange.ALL, after, PAGE_ROWS, page.keys, page.values);
@@ -101,7 +101,7 @@ final class RefreshingRunner implements NodeRunner {
           done.keys.add(after);
           done.values.addNull();
         }
-        goesOn = allowance.pay(isDone ? PARTITION_BYTES : STEP_BYTES) && isDone;
+        goesOn = budget.pay(isDone ? PARTITION_BYTES : STEP_BYTES) && isDone;
       }
       state.put(stale, done.keys, done.values);
     } while (more && goesOn);

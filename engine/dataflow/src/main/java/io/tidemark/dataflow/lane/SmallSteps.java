@@ -1,5 +1,8 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.budget.EpochScheduler;
+import io.tidemark.dataflow.budget.PendingWork;
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
@@ -16,73 +19,69 @@ import org.jspecify.annotations.Nullable;
  * record says nothing about its cost: it may delete a wide row, or meet a slow formula. An object
  * lasts for one turn, and counts the bytes that the node gets and puts. Scans go page by page.
  */
-final class SmallSteps implements ShardWriter {
+final class SmallSteps implements PendingWork, ShardWriter {
   private static final int GROWTH = 4;
   private static final int MAX_STEP_RECORDS = 16 << 10;
   private static final long MAX_STEP_BYTES = 1 << 20;
-  private static final long STEP_NANOS = Duration.ofMillis(50).toNanos();
-
-  /** Once a lane has spent so long on its stage, each further turn is very short. */
-  private static final long STAGE_NANOS = Duration.ofMillis(400).toNanos();
-
-  private static final long SHORT_TURN_NANOS = Duration.ofMillis(2).toNanos();
-
+  
   private final Wiring wiring;
-  private final LongSupplier stageNanos;
   private final ShardWriter state;
+  private final InputQueue queue;
+  private final BiConsumer<List<Records>, ShardWriter> node;
   private long readBytes;
   private long writtenBytes;
+  private long stepBytes;
+  private int stepRecords = 1;
+  private long takenRecords;
+  private long firstNanos = -1;
 
-  /** Takes a clock that tells how long the lane has been working on its stage. */
-  SmallSteps(Wiring wiring, LongSupplier stageNanos, ShardWriter state) {
-    this.stageNanos = stageNanos;
+  /** Whether the last step took hardly longer than the first, and the next will be larger. */
+  private boolean growsForFree;
+
+  SmallSteps(Wiring wiring, ShardWriter state, InputQueue queue, BiConsumer<List<Records>, ShardWriter> node) {
     this.wiring = wiring;
     this.state = state;
+    this.queue = queue;
+    this.node = node;
   }
 
   /**
-   * Takes at least one step, which may be empty, and goes on until bytes or time are used up.
+   * Takes at least one step, which may be empty, and goes on until the budget is used up.
    *
    * @param leastRecords how many to take however long they last
-   * @return the bytes that were used
    */
-  long take(
-      InputQueue queue,
-      long maxBytes,
-      long leastRecords,
-      BiConsumer<List<Records>, ShardWriter> node) {
-    long stepBytes = Math.min(maxBytes, MAX_STEP_BYTES);
-    long startNanos = stageNanos.getAsLong();
-    long spentBytes = 0;
-    long taken = 0;
-    int records = 1;
-    long firstNanos = -1;
-    boolean growsForFree;
+  void take(TurnBudget budget, long leastRecords) {
+    stepBytes = Math.clamp(budget.available(), 1, MAX_STEP_BYTES);
+    boolean isPending;
     do {
-      List<Records> step = queue.take(records, stepBytes);
-      int count = Passes.recordCount(step);
-      long madeBefore = wiring.madeBytes();
-      long nanosBefore = stageNanos.getAsLong();
-      readBytes = 0;
-      writtenBytes = 0;
-      node.accept(step, this);
-      long bytes = Math.max(wiring.madeBytes() - madeBefore, Math.max(readBytes, writtenBytes));
-      long nanos = stageNanos.getAsLong() - nanosBefore;
-      firstNanos = firstNanos < 0 ? nanos : firstNanos;
-      // A step may be slow whatever its size, and tiny ones would then never end the queue.
-      growsForFree = nanos < 2 * firstNanos && records < MAX_STEP_RECORDS && bytes < stepBytes / 2;
-      double room =
-          Math.min(stepBytes / (bytes + 1.0), growsForFree ? GROWTH : STEP_NANOS / (nanos + 1.0));
-      growsForFree &= count >= records;
-      records = Math.clamp((long) (count * Math.min(GROWTH, room)), 1, MAX_STEP_RECORDS);
-      spentBytes += bytes;
-      taken += count;
-    } while (!queue.isEmpty()
-        && spentBytes < maxBytes
-        && (taken < leastRecords
-            || growsForFree
-            || stageNanos.getAsLong() < Math.max(STAGE_NANOS, startNanos + SHORT_TURN_NANOS)));
-    return spentBytes;
+      isPending = step(budget);
+    } while (isPending && (takenRecords < leastRecords || growsForFree) && budget.available() > 0);
+    if (isPending) {
+      budget.spendOn(this);
+    }
+  }
+
+  @Override
+  public boolean step(TurnBudget budget) {
+    List<Records> step = queue.take(stepRecords, stepBytes);
+    int count = Passes.recordCount(step);
+    long madeBefore = wiring.madeBytes();
+    long nanosBefore = wiring.limits.scheduler().nanos();
+    readBytes = 0;
+    writtenBytes = 0;
+    node.accept(step, this);
+    long bytes = Math.max(wiring.madeBytes() - madeBefore, Math.max(readBytes, writtenBytes));
+    long nanos = wiring.limits.scheduler().nanos() - nanosBefore;
+    budget.pay(bytes);
+    takenRecords += count;
+
+    firstNanos = firstNanos < 0 ? nanos : firstNanos;
+    // A step may be slow whatever its size, and tiny ones would then never end the queue.
+    growsForFree = nanos < 2 * firstNanos && stepRecords < MAX_STEP_RECORDS && bytes < stepBytes / 2;
+    double room = Math.min(stepBytes / (bytes + 1.0), growsForFree ? GROWTH : EpochScheduler.SLICE_NANOS / (nanos + 1.0));
+    growsForFree &= count >= stepRecords;
+    stepRecords = Math.clamp((long) (count * Math.min(GROWTH, room)), 1, MAX_STEP_RECORDS);
+    return !queue.isEmpty();
   }
 
   @Override

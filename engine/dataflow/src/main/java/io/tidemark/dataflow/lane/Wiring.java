@@ -76,7 +76,7 @@ final class Wiring {
 
   Wiring(StageSchedule schedule, int shardCount, MemoryLimits limits) {
     this.limits = limits;
-    meter = new ViewMeter(limits.fanOut()::nanos, this::accountOf, schedule::culpritFor);
+    meter = new ViewMeter(limits.scheduler()::nanos, this::accountOf, schedule::culpritFor);
     ScratchBudget budget = limits.scratch();
     errors = new ErrorLog(view -> !skippedRoutes(view).isEmpty(), this::setAside);
     this.schedule = schedule;
@@ -116,14 +116,14 @@ final class Wiring {
   void enterStage(ShardWriter state) {
     enterShard(state);
     if (!inStage) {
-      limits.fanOut().enter();
+      limits.scheduler().enter();
       inStage = true;
     }
   }
 
   /** Events and writes are admitted to fit their epoch, so only each batch of them is guarded. */
   private HeapGuard.Account accountOf(RelationId view) {
-    return inStage ? limits.accounts().of(view) : new HeapGuard.Account();
+    return inStage ? limits.scheduler().heapOf(view) : new HeapGuard.Account();
   }
 
   NodeRunner runner(StageSchedule.Task task, int rows) {
@@ -214,7 +214,7 @@ final class Wiring {
 
   Dataflow.Output flush() {
     if (inStage) {
-      limits.fanOut().leave();
+      limits.scheduler().leave();
       inStage = false;
     }
     sendingCombiners.forEach(Combiner::flush);
@@ -245,7 +245,7 @@ final class Wiring {
   }
 
   private NodeRunner newRunner(StageSchedule.Task task) {
-    return new NodeRunners(schedule, errors.at(task), this::reject, limits.fanOut(), shardCount)
+    return new NodeRunners(schedule, errors.at(task), this::reject, limits.scheduler(), shardCount)
         .of(task);
   }
 

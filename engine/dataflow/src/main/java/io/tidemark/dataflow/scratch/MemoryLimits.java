@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.scratch;
 
+import io.tidemark.dataflow.budget.EpochScheduler;
 import java.util.function.LongSupplier;
 
 /**
@@ -11,11 +12,10 @@ import java.util.function.LongSupplier;
  */
 public record MemoryLimits(
     ScratchBudget scratch,
-    FanOutBudget fanOut,
+    EpochScheduler scheduler,
     long loadBytes,
     long heldEventBytes,
-    ScratchBudget growth,
-    ViewAccounts accounts) {
+    ScratchBudget growth) {
   /** More would make an epoch last for seconds, since three copies may store each row. */
   private static final long FAN_OUT_BYTES_PER_CORE = 6 << 20;
 
@@ -23,14 +23,13 @@ public record MemoryLimits(
   private static final long MIN_FAN_OUT_BYTES = 32 << 20;
 
   public MemoryLimits(
-      ScratchBudget scratch, FanOutBudget fanOut, long loadBytes, long heldEventBytes) {
+      ScratchBudget scratch, EpochScheduler scheduler, long loadBytes, long heldEventBytes) {
     this(
         scratch,
-        fanOut,
+        scheduler,
         loadBytes,
         heldEventBytes,
-        new ScratchBudget(Runtime.getRuntime().maxMemory() / 12),
-        new ViewAccounts());
+        new ScratchBudget(Runtime.getRuntime().maxMemory() / 12));
   }
 
   /**
@@ -45,7 +44,7 @@ public record MemoryLimits(
     long heap = Runtime.getRuntime().maxMemory();
     return new MemoryLimits(
         new ScratchBudget(heap / 6),
-        new FanOutBudget(
+        new EpochScheduler(
             Math.min(
                 heap / 8,
                 Math.max(

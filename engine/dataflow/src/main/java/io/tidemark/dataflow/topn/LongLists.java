@@ -2,7 +2,7 @@ package io.tidemark.dataflow.topn;
 
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.Slices;
-import io.tidemark.dataflow.scratch.Allowance;
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * segment are not in the output.
  *
  * <p>A change touches only its own segment. Then the summaries tell which other segments' output is
- * out of date, and those are put right for as long as the allowance lasts.
+ * out of date, and those are put right for as long as the budget lasts.
  */
 public final class LongLists {
   /** A change may read its whole segment, and each turn reads all summaries. */
@@ -40,7 +40,7 @@ public final class LongLists {
   private final NumberedCopies copies;
   private final boolean forgetsLosers;
   private final int segmentRows;
-  private final Allowance allowance;
+  private final TurnBudget budget;
   private final TopNReader leadingRows;
   private final BytesVector page = new BytesVector();
   private final BytesVector counts = new BytesVector();
@@ -61,13 +61,13 @@ public final class LongLists {
       TableId copies,
       boolean forgetsLosers,
       int segmentRows,
-      Allowance allowance) {
+      TurnBudget budget) {
     this.topN = topN;
     this.rows = rows;
     this.segments = new RankSummaryTable(segments, topN.ranking());
     this.copies = new NumberedCopies(copies);
     this.forgetsLosers = forgetsLosers;
-    this.allowance = allowance;
+    this.budget = budget;
     this.segmentRows = segmentRows;
     lastPlace = TopNOperator.lastPlace(topN);
     leadingRows = new TopNReader(topN, rows, new SortedFormat(topN), this.copies);
@@ -91,12 +91,12 @@ public final class LongLists {
   /** Starts a turn, which {@link #finish} ends. */
   public void begin(ShardWriter state, Consumer<Batch> consumer) {
     output = consumer;
-    allowance.beginTurn();
+    budget.beginTurn();
     leadingRows.clear();
     anyLong = segments.hasAnyLong(state);
   }
 
-  /** Puts right what the allowance covers, and returns whether anything is left. */
+  /** Puts right what the budget covers, and returns whether anything is left. */
   public boolean finish(ShardWriter state) {
     byte[] partition;
     while ((partition = anyLong ? segments.firstUnfinished(state) : null) != null
@@ -104,7 +104,7 @@ public final class LongLists {
       segments.setUnfinished(partition, false, state);
     }
     boolean owesCopies =
-        topN.emitsPlace() && copies.workOff(leadingRows, allowance, state, this::flushIfFull);
+        topN.emitsPlace() && copies.workOff(leadingRows, budget, state, this::flushIfFull);
     flush();
     return partition != null || owesCopies;
   }
@@ -135,7 +135,7 @@ public final class LongLists {
   /** Notes a change for the next {@link #apply}. */
   void add(BytesVector from, int row, long weight) {
     changes.add(from, row, weight);
-    allowance.countInput(from.lengths[row] + Allowance.ROW_OVERHEAD_BYTES);
+    budget.countInput(from.lengths[row] + TurnBudget.ROW_OVERHEAD_BYTES);
   }
 
   /** Stores the changes that were added, which are all of one partition. */
@@ -304,7 +304,7 @@ public final class LongLists {
     flushIfFull();
   }
 
-  /** Brings a partition's output up to date, unless the allowance ends first. */
+  /** Brings a partition's output up to date, unless the budget ends first. */
   private boolean update(byte[] partition, ShardWriter state) {
     List<RankSummary> lastLeading = new ArrayList<>();
     PartitionRanker.Position end = PartitionRanker.Position.START;
@@ -314,7 +314,7 @@ public final class LongLists {
     byte[] after = null;
     for (RankSummary segment : segments.load(partition, null, state)) {
       if (!looksTheSame(segment, start)) {
-        if (!allowance.isLeft()) {
+        if (!budget.isLeft()) {
           return false;
         }
         read(partition, after, segment, segment.shown, -1, state);
@@ -379,7 +379,7 @@ public final class LongLists {
    *
    * @param covered holds the last segment, if there is one
    * @param lastStart the position before the last segment
-   * @param sign 1 to add them to the output, or 0 if they are there, which needs no allowance
+   * @param sign 1 to add them to the output, or 0 if they are there, which needs no budget
    */
   private boolean extend(
       byte[] partition,
@@ -393,7 +393,7 @@ public final class LongLists {
       covered.getLast().shown = lastStart;
     }
     for (int limit = 1; !ranker.isDone(); limit = segmentRowsOf(page.used / page.size)) {
-      if (limit > 1 && sign != 0 && !allowance.isLeft()) {
+      if (limit > 1 && sign != 0 && !budget.isLeft()) {
         return false;
       }
       PartitionRanker.Position start = ranker.position();
@@ -447,7 +447,7 @@ public final class LongLists {
       }
       state.put(rows, page, counts);
       payForPage();
-    } while (more && allowance.isLeft());
+    } while (more && budget.isLeft());
     return !more;
   }
 
@@ -462,7 +462,7 @@ public final class LongLists {
   }
 
   private void payForPage() {
-    allowance.pay(2 * Allowance.bytesOf(page));
+    budget.pay(2 * TurnBudget.bytesOf(page));
     flushIfFull();
   }
 

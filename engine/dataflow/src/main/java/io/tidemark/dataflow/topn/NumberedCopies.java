@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.topn;
 
 import io.tidemark.dataflow.bytes.Counts;
-import io.tidemark.dataflow.scratch.Allowance;
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -32,7 +32,7 @@ final class NumberedCopies {
   }
 
   static boolean areMany(long copies, int rowBytes) {
-    return copies - 1 > MAX_DIRECT_BYTES / (rowBytes + Allowance.ROW_OVERHEAD_BYTES);
+    return copies - 1 > MAX_DIRECT_BYTES / (rowBytes + TurnBudget.ROW_OVERHEAD_BYTES);
   }
 
   /** Owes a row with this sign in the places from {@code first} to before {@code end}. */
@@ -43,21 +43,21 @@ final class NumberedCopies {
   }
 
   /**
-   * Tallies what is owed for as long as the allowance lasts, and returns whether any is left.
+   * Tallies what is owed for as long as the budget lasts, and returns whether any is left.
    *
    * @param tallied hears whenever the reader has got some rows
    */
-  boolean workOff(TopNReader reader, Allowance allowance, ShardWriter state, Runnable tallied) {
+  boolean workOff(TopNReader reader, TurnBudget budget, ShardWriter state, Runnable tallied) {
     store(state);
     for (byte[] after = null; readRun(after, state); ) {
-      if (!allowance.isLeft()) {
+      if (!budget.isLeft()) {
         return true;
       }
       after = keys.bytes(0);
       long weight = Counts.read(values, 0);
       long first = placeOf(after);
       keys.lengths[0] -= Long.BYTES;
-      long rowBytes = (long) keys.lengths[0] + Allowance.ROW_OVERHEAD_BYTES;
+      long rowBytes = (long) keys.lengths[0] + TurnBudget.ROW_OVERHEAD_BYTES;
       long end =
           first + Math.min(placeOf(keys.bytes(1)) - first, 1 + WeightSums.BATCH_BYTES / rowBytes);
       for (long place = first; place < end; place++) {
@@ -67,7 +67,7 @@ final class NumberedCopies {
       steps.add(inPlace(after.clone(), end), 0, after.length, weight);
       store(state);
       tallied.run();
-      allowance.pay((end - first) * rowBytes);
+      budget.pay((end - first) * rowBytes);
     }
     return false;
   }

@@ -6,8 +6,8 @@ import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.held.HeldChanges;
-import io.tidemark.dataflow.scratch.Allowance;
-import io.tidemark.dataflow.scratch.FanOutBudget;
+import io.tidemark.dataflow.budget.TurnBudget;
+import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
@@ -64,7 +64,7 @@ class JoinOperatorTest {
     final PacedJoin operator;
 
     /** So small that large keys take many epochs. */
-    final FanOutBudget budget = new FanOutBudget(20_000);
+    final EpochScheduler scheduler = new EpochScheduler(20_000);
 
     long backlogs;
 
@@ -96,7 +96,7 @@ class JoinOperatorTest {
               new Lag(new TableId(VIEW, 5, false), errors),
               new HeldChanges(
                   new TableId(VIEW, 6, true), new Lag(new TableId(VIEW, 7, false), errors)),
-              new Allowance(budget, VIEW),
+              new TurnBudget(scheduler, VIEW),
               1,
               errors);
     }
@@ -137,7 +137,7 @@ class JoinOperatorTest {
     }
 
     private void runEpoch(List<Batch> inputs) {
-      budget.enter();
+      scheduler.enter();
       operator.process(
           inputs.stream().map(Run::encode).toList(),
           true,
@@ -147,7 +147,7 @@ class JoinOperatorTest {
             assertThat(batch.size()).isBetween(1, JoinOutput.BATCH_ROWS);
             output.add(batch);
           });
-      budget.leave();
+      scheduler.leave();
     }
 
     private void nestedLoops(TextRows rows, TextRows failures) {

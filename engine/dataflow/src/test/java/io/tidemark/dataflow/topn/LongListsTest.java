@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.join.TextRows;
-import io.tidemark.dataflow.scratch.Allowance;
-import io.tidemark.dataflow.scratch.FanOutBudget;
+import io.tidemark.dataflow.budget.TurnBudget;
+import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
 import io.tidemark.storage.TableId;
@@ -18,7 +18,7 @@ import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Compares a top-N that has tiny segments and a tiny allowance with one that reads all leaders. */
+/** Compares a top-N that has tiny segments and a tiny budget with one that reads all leaders. */
 class LongListsTest {
   private static final RelationId VIEW = new RelationId(1000);
   private static final TableId ROWS = new TableId(VIEW, 0, true);
@@ -41,7 +41,7 @@ class LongListsTest {
               random.nextBoolean() ? 0 : random.nextInt(30),
               1 + random.nextInt(random.nextBoolean() ? 3 : 60),
               random.nextBoolean());
-      FanOutBudget budget = new FanOutBudget(1000);
+      EpochScheduler scheduler = new EpochScheduler(1000);
       LongLists lists =
           new LongLists(
               topN,
@@ -50,7 +50,7 @@ class LongListsTest {
               new TableId(VIEW, 2, true),
               appends,
               2,
-              new Allowance(budget, VIEW));
+              new TurnBudget(scheduler, VIEW));
       Operator paced =
           appends ? new AppendedTopN(topN, ROWS, lists) : new TopNOperator(topN, ROWS, lists);
       Operator plain = new TopNOperator(topN, ROWS);
@@ -76,11 +76,11 @@ class LongListsTest {
         }
         Batch changes = appends ? added(input, rows) : input.changeTo(rows, random);
         plain.process(List.of(changes), plainState, expected::add);
-        boolean behind = runEpoch(paced, changes, lists, budget, state, output);
+        boolean behind = runEpoch(paced, changes, lists, scheduler, state, output);
         if (epoch % 2 == 0) {
           for (; behind; extraEpochs++) {
             behind =
-                runEpoch(paced, new Batch(Batch.vectorsOf(TYPES), 0), lists, budget, state, output);
+                runEpoch(paced, new Batch(Batch.vectorsOf(TYPES), 0), lists, scheduler, state, output);
           }
           assertThat(output.counts()).as("seed %d", seed).isEqualTo(expected.counts());
         }
@@ -101,14 +101,14 @@ class LongListsTest {
       Operator operator,
       Batch changes,
       LongLists lists,
-      FanOutBudget budget,
+      EpochScheduler scheduler,
       HeapShard state,
       TextRows output) {
-    budget.enter();
+    scheduler.enter();
     lists.begin(state, output::add);
     operator.process(List.of(changes), state, output::add);
     boolean behind = lists.finish(state);
-    budget.leave();
+    scheduler.leave();
     assertThat(output.counts().values()).allMatch(count -> count > 0);
     return behind;
   }
