@@ -11,13 +11,17 @@ public sealed interface Outcome {
   record Done(byte[] result) implements Outcome {}
 
   /** It had no effect. */
-  record Failed(SqlState state, String message) implements Outcome {
+  record Failed(SqlState state, String message, SqlException.Origin origin) implements Outcome {
+    public Failed(SqlState state, String message) {
+      this(state, message, SqlException.Origin.STATEMENT);
+    }
+
     public static Failed of(SqlException cause) {
-      return new Failed(cause.state(), cause.getMessage());
+      return new Failed(cause.state(), cause.getMessage(), cause.origin());
     }
 
     public SqlException toException() {
-      return new SqlException(state, message);
+      return new SqlException(state, message, origin);
     }
   }
 

@@ -155,7 +155,7 @@ final class ReadServer {
   /** A statement's own pages may fill the memory, and would do so again if the client retried. */
   private ShardResponse page(ShardRequest.Read read) {
     ShardResponse response = pageUnder(pages.readLock(), read);
-    return response instanceof ShardResponse.Answer(_, Outcome.Failed(SqlState state, _), _)
+    return response instanceof ShardResponse.Answer(_, Outcome.Failed(SqlState state, _, _), _)
             && state == SqlState.INSUFFICIENT_RESOURCES
         ? pageUnder(pages.writeLock(), read)
         : response;

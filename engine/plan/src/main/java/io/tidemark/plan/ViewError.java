@@ -226,29 +226,18 @@ public record ViewError(
     return view.equals(build) && passes();
   }
 
-  public SqlException in(String viewName) {
-    if (blocks()) {
-      return new SqlException(state, message);
-    }
-    if (isLargeWrite()) {
-      return new SqlException(
-          state, "%s to \"%s\" at this epoch; try a later one".formatted(message, viewName));
-    }
-    if (kind == RelationState.SUSPENDED) {
-      return new SqlException(
-          state,
-          "materialized view \"%s\" is suspended: %s; resume, replace or drop it"
-              .formatted(viewName, message));
-    }
-    return new SqlException(
-        state,
-        "%s in %s\"%s\"%s"
-            .formatted(
-                message,
-                passes() ? "" : "materialized view ",
-                viewName,
-                example.isEmpty()
-                    ? ""
-                    : ", for row " + EventNotes.textOf(example) + EventNotes.blame(example)));
+  /** Returns the error that a read of the relation gets. */
+  public SqlException in(String name) {
+    return new SqlException(state, describe(name), passes() ? SqlException.Origin.STATEMENT : SqlException.Origin.VIEW);
+  }
+
+  private String describe(String name) {
+    return switch (kind()) {
+      case LIVE, BLOCKED -> message;
+      case LOCKED -> "%s to \"%s\" at this epoch; try a later one".formatted(message, name);
+      case LOADING, BURSTING, OVERLOADED -> "%s in \"%s\"".formatted(message, name);
+      case SUSPENDED -> "materialized view \"%s\" is suspended: %s; resume, replace or drop it".formatted(name, message);
+      case FAILING_ROWS, BROKEN -> "%s in materialized view \"%s\"%s".formatted(message, name, example.isEmpty() ? "" : ", for row " + EventNotes.textOf(example) + EventNotes.blame(example));
+    };
   }
 }

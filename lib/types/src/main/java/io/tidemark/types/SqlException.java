@@ -5,11 +5,26 @@ import static java.util.Objects.requireNonNull;
 /** A failure that a client sees, with the code that tells it what to do next. */
 public final class SqlException extends RuntimeException {
   private final SqlState state;
+  private final Origin origin;
+
+  /** Where an error has arisen, if a gateway has to know more about that than its code says. */
+  public enum Origin {
+    STATEMENT,
+    /** The upkeep of a view. The message may quote rows that the reader is not allowed to see. */
+    VIEW,
+    /** The check that a prepared statement still has the result that its client was promised. */
+    REVALIDATION
+  }
 
   public SqlException(SqlState state, String message) {
+    this(state, message, Origin.STATEMENT);
+  }
+
+  public SqlException(SqlState state, String message, Origin origin) {
     // No stack trace: bad events and overload raise these at a high rate.
     super(message, null, false, false);
     this.state = state;
+ this.origin = origin;
   }
 
   /** Refuses a construct by name. */
@@ -32,8 +47,12 @@ public final class SqlException extends RuntimeException {
     return state;
   }
 
-  @Override
-  public String getMessage() {
+  public Origin origin() {
+ return origin;
+}
+
+@Override
+ public String getMessage() {
     return requireNonNull(super.getMessage());
   }
 }

@@ -150,7 +150,7 @@ public record Restriction(String user, Catalog newest, Plan plan) {
   SqlException withoutValues(SqlException error) {
     boolean mayQuote =
         error.state() != SqlState.CANNOT_CONNECT_NOW
-            && (error.getMessage().contains("materialized view \"")
+            && (error.origin() == SqlException.Origin.VIEW
                 || (!CLASSES_WITHOUT_VALUES.contains(error.state().code().substring(0, 2))
                     && error.state() != SqlState.INSUFFICIENT_PRIVILEGE
                     && plan.named().stream().anyMatch(Relation.PlainView.class::isInstance)));

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Prepared(SqlText text, List<SqlType> parameterTypes, @Nullable List<Column> columns) {
   /** Drivers know this message, and prepare the statement again when they get it. */
-  public static final String RESULT_CHANGED = "cached plan must not change result type";
+  private static final String RESULT_CHANGED = "cached plan must not change result type";
 
   /** Returns what a client is promised for a text of one statement. */
   public static Prepared of(SqlText text, Plan plan) {
@@ -31,7 +31,7 @@ public record Prepared(SqlText text, List<SqlType> parameterTypes, @Nullable Lis
   public void checkResultOf(Plan plan) {
     List<Column> now = plan.columns();
     if (!Objects.equals(columns, now) && !described(columns).equals(described(now))) {
-      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, RESULT_CHANGED);
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, RESULT_CHANGED, SqlException.Origin.REVALIDATION);
     }
   }
 

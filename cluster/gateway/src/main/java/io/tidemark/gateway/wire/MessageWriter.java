@@ -203,7 +203,7 @@ abstract class MessageWriter {
     field('V', severity);
     field('C', error.state().code());
     field('M', error.getMessage());
-    if (error.getMessage().equals(Prepared.RESULT_CHANGED)) {
+    if (error.origin() == SqlException.Origin.REVALIDATION) {
       // The name of the routine in PostgreSQL, by which drivers recognise this error.
       field('R', "RevalidateCachedQuery");
     }
