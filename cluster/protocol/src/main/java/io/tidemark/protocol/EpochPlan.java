@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 public record EpochPlan(
     Stamp stamp,
     @Nullable Catalog catalog,
-    int eventBudget, long deadlineNanos, double freeDiskShare,
+    int eventBudget,
+    long deadlineNanos,
+    double freeDiskShare,
     boolean isReserveLow,
     List<Feed> feeds,
     List<Load> loads,
@@ -35,7 +37,8 @@ public record EpochPlan(
 
   /** Returns this plan for an epoch that will never close, so that readers stay where they are. */
   public EpochPlan withoutEvents() {
-    return new EpochPlan(stamp, catalog, 0, deadlineNanos, freeDiskShare, isReserveLow, feeds, loads, caution);
+    return new EpochPlan(
+        stamp, catalog, 0, deadlineNanos, freeDiskShare, isReserveLow, feeds, loads, caution);
   }
 
   /** Returns the largest {@linkplain Replay#budget budget} of a replay, or 0. */
@@ -51,7 +54,9 @@ public record EpochPlan(
     return new EpochPlan(
         stamp,
         caution.runnable(definitions),
-        eventBudget, deadlineNanos, freeDiskShare,
+        eventBudget,
+        deadlineNanos,
+        freeDiskShare,
         isReserveLow,
         feeds,
         loads,

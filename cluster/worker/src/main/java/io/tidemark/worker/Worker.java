@@ -29,7 +29,6 @@ import io.tidemark.storage.node.Stores;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
-
 import io.tidemark.worker.context.GenerationScope;
 import io.tidemark.worker.context.Lane;
 import io.tidemark.worker.context.Overruns;

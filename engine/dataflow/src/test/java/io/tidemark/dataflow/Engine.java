@@ -2,6 +2,7 @@ package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.GraphCodec;
 import io.tidemark.dataflow.graph.Optimization;
@@ -11,7 +12,6 @@ import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.reuse.StateReuse;
-import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.Build;

@@ -228,7 +228,8 @@ public record ViewError(
 
   /** Returns the error that a read of the relation gets. */
   public SqlException in(String name) {
-    return new SqlException(state, describe(name), passes() ? SqlException.Origin.STATEMENT : SqlException.Origin.VIEW);
+    return new SqlException(
+        state, describe(name), passes() ? SqlException.Origin.STATEMENT : SqlException.Origin.VIEW);
   }
 
   private String describe(String name) {
@@ -236,8 +237,17 @@ public record ViewError(
       case LIVE, BLOCKED -> message;
       case LOCKED -> "%s to \"%s\" at this epoch; try a later one".formatted(message, name);
       case LOADING, BURSTING, OVERLOADED -> "%s in \"%s\"".formatted(message, name);
-      case SUSPENDED -> "materialized view \"%s\" is suspended: %s; resume, replace or drop it".formatted(name, message);
-      case FAILING_ROWS, BROKEN -> "%s in materialized view \"%s\"%s".formatted(message, name, example.isEmpty() ? "" : ", for row " + EventNotes.textOf(example) + EventNotes.blame(example));
+      case SUSPENDED ->
+          "materialized view \"%s\" is suspended: %s; resume, replace or drop it"
+              .formatted(name, message);
+      case FAILING_ROWS, BROKEN ->
+          "%s in materialized view \"%s\"%s"
+              .formatted(
+                  message,
+                  name,
+                  example.isEmpty()
+                      ? ""
+                      : ", for row " + EventNotes.textOf(example) + EventNotes.blame(example));
     };
   }
 }

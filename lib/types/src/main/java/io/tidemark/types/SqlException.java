@@ -24,7 +24,7 @@ public final class SqlException extends RuntimeException {
     // No stack trace: bad events and overload raise these at a high rate.
     super(message, null, false, false);
     this.state = state;
- this.origin = origin;
+    this.origin = origin;
   }
 
   /** Refuses a construct by name. */
@@ -48,11 +48,11 @@ public final class SqlException extends RuntimeException {
   }
 
   public Origin origin() {
- return origin;
-}
+    return origin;
+  }
 
-@Override
- public String getMessage() {
+  @Override
+  public String getMessage() {
     return requireNonNull(super.getMessage());
   }
 }

@@ -142,7 +142,7 @@ final class EpochPlanner {
             stamp,
             changed ? caution.runnable(catalog) : null,
             pacing.eventsPerLane(workers.worstStrain(), feeds),
- pacing.deadlineNanos(),
+            pacing.deadlineNanos(),
             workers.worstStrain().freeDiskShare(),
             workers.worstStrain().isReserveLow(),
             feeds,

@@ -36,7 +36,7 @@ public final class EpochSizer {
   private final DiskPacing replaysOnDisk = new DiskPacing();
   private int eventsPerLane = 100_000;
   private long targetNanos = PlacementLimits.SEAL_NANOS;
- private boolean behind;
+  private boolean behind;
   private boolean deepBacklog;
   private boolean wasSlow;
 
@@ -112,7 +112,8 @@ public final class EpochSizer {
     observeBytes(results, mostEvents, plan);
     boolean full = results.stream().anyMatch(EpochResult::outOfRoom);
     usefulShare = Math.clamp(usefulShare * (full ? SHORTER : LONGER), LEAST_USEFUL_SHARE, 1);
-    targetNanos = overhead.toNanos()
+    targetNanos =
+        overhead.toNanos()
             + (deepBacklog ? PlacementLimits.DEEP_SEAL_NANOS : PlacementLimits.SEAL_NANOS);
     builds.observe(nowNanos - closedNanos, plan, targetNanos);
     // The wait behind an earlier epoch says nothing about this one's size.

@@ -31,7 +31,8 @@ public record Prepared(SqlText text, List<SqlType> parameterTypes, @Nullable Lis
   public void checkResultOf(Plan plan) {
     List<Column> now = plan.columns();
     if (!Objects.equals(columns, now) && !described(columns).equals(described(now))) {
-      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, RESULT_CHANGED, SqlException.Origin.REVALIDATION);
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, RESULT_CHANGED, SqlException.Origin.REVALIDATION);
     }
   }
 

@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.gateway.format.BinaryFormat;
-import io.tidemark.gateway.session.Prepared;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;

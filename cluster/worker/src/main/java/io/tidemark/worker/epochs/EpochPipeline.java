@@ -15,7 +15,6 @@ import io.tidemark.query.ShardRequests;
 import io.tidemark.storage.Delta;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
-
 import io.tidemark.worker.context.GenerationScope;
 import io.tidemark.worker.context.WorkerContext;
 import io.tidemark.worker.exchange.DataMessage;
@@ -331,8 +330,6 @@ public final class EpochPipeline {
           }));
     }
   }
-
-  
 
   private WriteSequencer.@Nullable Turn writesFor(WorkerEpoch epoch) {
     epoch.writes =

@@ -148,7 +148,8 @@ final class SourcePump {
   private long roomInMemory(WorkerEpoch epoch) {
     Store store = context.store();
     long whole = store.memoryBudgetBytes() / STORE_BYTES_PER_EPOCH_BYTE / context.lanes().size();
-    return (long) (whole * epoch.program.plan().scheduler().share() * Math.max(0, 1 - store.pressure()));
+    return (long)
+        (whole * epoch.program.plan().scheduler().share() * Math.max(0, 1 - store.pressure()));
   }
 
   /** Where members outnumber partitions, a reader also fills the room of those that read none. */

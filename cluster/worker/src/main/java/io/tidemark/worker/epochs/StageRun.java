@@ -95,7 +95,8 @@ final class StageRun {
         writes.run(
             epoch.program.catalog(),
             shard.writer(),
-            new WriteRoom(epoch.program.plan().scheduler(),
+            new WriteRoom(
+                epoch.program.plan().scheduler(),
                 context.store().memoryBudgetBytes(),
                 epoch.plan.eventBudget() == 0,
                 epoch.plan.freeDiskShare(),

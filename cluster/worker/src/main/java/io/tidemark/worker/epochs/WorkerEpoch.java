@@ -45,9 +45,6 @@ final class WorkerEpoch {
 
   long timeMicros;
 
-  
-  
-
   /** The stage that is running, or else the last one that this node finished. */
   int stage;
 

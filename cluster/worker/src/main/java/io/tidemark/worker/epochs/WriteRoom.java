@@ -1,13 +1,11 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.dataflow.budget.Priority;
 import io.tidemark.dataflow.budget.EpochScheduler;
+import io.tidemark.dataflow.budget.Priority;
 import io.tidemark.query.WriteAdmission;
-
 import io.tidemark.storage.Usage;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import java.time.Duration;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -49,8 +47,6 @@ final class WriteRoom {
   /** Large writes stop growing tables before the sources have to wait for them. */
   private static final double SHORT_DISK_SHARE = 0.08;
 
-  
-
   private final EpochScheduler scheduler;
   private final long startNanos;
   private final long roomBytes;
@@ -91,7 +87,8 @@ final class WriteRoom {
 
   /** Returns the admission of the writes that began in earlier epochs. */
   WriteAdmission forTheRest() {
-    return new Admission((long) (roomBytes * Math.max(0, 1 - usage.get().pressure())), Priority.BACKGROUND);
+    return new Admission(
+        (long) (roomBytes * Math.max(0, 1 - usage.get().pressure())), Priority.BACKGROUND);
   }
 
   private long usedBytes() {
@@ -104,7 +101,7 @@ final class WriteRoom {
     private long ownRows = OWN_SCANNED_ROWS;
 
     Admission(long limitBytes, Priority priority) {
- this.priority = priority;
+      this.priority = priority;
       this.limitBytes = limitBytes;
     }
 

@@ -1,11 +1,10 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.dataflow.budget.EpochScheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.query.WriteAdmission;
-import io.tidemark.runtime.Clock;
 import io.tidemark.storage.Usage;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -14,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
-class WriteRoomTest  {
+class WriteRoomTest {
   private static final int MEGABYTE = 1 << 20;
   private static final long STORE_BYTES = 512L * MEGABYTE;
 
@@ -71,13 +70,11 @@ class WriteRoomTest  {
     assertThat(rest.spend(1, 1)).isFalse();
   }
 
-  
-
   private WriteRoom room(boolean diskFull, double freeDiskShare, LongSupplier sentBytes) {
     Usage usage = new Usage(0, 0, 0, 0, 0, 0, 0, freeDiskShare);
     EpochScheduler scheduler = new EpochScheduler(0, () -> nanos);
- scheduler.beginEpoch(Duration.ofMillis(400).toNanos());
- return new WriteRoom(scheduler, STORE_BYTES, diskFull, 1, () -> usage, sentBytes);
+    scheduler.beginEpoch(Duration.ofMillis(400).toNanos());
+    return new WriteRoom(scheduler, STORE_BYTES, diskFull, 1, () -> usage, sentBytes);
   }
 
   private static WriteAdmission.Demand demand(long bytes, boolean grows) {

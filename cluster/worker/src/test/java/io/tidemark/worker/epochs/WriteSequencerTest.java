@@ -1,9 +1,9 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.dataflow.budget.EpochScheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.fakes.SimulatedNode;

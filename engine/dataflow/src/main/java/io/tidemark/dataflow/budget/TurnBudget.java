@@ -5,8 +5,8 @@ import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 
 /**
- * What one piece of work may still do in its turn, which is one shard of one epoch. A multiple of its
- * input is free. The rest is charged to its view's account with the {@link EpochScheduler}, and
+ * What one piece of work may still do in its turn, which is one shard of one epoch. A multiple of
+ * its input is free. The rest is charged to its view's account with the {@link EpochScheduler}, and
  * needs time to be left. It belongs to one lane.
  */
 public final class TurnBudget {

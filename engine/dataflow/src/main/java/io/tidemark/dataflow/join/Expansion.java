@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.budget.TurnBudget;
+import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -56,9 +56,7 @@ public final class Expansion {
     backlog.load(state);
     changes.load(input);
     budget.countInput(TurnBudget.bytesOf(changes.rows()));
-    if (backlog.isEmpty()
-        && outputBytes() <= MAX_BYTES_AT_ONCE
-        && budget.covers(outputBytes())) {
+    if (backlog.isEmpty() && outputBytes() <= MAX_BYTES_AT_ONCE && budget.covers(outputBytes())) {
       expand(0, copies, output);
       return false;
     }
@@ -75,22 +73,24 @@ public final class Expansion {
     return !backlog.isEmpty();
   }
 
-  /** Expands a part of the backlog's first entry, and returns whether any of the backlog is left. */
+  /**
+   * Expands a part of the backlog's first entry, and returns whether any of the backlog is left.
+   */
   private boolean step(ShardWriter state, Consumer<Batch> output) {
-  changes.load(backlog.peek(state).changes());
-      // One wide row may be too much with all its copies.
-      Backlog.Progress reached = backlog.progress();
-      int from = reached == null ? 0 : reached.position().key();
-      int to =
-          from
-              + Math.clamp(
-                  2 * MAX_BYTES_AT_ONCE / TurnBudget.bytesOf(changes.rows()), 1, copies - from);
-      expand(from, to, output);
-      if (to == copies) {
-        backlog.remove(state);
-      } else {
-        backlog.pause(new Backlog.Progress(new SideTable.Position(to, new byte[0]), new long[0]));
-}
+    changes.load(backlog.peek(state).changes());
+    // One wide row may be too much with all its copies.
+    Backlog.Progress reached = backlog.progress();
+    int from = reached == null ? 0 : reached.position().key();
+    int to =
+        from
+            + Math.clamp(
+                2 * MAX_BYTES_AT_ONCE / TurnBudget.bytesOf(changes.rows()), 1, copies - from);
+    expand(from, to, output);
+    if (to == copies) {
+      backlog.remove(state);
+    } else {
+      backlog.pause(new Backlog.Progress(new SideTable.Position(to, new byte[0]), new long[0]));
+    }
     return !backlog.isEmpty();
   }
 

@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.join;
 
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;

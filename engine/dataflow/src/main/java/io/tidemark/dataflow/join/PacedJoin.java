@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.join;
 
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.held.HeldChanges;
-import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
@@ -91,10 +91,7 @@ public final class PacedJoin {
     }
     boolean fellBehind = !backlog.isEmpty();
     // A shared table is ahead of the join until all of the epoch's changes have come.
-    while (!resumes
-        && !backlog.isEmpty()
-        && budget.isLeft()
-        && (isLast || !join.sharesASide())) {
+    while (!resumes && !backlog.isEmpty() && budget.isLeft() && (isLast || !join.sharesASide())) {
       workOff(state);
     }
 
@@ -124,22 +121,25 @@ public final class PacedJoin {
     }
   }
 
-  /** Works some held changes off, however many pairs they make, since a user has asked for that. Returns false once none is left. */
+  /**
+   * Works some held changes off, however many pairs they make, since a user has asked for that.
+   * Returns false once none is left.
+   */
   private boolean resumeStep(ShardWriter state) {
-      if (backlog.isEmpty()) {
-        HeldChanges.Page page = held.take(state);
-        if (page == null) {
- return false;
-}
-        budget.pay(join.load(page.input(), page.changes(), state));
-        pairOrPutOff(page.input(), Long.MAX_VALUE, state);
-      } else if (backlog.isRecalled(state)) {
-        recall(state);
-      } else {
- workOff(state);
-}
- return true;
-}
+    if (backlog.isEmpty()) {
+      HeldChanges.Page page = held.take(state);
+      if (page == null) {
+        return false;
+      }
+      budget.pay(join.load(page.input(), page.changes(), state));
+      pairOrPutOff(page.input(), Long.MAX_VALUE, state);
+    } else if (backlog.isRecalled(state)) {
+      recall(state);
+    } else {
+      workOff(state);
+    }
+    return true;
+  }
 
   /** Moves the backlog's first entry to the held changes, or takes a step towards that. */
   private void recall(ShardWriter state) {

@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.join;
 
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Unnester;
-import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -67,17 +67,17 @@ public final class PacedUnnest {
     // One row can be costly, so an entry has as many as the budget for one.
     backlog.add(0, changes, row -> outputBytes(rows, row), MAX_ROW_BYTES / 4, state);
     if (!backlog.isEmpty()) {
- budget.spendOn(turn -> {
-      changes.load(backlog.peek(state).changes());
-      Batch entry = loaded();
-      for (int row = 0; row < entry.size(); row++) {
-        turn.pay(outputBytes(entry, row));
-      }
-      send(entry, output);
-      backlog.remove(state);
- return !backlog.isEmpty();
-});
-}
+      budget.spendOn(turn -> {
+        changes.load(backlog.peek(state).changes());
+        Batch entry = loaded();
+        for (int row = 0; row < entry.size(); row++) {
+          turn.pay(outputBytes(entry, row));
+        }
+        send(entry, output);
+        backlog.remove(state);
+        return !backlog.isEmpty();
+      });
+    }
     backlog.save(state);
     return !backlog.isEmpty();
   }

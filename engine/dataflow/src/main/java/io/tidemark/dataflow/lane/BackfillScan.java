@@ -1,21 +1,18 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.function.BooleanSupplier;
-import io.tidemark.dataflow.budget.Priority;
-import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Dataflow.Phase;
+import io.tidemark.dataflow.budget.Priority;
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.dataflow.schedule.Route;
-import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.table.ScanOrder;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -40,7 +38,6 @@ record BackfillScan(
     Dataflow.EpochContext epoch,
     int shard,
     ShardWriter state) {
-  
 
   /** Lets the views listen that have any of the rows. */
   void tuneIn(ActiveRoutes activeRoutes) {

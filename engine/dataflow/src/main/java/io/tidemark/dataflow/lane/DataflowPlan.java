@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Dataflow;
-import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.dataflow.budget.EpochScheduler;
+import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.Catalog;
@@ -33,9 +33,9 @@ public final class DataflowPlan {
     this.index = new TaskIndex(schedule, shardCount, earlier == null ? null : earlier.index);
     this.shardCount = shardCount;
     limits.scheduler().distrust(index::inflates);
- if (earlier != null) {
- limits.scheduler().setShare(earlier.scheduler().share());
- }
+    if (earlier != null) {
+      limits.scheduler().setShare(earlier.scheduler().share());
+    }
   }
 
   /**

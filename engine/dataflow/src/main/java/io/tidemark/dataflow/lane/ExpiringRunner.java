@@ -1,10 +1,10 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.OperatorNode;
-import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.time.ChunkTimerTable;
 import io.tidemark.dataflow.time.RowTimerTable;
 import io.tidemark.dataflow.time.TimedChanges;

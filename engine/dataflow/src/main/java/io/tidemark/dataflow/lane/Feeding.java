@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.budget.Priority;
 import io.tidemark.dataflow.budget.TurnBudget;
-import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.pipeline.RowCost;
@@ -27,8 +27,7 @@ final class Feeding {
   private final Wiring wiring;
   private final ActiveRoutes activeRoutes;
   private final int shardCount;
- private final long slowedTurnBytes;
-  
+  private final long slowedTurnBytes;
 
   /**
    * By task: how far one wide row has taken it beyond its share, which the next shards make up for.
@@ -40,17 +39,15 @@ final class Feeding {
   private final long[] inflatedBytes;
 
   private long lastEpoch;
-  
-  
 
   Feeding(StageSchedule schedule, Wiring wiring, ActiveRoutes activeRoutes, int shardCount) {
     this.schedule = schedule;
     this.wiring = wiring;
     this.activeRoutes = activeRoutes;
     this.shardCount = shardCount;
- slowedTurnBytes = wiring.limits.slowedBytes(shardCount);
+    slowedTurnBytes = wiring.limits.slowedBytes(shardCount);
     overdrawnBytes = new long[schedule.tasks().size()];
- inflatedBytes = new long[overdrawnBytes.length];
+    inflatedBytes = new long[overdrawnBytes.length];
     Arrays.fill(inflatedBytes, -1);
   }
 
@@ -60,7 +57,7 @@ final class Feeding {
       Arrays.setAll(overdrawnBytes, task -> overdrawnBytes[task] / 2);
     }
     wiring.limits.scheduler().slow(epoch.caution().slowed(), slowedTurnBytes);
- }
+  }
 
   NodeRunner.Turn turnOf(
       StageSchedule.Task task, int shard, ShardWriter state, Dataflow.EpochContext epoch) {
@@ -76,8 +73,10 @@ final class Feeding {
 
   private boolean mayBurst(StageSchedule.Task task) {
     int records = wiring.inbox.size(task.firstChannel());
-    return records > 0 && inflatedBytesOf(task) > 0 && records * inflatedBytesOf(task) > usualBudget(task, 0).available();
- }
+    return records > 0
+        && inflatedBytesOf(task) > 0
+        && records * inflatedBytesOf(task) > usualBudget(task, 0).available();
+  }
 
   private long inflatedBytesOf(StageSchedule.Task task) {
     if (inflatedBytes[task.number()] < 0) {
@@ -97,25 +96,39 @@ final class Feeding {
 
   void atOnce(StageSchedule.Task task, List<Records> inputs, NodeRunner.Turn turn) {
     // Other tasks pay for their own output, or cannot make much more than they get.
-    TurnBudget budget = inflatedBytesOf(task) > 0 && task.canQueue() ? usualBudget(task, bytesOf(inputs)) : null;
+    TurnBudget budget =
+        inflatedBytesOf(task) > 0 && task.canQueue() ? usualBudget(task, bytesOf(inputs)) : null;
     long sentBefore = budget == null ? 0 : wiring.sentBytes();
-    Passes.forEach(task, inputs, shardCount, (pass, isLast) -> run(task, pass, turn.with(turn.state(), isLast)));
+    Passes.forEach(
+        task,
+        inputs,
+        shardCount,
+        (pass, isLast) -> run(task, pass, turn.with(turn.state(), isLast)));
     if (budget != null) {
       budget.pay(Math.max(0, wiring.sentBytes() - sentBefore));
     }
   }
 
   void throughQueue(StageSchedule.Task task, List<Records> inputs, NodeRunner.Turn turn) {
-    TurnBudget budget = isSlowed(task, turn) ? slowedBudget(task, bytesOf(inputs)) : usualBudget(task, bytesOf(inputs));
+    TurnBudget budget =
+        isSlowed(task, turn)
+            ? slowedBudget(task, bytesOf(inputs))
+            : usualBudget(task, bytesOf(inputs));
     Consumer<ViewError> errors = wiring.errors.at(task)::addCondition;
     boolean hasBacklog = NodeRunners.hasBacklog(task, turn.state());
     InputQueue queue = new InputQueue(task, turn.state());
     queue.add(inputs);
     boolean isDue =
-        queue.isEmpty() ? hasBacklog || task.node().runsWithoutInput(turn.shard()) : budget.available() > 0;
+        queue.isEmpty()
+            ? hasBacklog || task.node().runsWithoutInput(turn.shard())
+            : budget.available() > 0;
     if (isDue && (!turn.isHeld() || task.addsUpWhileHeld())) {
-      new SmallSteps(wiring, turn.state(), queue, (step, state) -> run(task, step, turn.with(state, queue.isEmpty())))
-   .take(budget, isSlowed(task, turn) ? 0 : 2L * Passes.recordCount(inputs));
+      new SmallSteps(
+              wiring,
+              turn.state(),
+              queue,
+              (step, state) -> run(task, step, turn.with(state, queue.isEmpty())))
+          .take(budget, isSlowed(task, turn) ? 0 : 2L * Passes.recordCount(inputs));
     }
     overdrawnBytes[task.number()] = budget.debtBytes();
     queue.save(turn.timeMicros(), errors);
@@ -131,7 +144,8 @@ final class Feeding {
   private TurnBudget slowedBudget(StageSchedule.Task task, long inputBytes) {
     boolean alone = task.node().inputs().getFirst().placement().equals(Distribution.singleton());
     TurnBudget budget = new TurnBudget(wiring.limits.scheduler(), task.view(), Priority.INPUT);
-    budget.beginSlowedTurn(alone ? wiring.limits.slowedBytes(1) : slowedTurnBytes, overdrawnBytes[task.number()]);
+    budget.beginSlowedTurn(
+        alone ? wiring.limits.slowedBytes(1) : slowedTurnBytes, overdrawnBytes[task.number()]);
     budget.countInput(budget.debtBytes() > 0 ? 0 : Math.min(inputBytes, MAX_SLOWED_INPUT_BYTES));
     return budget;
   }

@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.held.HeldChanges;
-import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.storage.ShardWriter;
 import java.util.List;
 

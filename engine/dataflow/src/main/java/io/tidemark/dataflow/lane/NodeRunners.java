@@ -3,6 +3,8 @@ package io.tidemark.dataflow.lane;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.aggregate.FailedGroups;
+import io.tidemark.dataflow.budget.EpochScheduler;
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.NodeInput;
@@ -23,8 +25,6 @@ import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.schedule.StageSchedule;
-import io.tidemark.dataflow.budget.TurnBudget;
-import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.dataflow.topn.AppendedTopN;
 import io.tidemark.dataflow.topn.CandidateFilter;
@@ -268,7 +268,11 @@ record NodeRunners(
     TableId table = node.tables().rows();
     BoundFilter filter =
         new BoundFilter(
-            rows.types(), rows.key(), node.inclusive(), node.tables(), new TurnBudget(scheduler, view));
+            rows.types(),
+            rows.key(),
+            node.inclusive(),
+            node.tables(),
+            new TurnBudget(scheduler, view));
     Lag lag = lagOf(table);
     return (turn, inputs, activeRoutes) ->
         lag.note(

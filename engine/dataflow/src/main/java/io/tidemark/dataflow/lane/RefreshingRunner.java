@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.ViewGraph;
-import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;

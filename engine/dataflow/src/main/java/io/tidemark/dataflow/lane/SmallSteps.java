@@ -8,10 +8,8 @@ import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +21,7 @@ final class SmallSteps implements PendingWork, ShardWriter {
   private static final int GROWTH = 4;
   private static final int MAX_STEP_RECORDS = 16 << 10;
   private static final long MAX_STEP_BYTES = 1 << 20;
-  
+
   private final Wiring wiring;
   private final ShardWriter state;
   private final InputQueue queue;
@@ -38,7 +36,11 @@ final class SmallSteps implements PendingWork, ShardWriter {
   /** Whether the last step took hardly longer than the first, and the next will be larger. */
   private boolean growsForFree;
 
-  SmallSteps(Wiring wiring, ShardWriter state, InputQueue queue, BiConsumer<List<Records>, ShardWriter> node) {
+  SmallSteps(
+      Wiring wiring,
+      ShardWriter state,
+      InputQueue queue,
+      BiConsumer<List<Records>, ShardWriter> node) {
     this.wiring = wiring;
     this.state = state;
     this.queue = queue;
@@ -77,8 +79,12 @@ final class SmallSteps implements PendingWork, ShardWriter {
 
     firstNanos = firstNanos < 0 ? nanos : firstNanos;
     // A step may be slow whatever its size, and tiny ones would then never end the queue.
-    growsForFree = nanos < 2 * firstNanos && stepRecords < MAX_STEP_RECORDS && bytes < stepBytes / 2;
-    double room = Math.min(stepBytes / (bytes + 1.0), growsForFree ? GROWTH : EpochScheduler.SLICE_NANOS / (nanos + 1.0));
+    growsForFree =
+        nanos < 2 * firstNanos && stepRecords < MAX_STEP_RECORDS && bytes < stepBytes / 2;
+    double room =
+        Math.min(
+            stepBytes / (bytes + 1.0),
+            growsForFree ? GROWTH : EpochScheduler.SLICE_NANOS / (nanos + 1.0));
     growsForFree &= count >= stepRecords;
     stepRecords = Math.clamp((long) (count * Math.min(GROWTH, room)), 1, MAX_STEP_RECORDS);
     return !queue.isEmpty();

@@ -108,7 +108,8 @@ public interface RowReader {
                   isSource ? "source" : "materialized view",
                   name,
                   key,
-                  EventNotes.blame(error.getMessage())), isSource ? SqlException.Origin.STATEMENT : SqlException.Origin.VIEW);
+                  EventNotes.blame(error.getMessage())),
+          isSource ? SqlException.Origin.STATEMENT : SqlException.Origin.VIEW);
     }
   }
 }

@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.topn;
 
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.Slices;
-import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;

@@ -8,8 +8,8 @@ import org.junit.jupiter.api.Test;
 
 class EpochSchedulerTest {
   private static final int PAGE_BYTES = 256 << 10;
- private static final long DEADLINE_NANOS = Duration.ofMillis(400).toNanos();
- private static final Duration TEN_MILLIS = Duration.ofMillis(10);
+  private static final long DEADLINE_NANOS = Duration.ofMillis(400).toNanos();
+  private static final Duration TEN_MILLIS = Duration.ofMillis(10);
 
   private long nanos;
   private final EpochScheduler scheduler = new EpochScheduler(1L << 30, () -> nanos);

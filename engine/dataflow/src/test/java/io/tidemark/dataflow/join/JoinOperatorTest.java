@@ -2,12 +2,12 @@ package io.tidemark.dataflow.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.dataflow.budget.EpochScheduler;
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.held.HeldChanges;
-import io.tidemark.dataflow.budget.TurnBudget;
-import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;

@@ -3,10 +3,10 @@ package io.tidemark.dataflow.topn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.Operator;
+import io.tidemark.dataflow.budget.EpochScheduler;
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.join.TextRows;
-import io.tidemark.dataflow.budget.TurnBudget;
-import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
 import io.tidemark.storage.TableId;
@@ -80,7 +80,8 @@ class LongListsTest {
         if (epoch % 2 == 0) {
           for (; behind; extraEpochs++) {
             behind =
-                runEpoch(paced, new Batch(Batch.vectorsOf(TYPES), 0), lists, scheduler, state, output);
+                runEpoch(
+                    paced, new Batch(Batch.vectorsOf(TYPES), 0), lists, scheduler, state, output);
           }
           assertThat(output.counts()).as("seed %d", seed).isEqualTo(expected.counts());
         }

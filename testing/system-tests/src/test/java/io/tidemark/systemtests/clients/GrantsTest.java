@@ -195,8 +195,10 @@ class GrantsTest {
         "CREATE MATERIALIZED VIEW broken AS SELECT id FROM sales WHERE note::int > 0",
         "CREATE VIEW careless AS SELECT id FROM sales WHERE note::int > 0 AND shop + 0 = 1",
         "CREATE MATERIALIZED VIEW by_key AS SELECT id, sum(note::int) AS n FROM sales GROUP BY id",
-"GRANT SELECT ON broken, careless, by_key TO PUBLIC");
-    for (String sql : List.of("TABLE broken", "TABLE careless", "SUBSCRIBE broken", "SELECT sum(n) FROM by_key")) {
+        "GRANT SELECT ON broken, careless, by_key TO PUBLIC");
+    for (String sql :
+        List.of(
+            "TABLE broken", "TABLE careless", "SUBSCRIBE broken", "SELECT sum(n) FROM by_key")) {
       assertThat(failureOf(() -> run(administrator, sql)).getMessage()).contains("secret");
       SQLException shown = failureOf(() -> run(seller, sql));
       assertThat(shown.getSQLState()).isEqualTo("22P02");
