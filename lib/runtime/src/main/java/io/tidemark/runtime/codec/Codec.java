@@ -26,6 +26,7 @@ public final class Codec {
 
   private static final CBORMapper MAPPER =
       CBORMapper.builder(factory())
+          .annotationIntrospector(new OmitUnsetAdditions())
           .addModule(new CodecModule())
           .accessorNaming(new ComponentsOnly())
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)

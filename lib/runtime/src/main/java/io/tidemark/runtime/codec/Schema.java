@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -37,15 +39,24 @@ public final class Schema {
           "long");
 
   private final Function<Class<?>, String> labels;
+  private final Predicate<AnnotatedElement> listed;
   private final Set<Class<?>> seen = new HashSet<>();
   private final Map<String, Map<String, String>> types = new LinkedHashMap<>();
 
   /** Takes what to call each record, enum and sealed interface. Those labels are never encoded. */
   public Schema(Function<Class<?>, String> labels) {
-    this.labels = labels;
+    this(labels, _ -> true);
   }
 
-  /** Returns a checksum that differs only between builds whose {@link Codec} writes other bytes. */
+  private Schema(Function<Class<?>, String> labels, Predicate<AnnotatedElement> listed) {
+    this.labels = labels;
+    this.listed = listed;
+  }
+
+  /**
+   * Returns a checksum that differs only between builds whose {@link Codec} writes other bytes.
+   * Members with {@link io.tidemark.types.Since} count in no checksum.
+   */
   public static int checksum(List<Class<?>> roots) {
     return checksum(roots, members -> members);
   }
@@ -57,7 +68,10 @@ public final class Schema {
 
   private static int checksum(List<Class<?>> roots, Function<Map<String, String>, Object> counted) {
     Map<Class<?>, String> numbers = new LinkedHashMap<>();
-    Schema schema = new Schema(type -> numbers.computeIfAbsent(type, _ -> "#" + numbers.size()));
+    Schema schema =
+        new Schema(
+            type -> numbers.computeIfAbsent(type, _ -> "#" + numbers.size()),
+            member -> !Members.isAdded(member));
     String text =
         roots.stream().map(schema::add).toList()
             + " "
@@ -106,14 +120,20 @@ public final class Schema {
   private void addMembers(Class<?> type, Map<String, String> members) {
     if (type.isEnum()) {
       for (Object constant : type.getEnumConstants()) {
-        members.put("=" + Codec.decode(Codec.encode(constant), String.class), "");
+        if (listed.test(Members.fieldOf((Enum<?>) constant))) {
+          members.put("=" + Codec.decode(Codec.encode(constant), String.class), "");
+        }
       }
     } else if (type.isRecord()) {
       for (RecordComponent component : type.getRecordComponents()) {
-        members.put(nameOf(component), add(component.getGenericType()));
+        if (listed.test(component.getAccessor())) {
+          members.put(nameOf(component), add(component.getGenericType()));
+        }
       }
     } else if (type.isSealed()) {
-      variantsOf(type).forEach(variant -> members.put("|" + nameOf(variant), add(variant)));
+      variantsOf(type).stream()
+          .filter(listed)
+          .forEach(variant -> members.put("|" + nameOf(variant), add(variant)));
     } else {
       throw new IllegalArgumentException(type + " is no record, enum or sealed interface");
     }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.runtime.codec.Codec;
-import io.tidemark.runtime.codec.Schema;
+import io.tidemark.runtime.codec.Members;
 import java.lang.reflect.Array;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -62,17 +62,16 @@ final class Formats {
     return collection(first, kind == Set.class ? LinkedHashSet::newLinkedHashSet : ArrayList::new);
   }
 
-  @SuppressWarnings("EnumOrdinal") // Both ends have one protocol version.
   private static Format ofClass(Class<?> type) {
     if (type.isRecord()) {
       return new RecordFormat(type);
     } else if (type.isEnum()) {
-      Object[] constants = type.getEnumConstants();
+      List<Enum<?>> constants = Members.constants(type);
       return format(
-          (Sink out, Enum<?> value) -> out.number(value.ordinal()),
-          in -> constants[(int) in.number()]);
+          (Sink out, Enum<?> value) -> out.number(constants.indexOf(value)),
+          in -> constants.get((int) in.number()));
     } else if (type.isInterface() && type.isSealed()) {
-      return variants(Schema.variantsOf(type));
+      return variants(Members.variants(type));
     }
     return switch (type.getSimpleName()) {
       case "long", "Long" -> format((Sink out, Long value) -> out.number(value), Source::number);

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns messages into bytes and back. A record is its components in order, without names, so only
  * builds with one protocol version understand each other, and nothing may be stored this way.
+ * Members with {@link io.tidemark.types.Since} leave that version as it is.
  */
 public final class MessageCodec {
   private static final ThreadLocal<Sink> SINKS = ThreadLocal.withInitial(Sink::new);

@@ -1,15 +1,18 @@
 package io.tidemark.runtime.message;
 
+import io.tidemark.runtime.codec.Members;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A record's components, in order. They are looked up at first use, since types may recur. */
 final class RecordFormat implements Format {
-  private record Component(MethodHandle getter, Format format, boolean primitive) {}
+  private record Component(
+      MethodHandle getter, Format format, boolean primitive, boolean added, int tag) {}
 
   private record Layout(MethodHandle constructor, Component[] components) {}
 
@@ -22,12 +25,15 @@ final class RecordFormat implements Format {
 
   @Override
   public void write(Sink out, Object record) {
+    int number = out.beginRecord();
     for (Component component : layout().components) {
       Object value = call(component.getter, record);
       if (component.primitive) {
         component.format.write(out, value);
-      } else {
+      } else if (!component.added) {
         out.nullable(component.format, value);
+      } else if (value != null) {
+        out.add(new AddedField(number, component.tag), component.format, value);
       }
     }
   }
@@ -35,10 +41,17 @@ final class RecordFormat implements Format {
   @Override
   public Object read(Source in) {
     Layout known = layout();
+    int number = in.beginRecord();
     @Nullable Object[] values = new Object[known.components.length];
     for (int i = 0; i < values.length; i++) {
       Component component = known.components[i];
-      values[i] = component.primitive ? component.format.read(in) : in.nullable(component.format);
+      if (component.primitive) {
+        values[i] = component.format.read(in);
+      } else if (!component.added) {
+        values[i] = in.nullable(component.format);
+      } else {
+        values[i] = in.added(new AddedField(number, component.tag), component.format);
+      }
     }
     return call(known.constructor, values);
   }
@@ -60,14 +73,21 @@ final class RecordFormat implements Format {
     MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
     MethodType unary = MethodType.genericMethodType(1);
     RecordComponent[] declared = type.getRecordComponents();
+    List<String> byTag = Members.components(type).stream().map(RecordComponent::getName).toList();
     Component[] components = new Component[declared.length];
     for (int i = 0; i < declared.length; i++) {
       Class<?> kind = declared[i].getType();
+      boolean added = Members.isAdded(declared[i].getAccessor());
+      if (added && !declared[i].getAnnotatedType().isAnnotationPresent(Nullable.class)) {
+        throw new IllegalArgumentException(declared[i] + " has @Since, and so must be @Nullable");
+      }
       components[i] =
           new Component(
               lookup.findGetter(type, declared[i].getName(), kind).asType(unary),
               Formats.of(declared[i].getGenericType()),
-              kind.isPrimitive());
+              kind.isPrimitive(),
+              added,
+              byTag.indexOf(declared[i].getName()));
     }
     Class<?>[] kinds =
         Arrays.stream(declared).map(RecordComponent::getType).toArray(Class<?>[]::new);

@@ -2,7 +2,9 @@ package io.tidemark.runtime.message;
 
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's buffer for the message that it is encoding. {@link Source} reads the result. */
@@ -14,15 +16,43 @@ final class Sink {
 
   private byte[] data = new byte[256];
   private int size;
+  private int records;
+  private final Map<AddedField, byte[]> added = new LinkedHashMap<>();
   private @Nullable List<byte[]> attachments;
 
   void begin(@Nullable List<byte[]> attachments) {
     this.attachments = attachments;
     size = 0;
+    records = 0;
+    added.clear();
+  }
+
+  /** Returns the number by which an {@link AddedField} names the record that begins here. */
+  int beginRecord() {
+    return records++;
+  }
+
+  void add(AddedField field, Format format, Object value) {
+    Sink apart = new Sink();
+    apart.begin(attachments);
+    format.write(apart, value);
+    added.put(field, apart.end());
   }
 
   byte[] end() {
-    byte[] message = Arrays.copyOf(data, size);
+    int body = size;
+    number(added.size());
+    if (!added.isEmpty()) {
+      added.forEach((field, bytes) -> {
+        number(field.record());
+        number(field.tag());
+        bytes(bytes);
+      });
+      added.clear();
+    }
+    byte[] message = new byte[size];
+    System.arraycopy(data, body, message, 0, size - body);
+    System.arraycopy(data, 0, message, size - body, body);
     data = data.length > KEPT_BYTES ? new byte[KEPT_BYTES] : data;
     attachments = null;
     return message;

@@ -2,7 +2,9 @@ package io.tidemark.runtime.message;
 
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +12,35 @@ import org.jspecify.annotations.Nullable;
 final class Source {
   private final byte[] data;
   private final List<byte[]> attachments;
+  private final Map<AddedField, byte[]> added;
   private int at;
+  private int records;
 
   Source(byte[] data, List<byte[]> attachments) {
     this.data = data;
     this.attachments = attachments;
+    int count = count();
+    added = count == 0 ? Map.of() : new HashMap<>();
+    for (int i = 0; i < count; i++) {
+      added.put(new AddedField((int) number(), (int) number()), bytes());
+    }
+  }
+
+  /** Counts as {@link Sink#beginRecord} does. */
+  int beginRecord() {
+    return records++;
+  }
+
+  /** Returns null if the sender did not set the field, or does not know it. */
+  @Nullable Object added(AddedField field, Format format) {
+    byte[] bytes = added.get(field);
+    if (bytes == null) {
+      return null;
+    }
+    Source apart = new Source(bytes, attachments);
+    Object value = format.read(apart);
+    apart.requireEnd();
+    return value;
   }
 
   long number() {
