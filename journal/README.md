@@ -38,6 +38,7 @@ The [bugs](bugs.md) have a short page each.
 | [The Raft library](raft-library.md) | The commit log runs on MicroRaft and not on Ratis. |
 | [The restart rule](restart-rule.md) | A coordinator never trusts its own disk at a start, and catches up before it votes. |
 | [Changing the coordinators](changing-coordinators.md) | An entry ends the log's era, and the new coordinators start a Raft group of their own. |
+| [The log holds changes of the catalog](logged-changes.md) | The leader runs DDL on a second state that has its records under way, and logs the result. |
 | [A schema for stored records](stored-schema.md) | The coordinators' records stay CBOR, and a checked-in schema fixes their names. |
 | [Who writes to a socket](network.md) | A sender writes a small message itself, without waking the network's thread. |
 

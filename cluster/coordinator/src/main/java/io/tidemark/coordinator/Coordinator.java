@@ -14,6 +14,7 @@ import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.reads.PinLimits;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.coordinator.state.LogFormat;
 import io.tidemark.coordinator.state.Migration;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.Command;
@@ -33,6 +34,7 @@ import io.tidemark.runtime.Packed;
 import io.tidemark.runtime.Platform;
 import io.tidemark.runtime.Ticker;
 import io.tidemark.runtime.codec.Codec;
+import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.List;
@@ -421,8 +423,17 @@ public final class Coordinator {
       Placement before = state.placement();
       CommitLogRecord record =
           Codec.decodeStored(bytes, CommitLogRecord.class, "the coordinators' log");
-      List<ClusterState.Reply> replies = state.apply(record);
-      if (record instanceof CommitLogRecord.Adopt
+      if (leader != null && !state.fits(record)) {
+        throw new InvariantViolation(
+            "this leader has proposed a change of another catalog than the log's");
+      }
+      List<ClusterState.Reply> replies = List.of();
+      if (state.logFormat() == LogFormat.CHANGES) {
+        replies = state.apply(record);
+      } else {
+        migration.replay(state, record);
+      }
+      if ((record instanceof CommitLogRecord.Adopt && state.logFormat() == LogFormat.CHANGES)
           || record instanceof CommitLogRecord.BeginMigration) {
         platform.stateOpened();
       }

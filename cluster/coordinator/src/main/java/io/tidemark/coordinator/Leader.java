@@ -22,8 +22,8 @@ import io.tidemark.coordinator.reads.PinTimers;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.coordinator.state.Migration;
+import io.tidemark.coordinator.state.Proposer;
 import io.tidemark.coordinator.state.ReadableEpochs;
-import io.tidemark.plan.Rules;
 import io.tidemark.protocol.ClusterReport.Decision;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Placement;
@@ -80,7 +80,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   private final Platform platform;
   private final Clock clock;
-  private final ReplicatedLog log;
+  private final Proposer proposer;
   private final ClusterState state;
   private final WorkerHeartbeats workers;
   private final GatewayLeases gateways;
@@ -102,7 +102,6 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final long startedNanos;
   private final PinTimers pinTimers;
   private final WriteTimers writeTimers;
-  private final UnappliedRequests unapplied = new UnappliedRequests();
 
   private Phase phase = new Recovering("this coordinator has taken the lead");
   private Stamp proposed;
@@ -126,19 +125,14 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     pinTimers = new PinTimers(clock);
     writeTimers = new WriteTimers(clock);
 
-    this.log = log;
+    proposer = new Proposer(state, record -> log.append(Codec.encode(record)));
     this.state = state;
     this.workers = workers;
     this.gateways = gateways;
     this.register = register;
-    membershipManager = new MembershipManager(platform, log, state, workers, register);
+    membershipManager = new MembershipManager(platform, log, proposer, state, workers, register);
 
-    if (origin.isPresent()) {
-      append(new CommitLogRecord.Restore(migration.begin(origin.get())));
-    } else if (state.format() == StateFormat.UNMIGRATED) {
-      append(migration.begin(state));
-    }
-    append(new CommitLogRecord.Adopt(Rules.CURRENT));
+    proposer.begin(origin, migration);
     placementManager =
         new PlacementManager(
             clock,
@@ -229,7 +223,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Logs a gateway's command, at once unless it has to wait for a source's answer. */
   void submit(CommitLogRecord.Submitted request) {
-    if (!resumptions.take(request) && unapplied.add(request)) {
+    if (!resumptions.take(request)) {
       append(request);
     }
   }
@@ -252,7 +246,6 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       writeTimers.lapsed(state, gateways).forEach(this::append);
       watch.noteSettings();
       resumptions.step();
-      unapplied.forgetApplied(state);
       if (state.format() == StateFormat.RUNNABLE) {
         migration.finish(state).ifPresent(this::append);
       }
@@ -334,7 +327,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   @Override
   public void append(CommitLogRecord record) {
-    log.append(Codec.encode(record));
+    proposer.propose(record);
   }
 
   @Override

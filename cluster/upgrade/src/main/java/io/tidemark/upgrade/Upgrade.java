@@ -14,6 +14,7 @@ import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.StateFormat;
 import io.tidemark.types.RelationId;
+import io.tidemark.upgrade.log.OldLogs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,16 @@ import java.util.stream.Stream;
 public final class Upgrade implements Migration {
   /** Kept, so that a leader which has lost its lead over compiling them is quick the next time. */
   private final OldGraphs graphs = new OldGraphs();
+
+  @Override
+  public void replay(ClusterState state, CommitLogRecord record) {
+    OldLogs.replay(state, record);
+  }
+
+  @Override
+  public CommitLogRecord.Changed repair(ClusterState state) {
+    return OldLogs.repair(state);
+  }
 
   @Override
   public RestorePoint begin(RestorePoint backup) {

@@ -25,7 +25,7 @@ class UpgradeTest {
           .run("CREATE MATERIALIZED VIEW v AS SELECT sum(x::numeric) FROM items");
 
   private static ClusterState restartedAfter(ClusterState state, CommitLogRecord record) {
-    var _ = state.apply(Codec.decode(Codec.encode(record), CommitLogRecord.class));
+    new Upgrade().replay(state, Codec.decode(Codec.encode(record), CommitLogRecord.class));
     return ClusterState.restore(state.snapshot());
   }
 

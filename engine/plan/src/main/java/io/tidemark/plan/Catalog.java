@@ -227,7 +227,7 @@ public record Catalog(
   }
 
   /** Returns the catalog with other relations and builds, and another id for the next relation. */
-  Catalog with(int otherNextId, List<Relation> relations, List<Build> otherBuilds) {
+  public Catalog with(int otherNextId, List<Relation> relations, List<Build> otherBuilds) {
     return new Catalog(
         version + 1,
         otherNextId,
@@ -374,7 +374,7 @@ public record Catalog(
   }
 
   /** Returns the catalog in which new views are suspended along with those that they read. */
-  Catalog withInheritedSuspensions() {
+  public Catalog withInheritedSuspensions() {
     Catalog result = this;
     for (Map.Entry<RelationId, String> view : suspended.entrySet()) {
       if (withDependents(view.getKey()).stream()
@@ -445,7 +445,7 @@ public record Catalog(
     return new Grants(granted);
   }
 
-  Catalog withGrants(Grants grants) {
+  public Catalog withGrants(Grants grants) {
     return new Catalog(
         version + 1,
         nextId,

@@ -20,17 +20,10 @@ public final class CatalogChanges {
    * @param errors those that the views have now
    */
   public static Catalog apply(Catalog catalog, Statement.Ddl ddl, List<ViewError> errors) {
-    return apply(catalog, ddl, errors, Rules.CURRENT);
-  }
-
-  /** Applies a statement by the rules under which it was logged. */
-  public static Catalog apply(
-      Catalog catalog, Statement.Ddl ddl, List<ViewError> errors, Rules rules) {
     return switch (ddl) {
-      case Statement.Steps steps ->
-          withLiveState(Transactions.stage(catalog, steps, errors, rules));
-      case Statement.Create create -> create(catalog, create, rules);
-      case Statement.Replace replace -> withLiveState(replace(catalog, replace, errors, rules));
+      case Statement.Steps steps -> withLiveState(Transactions.stage(catalog, steps, errors));
+      case Statement.Create create -> create(catalog, create);
+      case Statement.Replace replace -> withLiveState(replace(catalog, replace, errors));
       case Statement.Drop drop -> drop(catalog, drop);
       case Statement.Rename rename -> rename(catalog, rename);
       case Statement.AddColumns change -> Alterations.addColumns(catalog, change);
@@ -38,7 +31,7 @@ public final class CatalogChanges {
           catalog.updating(require(catalog, name, kind).withDefects(List.of()));
       case Statement.PauseSource pause -> pause(catalog, pause);
       case Statement.ReconnectSource change -> reconnect(catalog, change);
-      case Statement.ChangeRights change -> RightsChanges.apply(catalog, change, rules);
+      case Statement.ChangeRights change -> RightsChanges.apply(catalog, change);
       case Statement.ChangeUser change -> UserChanges.apply(catalog, change);
     };
   }
@@ -57,7 +50,7 @@ public final class CatalogChanges {
     return catalog.buildOf(relation.id()).map(Build::transaction).isEmpty();
   }
 
-  private static Catalog create(Catalog catalog, Statement.Create create, Rules rules) {
+  private static Catalog create(Catalog catalog, Statement.Create create) {
     Relation relation = create.relation();
     Relation existing = named(catalog, relation.name()).orElse(null);
     if (existing == null) {
@@ -67,7 +60,7 @@ public final class CatalogChanges {
     }
     if (create.ifNotExists()) {
       // Nobody can query it yet, and its build may still fail.
-      if (existing.building() && rules != Rules.V1) {
+      if (existing.building()) {
         throw stillBuilding(existing);
       }
       return catalog;
@@ -105,7 +98,7 @@ public final class CatalogChanges {
   }
 
   private static Catalog replace(
-      Catalog catalog, Statement.Replace replace, List<ViewError> errors, Rules rules) {
+      Catalog catalog, Statement.Replace replace, List<ViewError> errors) {
     refuseIfBeingReplaced(catalog, replace.replaced());
     RelationId old = replace.replaced().getFirst();
     // Only a new build revives a view that has stopped.
@@ -135,11 +128,9 @@ public final class CatalogChanges {
     replace.versions().forEach(version -> inputs.remove(version.id()));
     refuseIfBeingReplaced(catalog, inputs);
     // A view above may read a second suspended one, which could not be resumed first either.
-    refuseIfSuspended(
-        catalog.removing(replace.replaced()),
-        rules == Rules.V1 ? replace.versions() : replace.versions().subList(0, 1));
+    refuseIfSuspended(catalog.removing(replace.replaced()), replace.versions().subList(0, 1));
     Catalog added = catalog.adding(replace.versions(), replace.replaced(), replace.discards());
-    return rules == Rules.V1 ? added : added.withInheritedSuspensions();
+    return added.withInheritedSuspensions();
   }
 
   /** The state of a view that was suspended meanwhile is out of date. */

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * @param used what it needs to stay as it is
  */
 public record Footprint(SortedSet<String> changed, SortedSet<String> used) {
-  static final Footprint NONE =
+  public static final Footprint NONE =
       new Footprint(Collections.emptySortedSet(), Collections.emptySortedSet());
 
   /** Returns the footprint of the change that leads from one catalog to another. */
@@ -56,7 +56,7 @@ public record Footprint(SortedSet<String> changed, SortedSet<String> used) {
     return changed.contains(ofRelation(relation));
   }
 
-  boolean overlaps(Footprint other) {
+  public boolean overlaps(Footprint other) {
     return !Collections.disjoint(changed, other.changed)
         || !Collections.disjoint(changed, other.used)
         || !Collections.disjoint(used, other.changed);

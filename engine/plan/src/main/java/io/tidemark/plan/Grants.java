@@ -39,25 +39,25 @@ public record Grants(SortedMap<String, List<RelationId>> byUser) {
     return byUser.keySet().stream().anyMatch(key -> lists(key, relation));
   }
 
-  Grants adding(String grantee, Collection<RelationId> relations) {
+  public Grants adding(String grantee, Collection<RelationId> relations) {
     return with(grantee, Stream.concat(of(grantee), relations.stream()));
   }
 
   /** Adds grants that last only until the user is granted the role again, or has it revoked. */
-  Grants addingForRole(String user, Collection<RelationId> relations) {
+  public Grants addingForRole(String user, Collection<RelationId> relations) {
     return adding(FOR_ROLE + user, relations);
   }
 
-  Grants withoutThoseForRole(String user) {
+  public Grants withoutThoseForRole(String user) {
     return with(FOR_ROLE + user, Stream.empty());
   }
 
-  Grants removing(String grantee, Collection<RelationId> relations) {
+  public Grants removing(String grantee, Collection<RelationId> relations) {
     return with(grantee, of(grantee).filter(id -> !relations.contains(id)))
         .with(FOR_ROLE + grantee, of(FOR_ROLE + grantee).filter(id -> !relations.contains(id)));
   }
 
-  Grants without(String grantee) {
+  public Grants without(String grantee) {
     return with(grantee, Stream.empty()).withoutThoseForRole(grantee);
   }
 

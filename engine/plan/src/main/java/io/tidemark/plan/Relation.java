@@ -546,7 +546,7 @@ public sealed interface Relation {
           others);
     }
 
-    View widened(List<Column> all, Rel scan, List<ColumnDefault> added) {
+    public View widened(List<Column> all, Rel scan, List<ColumnDefault> added) {
       return new View(
           id,
           name,

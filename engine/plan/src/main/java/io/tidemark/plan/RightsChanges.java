@@ -12,23 +12,19 @@ import java.util.stream.Stream;
 final class RightsChanges {
   private RightsChanges() {}
 
-  static Catalog apply(Catalog catalog, ChangeRights change, Rules rules) {
+  static Catalog apply(Catalog catalog, ChangeRights change) {
     List<RelationId> relations = relationsOf(catalog, change).map(Relation::id).toList();
     Catalog after = catalog;
     for (String grantee : change.grantees()) {
       if (!grantee.equals(User.BUILT_IN)) {
-        after = apply(after, change, grantee, relations, rules);
+        after = apply(after, change, grantee, relations);
       }
     }
     return after;
   }
 
   private static Catalog apply(
-      Catalog catalog,
-      ChangeRights change,
-      String grantee,
-      List<RelationId> relations,
-      Rules rules) {
+      Catalog catalog, ChangeRights change, String grantee, List<RelationId> relations) {
     Grants grants = catalog.grants();
     if (!grantee.equals(Grants.PUBLIC)) {
       User user =
@@ -39,14 +35,13 @@ final class RightsChanges {
                       SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(grantee)));
       if (change.scope() == ChangeRights.Scope.EVERYTHING) {
         Catalog after = needingGrants(catalog, user, !change.grants());
-        return rules == Rules.V1 ? after : after.withGrants(grants.withoutThoseForRole(grantee));
+        return after.withGrants(grants.withoutThoseForRole(grantee));
       }
       if (!change.grants() && !user.needsGrants() && !change.names().isEmpty()) {
         // A REVOKE that left the user reading everything would be a trap. The other relations of
         // users stay readable, but not the system tables, which show events and failed rows.
         List<RelationId> all = inSchema(catalog, "public").map(Relation::id).toList();
-        Grants instead =
-            rules == Rules.V1 ? grants.adding(grantee, all) : grants.addingForRole(grantee, all);
+        Grants instead = grants.addingForRole(grantee, all);
         return needingGrants(catalog, user, true).withGrants(instead.removing(grantee, relations));
       }
     }

@@ -15,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  * A catalog is sound if no id in it dangles, and none will once its builds are published. Nodes
  * cannot run any other, and would meet it again at each restart.
  */
-public final class Soundness {
+final class Soundness {
   private Soundness() {}
 
   /** A build that could never be published, with the error for its client. */
-  public record Flaw(Build build, SqlException error) {}
+  private record Flaw(Build build, SqlException error) {}
 
   /** Fails if a change would leave a sound catalog unsound. */
   static void require(Catalog before, Catalog after) {
@@ -40,7 +40,7 @@ public final class Soundness {
   }
 
   /** Finds a build that needs a relation which is gone, or which a switch will take away. */
-  public static Optional<Flaw> flawOf(Catalog catalog) {
+  private static Optional<Flaw> flawOf(Catalog catalog) {
     Map<RelationId, Build> replacers = new HashMap<>();
     for (Build build : catalog.builds()) {
       for (RelationId old : build.replaces()) {
@@ -60,30 +60,6 @@ public final class Soundness {
       }
     }
     return Optional.empty();
-  }
-
-  /** Returns the published views that scan a relation which is gone. */
-  public static List<RelationId> danglingViews(Catalog catalog) {
-    return catalog
-        .views()
-        .filter(view -> !view.building())
-        .filter(view -> view.reads().stream().anyMatch(input -> catalog.find(input).isEmpty()))
-        .map(Relation::id)
-        .toList();
-  }
-
-  /** Returns the catalog in which such a view scans nothing instead. It must then be suspended. */
-  public static Catalog withoutDanglingScans(Catalog catalog, RelationId id) {
-    Relation.View view = (Relation.View) catalog.get(id);
-    return catalog.updating(
-        view.inheriting(withoutMissing(view.plan(), catalog), view.layoutVersion(), null));
-  }
-
-  private static Rel withoutMissing(Rel plan, Catalog catalog) {
-    return plan instanceof Rel.Scan scan && catalog.find(scan.relation()).isEmpty()
-        ? new Rel.Values(List.of(), scan.types())
-        : Rels.withInputs(
-            plan, plan.inputs().stream().map(input -> withoutMissing(input, catalog)).toList());
   }
 
   private static Flaw flaw(

@@ -30,11 +30,11 @@ public record StagedTransaction(
     ABANDONED
   }
 
-  StagedTransaction in(Phase next) {
+  public StagedTransaction in(Phase next) {
     return new StagedTransaction(token, steps, firstId, ids, writes, next, footprint);
   }
 
-  StagedTransaction covering(Footprint touched) {
+  public StagedTransaction covering(Footprint touched) {
     return new StagedTransaction(token, steps, firstId, ids, writes, phase, touched);
   }
 }

@@ -32,12 +32,7 @@ public final class Transactions {
 
   /** Applies one statement as if its views needed no building. */
   public static Catalog applyAtOnce(Catalog before, Statement.Ddl ddl, List<ViewError> errors) {
-    return applyAtOnce(before, ddl, errors, Rules.CURRENT);
-  }
-
-  private static Catalog applyAtOnce(
-      Catalog before, Statement.Ddl ddl, List<ViewError> errors, Rules rules) {
-    Catalog after = CatalogChanges.apply(before, ddl, errors, rules);
+    Catalog after = CatalogChanges.apply(before, ddl, errors);
     // A commit takes the next id back, so if the statement adds nothing it may be another build's.
     return after.nextId() == before.nextId()
         ? after
@@ -63,14 +58,13 @@ public final class Transactions {
   }
 
   /** Returns the catalog with the transaction's build, or with its result if it needs none. */
-  static Catalog stage(
-      Catalog catalog, Statement.Steps transaction, List<ViewError> errors, Rules rules) {
+  static Catalog stage(Catalog catalog, Statement.Steps transaction, List<ViewError> errors) {
     transaction.requireUsers(catalog);
     SortedMap<RelationId, RelationId> ids = new TreeMap<>();
     List<Statement.Step> effective = new ArrayList<>();
     Catalog after = catalog;
     for (Statement.Step step : transaction.steps()) {
-      if (rules != Rules.V1 && step.ddl() instanceof Statement.Create && step.idCount() == 0) {
+      if (step.ddl() instanceof Statement.Create && step.idCount() == 0) {
         // It found its relation there, so nothing has checked that the new one could be made.
         continue;
       }
@@ -84,11 +78,10 @@ public final class Transactions {
       Statement.Ddl ddl = step.ddl().renumbered(real);
       SortedMap<String, RelationId> targets = new TreeMap<>(step.targets());
       targets.replaceAll((_, id) -> real.apply(id));
-      after = run(before, new Statement.Step(ddl, 0, 0, step.gaps(), targets), errors, rules);
+      after = run(before, new Statement.Step(ddl, 0, 0, step.gaps(), targets), errors);
       int count = after.nextId() - before.nextId();
       // With IF NOT EXISTS, somebody else may have made the relation meanwhile.
-      if (rules != Rules.V1
-          && transaction.writes()
+      if (transaction.writes()
           && count == 0
           && ddl instanceof Statement.Create(Relation.Table table, _, _)) {
         throw takenMeanwhile(table.name());
@@ -135,10 +128,9 @@ public final class Transactions {
         Stream.concat(catalog.builds().stream(), Stream.of(buildOf(staged, added))).toList());
   }
 
-  private static Catalog run(
-      Catalog catalog, Statement.Step step, List<ViewError> errors, Rules rules) {
+  private static Catalog run(Catalog catalog, Statement.Step step, List<ViewError> errors) {
     step.targets().forEach((name, id) -> requireTarget(catalog, step.ddl(), name, id));
-    Catalog after = applyAtOnce(catalog, step.ddl(), errors, rules);
+    Catalog after = applyAtOnce(catalog, step.ddl(), errors);
     return step.gaps() != null
             && step.ddl() instanceof Statement.PauseSource resume
             && after.find(resume.name()).orElse(null) instanceof Relation.Source source
@@ -209,22 +201,22 @@ public final class Transactions {
    *
    * @throws SqlException if one of its statements no longer can
    */
-  public static Catalog commit(Catalog catalog, Build build, Rules rules) {
+  public static Catalog commit(Catalog catalog, Build build) {
     if (build.transaction() == null) {
       return catalog.publishing(build);
     }
-    Catalog done = replay(catalog, build, (before, step) -> run(before, step, List.of(), rules));
+    Catalog done = replay(catalog, build, (before, step) -> run(before, step, List.of()));
     List<Relation> unbuilt = unbuilt(catalog, build, done);
-    if (rules != Rules.V1 && !unbuilt.isEmpty()) {
+    if (!unbuilt.isEmpty()) {
       throw CatalogChanges.changedMeanwhile(unbuilt.getFirst());
     }
     return takingOver(catalog, build, done);
   }
 
   /** Returns the catalog in which a build has taken effect, if it is there and can. */
-  public static Optional<Catalog> tryCommit(Catalog catalog, RelationId build, Rules rules) {
+  public static Optional<Catalog> tryCommit(Catalog catalog, RelationId build) {
     try {
-      return catalog.buildOf(build).map(found -> commit(catalog, found, rules));
+      return catalog.buildOf(build).map(found -> commit(catalog, found));
     } catch (SqlException | InvariantViolation _) {
       return Optional.empty();
     }
@@ -232,11 +224,12 @@ public final class Transactions {
 
   /**
    * Commits a transaction whose writes have committed, so that it can no longer fail. A build that
-   * it drops may have ended by itself since. Under {@link Rules#V1} other statements can fail too.
-   * Those are left out, except that a new table, which may have rows, gets a name that is free.
+   * it drops may have ended by itself since. If an earlier release has admitted it, others can fail
+   * too. Those are left out, except that a new table, which may have rows, gets a name that is
+   * free.
    */
-  public static Catalog commitWritten(Catalog catalog, Build build, Rules rules) {
-    return tryCommit(catalog, build.id(), rules)
+  public static Catalog commitWritten(Catalog catalog, Build build) {
+    return tryCommit(catalog, build.id())
         .orElseGet(() -> {
           Catalog done = replay(catalog, build, Transactions::runIfPossible);
           List<RelationId> doomed =
@@ -260,7 +253,7 @@ public final class Transactions {
           default -> step.ddl();
         };
     try {
-      return run(catalog, step.with(ddl), List.of(), Rules.V1);
+      return run(catalog, step.with(ddl), List.of());
     } catch (SqlException | InvariantViolation _) {
       return catalog.with(
           step.firstId() + step.idCount(), catalog.userRelations(), catalog.builds());
@@ -275,7 +268,7 @@ public final class Transactions {
             catalog,
             build,
             (before, step) -> {
-              Catalog after = run(before, step, List.of(), Rules.CURRENT);
+              Catalog after = run(before, step, List.of());
               parts.add(Footprint.of(step, before, after));
               return after;
             });

@@ -30,11 +30,7 @@ final class UserChanges {
           SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name));
     }
     if (change.verb() == Verb.DROP) {
-      Catalog after = catalog.withUser(name, null);
-      // Later records count on the version, which release 0.1.0 raised only once.
-      return change.needsGrants() == null
-          ? after
-          : after.withGrants(catalog.grants().without(name));
+      return catalog.withUser(name, null).withGrants(catalog.grants().without(name));
     }
     User old =
         catalog

@@ -3,6 +3,7 @@ package io.tidemark.coordinator.membership;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.Proposer;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.Receipts;
 import io.tidemark.protocol.RequestId;
@@ -10,7 +11,6 @@ import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
-import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.NodeId;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The leader's care of the nodes that come and go. */
 public final class MembershipManager {
   private final Network network;
-  private final ReplicatedLog log;
+  private final Proposer proposer;
   private final ClusterState state;
   private final NodeRegistry register;
   private final VoterChange voterChange;
@@ -33,11 +33,12 @@ public final class MembershipManager {
   public MembershipManager(
       Platform platform,
       ReplicatedLog log,
+      Proposer proposer,
       ClusterState state,
       WorkerHeartbeats workers,
       NodeRegistry register) {
     this.network = platform.network();
-    this.log = log;
+    this.proposer = proposer;
     this.state = state;
     this.register = register;
     voterChange = new VoterChange(platform, log, state, register);
@@ -66,7 +67,7 @@ public final class MembershipManager {
     if (receipts.isNew(id)) {
       if (last == null || !state.receiptsOf(last.gateway, last.id).isNew(last.id)) {
         last = new Decided(gateway, id);
-        log.append(Codec.encode(administration.decide(gateway, id, command)));
+        proposer.propose(administration.decide(gateway, id, command));
       }
     } else if (receipts.outcomeOf(id) != null) {
       network.send(

@@ -14,22 +14,30 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * A catalog as its difference from an earlier one. A snapshot has a catalog for each readable
- * epoch, and whole copies of them all would not fit in memory.
+ * A catalog as its difference from an earlier one. The log holds these, and so does a snapshot,
+ * since whole copies of each readable epoch's catalog would not fit in memory.
  *
  * @param own the catalog with only those relations, builds, users, grants and versions that are new
  * @param ungranted the grantees of the earlier catalog that this one lacks
  */
-record CatalogDelta(
+public record CatalogDelta(
     Catalog own, List<Run> relations, List<Run> builds, List<Run> users, List<String> ungranted) {
   private static final int OWN = -1;
 
   /** So many items in a row, from a position in the earlier list or else from {@code own}. */
   record Run(int from, int count) {}
 
-  static CatalogDelta between(Catalog earlier, Catalog later) {
+  /** Returns the differences that lead from the first of some catalogs through all the others. */
+  static List<CatalogDelta> along(List<Catalog> path) {
+    return IntStream.range(1, path.size())
+        .mapToObj(i -> between(path.get(i - 1), path.get(i)))
+        .toList();
+  }
+
+  private static CatalogDelta between(Catalog earlier, Catalog later) {
     List<Relation> relations = new ArrayList<>();
     List<Build> builds = new ArrayList<>();
     List<User> users = new ArrayList<>();

@@ -2,14 +2,11 @@ package io.tidemark.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.coordinator.state.ClusterState.Reply;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
 import io.tidemark.plan.CatalogGuard;
 import io.tidemark.plan.Relation;
-import io.tidemark.plan.Rules;
-import io.tidemark.plan.Soundness;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.plan.StagedTransaction;
 import io.tidemark.plan.Statement;
@@ -22,84 +19,63 @@ import io.tidemark.types.SqlState;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The part of the {@link ClusterState} that changes the catalog: it runs DDL, and takes builds to
- * their end.
+ * Works out, on the leader, what becomes of the catalog: it runs DDL, and takes builds to their
+ * end.
  */
 final class CatalogKeeper {
-  final SortedMap<RelationId, String> stoppedSources;
+  private final ClusterState state;
+  private final CatalogDraft draft;
+  private final SortedMap<RelationId, CommitLogRecord.Submitted> builds;
 
-  /** The request that has asked for each build. */
-  final SortedMap<RelationId, CommitLogRecord.Submitted> builds;
-
-  private final ReadableEpochs history;
-  private final ReceiptBook receipts;
-  private Rules rules;
-
-  CatalogKeeper(ClusterState.Image image, ReadableEpochs history, ReceiptBook receipts) {
-    this.history = history;
-    this.receipts = receipts;
-    stoppedSources = image.stoppedSources();
-    builds = image.builds();
-    rules = image.rules();
+  CatalogKeeper(ClusterState state, CatalogDraft draft) {
+    this.state = state;
+    this.draft = draft;
+    builds = draft.builds();
   }
 
-  Rules rules() {
-    return rules;
-  }
-
-  CommitLogRecord.Submitted requestOf(Build build) {
-    return requireNonNull(builds.get(build.id()));
-  }
-
-  /** A new generation follows, so no writes of the epochs that were under way can commit. */
-  void adopt(Rules adopted, List<Reply> replies) {
-    rules = adopted;
-    for (Optional<Soundness.Flaw> found = Soundness.flawOf(history.newestCatalog());
-        found.isPresent();
-        found = Soundness.flawOf(history.newestCatalog())) {
-      Soundness.Flaw flaw = found.get();
-      CommitLogRecord.Submitted request = builds.get(flaw.build().id());
-      discard(flaw.build());
-      if (request != null && !flaw.build().mayBeWritten()) {
-        replies.add(receipts.settle(request, Outcome.Failed.of(flaw.error())));
+  /** Carries out a new request for DDL, or to cancel some. */
+  void run(CommitLogRecord.Submitted request) {
+    try {
+      if (request.command() instanceof Command.Define(var ddl)) {
+        draft.answer(request, define(request, ddl));
+      } else if (request.command() instanceof Command.Cancel(long sequence)) {
+        cancel(request, sequence);
+        draft.answer(request, LoggedOutcomes.done(sequence));
       }
+    } catch (RuntimeException e) {
+      draft.answer(request, LoggedOutcomes.failure(e));
     }
-    for (RelationId view : Soundness.danglingViews(history.newestCatalog())) {
-      history.define(Soundness.withoutDanglingScans(history.newestCatalog(), view));
-      suspend(view, "its plan reads a relation that no longer exists", 0, false, replies);
-    }
-    history.define(CatalogGuard.withFootprints(history.newestCatalog()));
+    failDroppedBuilds();
   }
 
-  void commit(CommitLogRecord.Commit commit, List<Reply> replies) {
+  /** Publishes the transactions whose writes an epoch has. */
+  void commit(CommitLogRecord.Commit commit) {
     for (RelationId id : commit.written()) {
-      Catalog catalog = history.newestCatalog();
+      Catalog catalog = draft.catalog();
       Build build = catalog.buildOf(id).orElse(null);
       if (build != null) {
-        publish(build, Transactions.commitWritten(catalog, build, rules));
+        publish(build, Transactions.commitWritten(catalog, build));
         builds.remove(id);
-        history.withhold();
-        failDroppedBuilds(replies);
+        draft.withhold();
+        failDroppedBuilds();
       }
     }
-    history.commit(commit);
     // No later epoch runs the writes of a transaction that was abandoned in this one's catalog.
-    for (Build build : history.catalogOf(commit.epoch()).builds()) {
+    for (Build build : state.history().catalogOf(commit.epoch()).builds()) {
       if (build.mayBeWritten() && !build.awaitsWrites() && builds.containsKey(build.id())) {
         discard(build);
       }
     }
   }
 
-  Outcome define(CommitLogRecord.Submitted request, Statement.Ddl ddl) {
-    Catalog before = history.newestCatalog();
-    Catalog after = CatalogChanges.apply(before, ddl, history.latest().errors(), rules);
-    CatalogGuard.check(before, after, rules);
+  private Outcome define(CommitLogRecord.Submitted request, Statement.Ddl ddl) {
+    Catalog before = draft.catalog();
+    Catalog after = CatalogChanges.apply(before, ddl, state.history().latest().errors());
+    CatalogGuard.check(before, after);
     Build build =
         after.builds().stream()
             .filter(each -> each.id().value() >= before.nextId())
@@ -111,9 +87,9 @@ final class CatalogKeeper {
               ? transaction.steps()
               : List.of(Transactions.step(before, ddl, after)),
           after);
-      return ReceiptBook.done(after.version());
+      return LoggedOutcomes.done(after.version());
     }
-    history.define(after);
+    draft.define(after);
     builds.put(build.id(), request);
     if (build.adds().stream().anyMatch(id -> after.get(id) instanceof Relation.View)) {
       return new Outcome.Pending();
@@ -127,16 +103,16 @@ final class CatalogKeeper {
   }
 
   private void publish(List<Statement.Step> steps, Catalog after) {
-    history.define(after);
-    stoppedSources.keySet().removeIf(source -> after.find(source).isEmpty());
+    draft.define(after);
+    draft.stoppedSources().removeIf(source -> after.find(source).isEmpty());
     for (Statement.Step step : steps) {
       if (step.ddl() instanceof Statement.PauseSource(String name, boolean paused, _) && !paused) {
         RelationId source = step.targets().get(name);
         if (source == null) {
-          after.find(name).ifPresent(named -> stoppedSources.remove(named.id()));
+          after.find(name).ifPresent(named -> draft.stoppedSources().remove(named.id()));
         } else if (source.value() < steps.getFirst().firstId()) {
           // Any other is the transaction's own, whose id may be provisional.
-          stoppedSources.remove(source);
+          draft.stoppedSources().remove(source);
         }
       }
     }
@@ -144,92 +120,92 @@ final class CatalogKeeper {
 
   /** Publishes a build that is level, or lets its transaction's writes come. */
   private Outcome complete(Build build) {
-    Catalog catalog = history.newestCatalog();
+    Catalog catalog = draft.catalog();
     try {
-      if (requestOf(build).command() instanceof Command.Define(Statement.Steps transaction)) {
+      if (draft.requestOf(build).command() instanceof Command.Define(Statement.Steps transaction)) {
         transaction.requireUsers(catalog);
       }
       if (build.transaction() != null && build.transaction().writes()) {
-        history.define(CatalogGuard.admitWrites(catalog, build, rules));
+        draft.define(CatalogGuard.admitWrites(catalog, build));
       } else {
-        Catalog after = Transactions.commit(catalog, build, rules);
-        CatalogGuard.check(catalog, after, rules);
+        Catalog after = Transactions.commit(catalog, build);
+        CatalogGuard.check(catalog, after);
         publish(build, after);
         builds.remove(build.id());
       }
-      return ReceiptBook.done(history.newestCatalog().version());
+      return LoggedOutcomes.done(draft.catalog().version());
     } catch (RuntimeException e) {
       discard(build);
-      return ReceiptBook.failure(e);
+      return LoggedOutcomes.failure(e);
     }
   }
 
   private void discard(Build build) {
-    history.define(history.newestCatalog().removing(build.adds()));
+    draft.define(draft.catalog().removing(build.adds()));
     builds.remove(build.id());
   }
 
-  void cancel(CommitLogRecord.Submitted request, long sequence, List<Reply> replies) {
+  private void cancel(CommitLogRecord.Submitted request, long sequence) {
     RequestId target =
         new RequestId(
             request.id().client(), sequence, request.id().settledBelow(), request.id().underWay());
     Outcome.Failed cancelled =
         new Outcome.Failed(
             SqlState.QUERY_CANCELED, "the statement was cancelled and had no effect");
-    if (receipts.of(request.gateway(), target).isNew(target)) {
+    if (state.receiptsOf(request.gateway(), target).isNew(target)) {
       // The cancel has overtaken it. The receipt keeps it from running when it arrives.
-      replies.add(receipts.settle(request.gateway(), target, cancelled));
+      draft.answer(request.gateway(), target, cancelled);
       return;
     }
     for (RelationId view : List.copyOf(builds.keySet())) {
       RequestId id = requireNonNull(builds.get(view)).id();
       if (id.client() == target.client() && id.sequence() == sequence) {
-        finishBuild(new CommitLogRecord.FinishBuild(view, cancelled), replies);
+        finishBuild(new CommitLogRecord.FinishBuild(view, cancelled));
       }
     }
   }
 
-  void addGaps(RelationId id, SourceGaps gaps) {
-    Catalog catalog = history.newestCatalog();
+  private void addGaps(RelationId id, SourceGaps gaps) {
+    Catalog catalog = draft.catalog();
     if (catalog.find(id).orElse(null) instanceof Relation.Source source) {
-      history.define(catalog.updating(source.skipping(gaps)));
+      draft.define(catalog.updating(source.skipping(gaps)));
     }
   }
 
   void startBuild(CommitLogRecord.StartBuild start) {
-    Catalog catalog = history.newestCatalog();
+    Catalog catalog = draft.catalog();
     if (catalog.find(start.view()).orElse(null) instanceof Relation.View view && view.building()) {
       Map<RelationId, List<Long>> starts = new TreeMap<>(view.starts());
       starts.keySet().removeAll(view.backfills());
       starts.putAll(start.starts());
-      history.define(catalog.updating(view.startingAt(starts)));
+      draft.define(catalog.updating(view.startingAt(starts)));
       start.gaps().forEach(this::addGaps);
     }
   }
 
-  void finishBuild(CommitLogRecord.FinishBuild finish, List<Reply> replies) {
-    Catalog catalog = history.newestCatalog();
+  void finishBuild(CommitLogRecord.FinishBuild finish) {
+    Catalog catalog = draft.catalog();
     Build build = catalog.buildOf(finish.view()).orElse(null);
     if (build == null) {
       return;
     }
-    CommitLogRecord.Submitted request = requestOf(build);
+    CommitLogRecord.Submitted request = draft.requestOf(build);
     Outcome failure = finish.failure();
     if (build.mayBeWritten()) {
       if (failure != null && build.awaitsWrites()) {
-        history.define(Transactions.advance(catalog, build, StagedTransaction.Phase.ABANDONED));
+        draft.define(Transactions.advance(catalog, build, StagedTransaction.Phase.ABANDONED));
       }
     } else if (failure == null) {
-      replies.add(receipts.settle(request, complete(build)));
-      failDroppedBuilds(replies);
+      draft.answer(request, complete(build));
+      failDroppedBuilds();
     } else {
       discard(build);
-      replies.add(receipts.settle(request, failure));
+      draft.answer(request, failure);
     }
   }
 
-  void suspend(RelationId id, String reason, int operator, boolean holds, List<Reply> replies) {
-    Catalog before = history.newestCatalog();
+  void suspend(RelationId id, String reason, int operator, boolean holds) {
+    Catalog before = draft.catalog();
     List<RelationId> stopping = before.withDependents(id).stream().map(Relation::id).toList();
     List<RelationId> doomed =
         before.userRelations().stream()
@@ -241,34 +217,34 @@ final class CatalogKeeper {
             .toList();
     for (Relation relation : doomed.stream().map(before::get).toList()) {
       if (relation.building()) {
-        String name = history.newestCatalog().find(id).orElse(relation).name();
+        String name = draft.catalog().find(id).orElse(relation).name();
         Outcome.Failed failure =
             new Outcome.Failed(
                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "\"%s\" cannot be kept up to date: %s".formatted(name, reason));
-        finishBuild(new CommitLogRecord.FinishBuild(relation.id(), failure), replies);
+        finishBuild(new CommitLogRecord.FinishBuild(relation.id(), failure));
       }
     }
-    Catalog catalog = history.newestCatalog();
+    Catalog catalog = draft.catalog();
     if (catalog.find(id).isPresent() && catalog.runsOperatorsOf(id)) {
-      history.define(catalog.suspending(id, reason, operator, holds));
+      draft.define(catalog.suspending(id, reason, operator, holds));
     }
     // The epochs under way are rolled back, so no writes of theirs can commit.
     for (Build build : catalog.builds()) {
-      Catalog now = history.newestCatalog();
+      Catalog now = draft.catalog();
       if (build.mayBeWritten()
           && (!Collections.disjoint(build.adds(), doomed)
-              || Transactions.tryCommit(now, build.id(), rules).isEmpty())) {
+              || Transactions.tryCommit(now, build.id()).isEmpty())) {
         discard(build);
       }
     }
   }
 
-  void failDroppedBuilds(List<Reply> replies) {
+  private void failDroppedBuilds() {
     for (RelationId view : List.copyOf(builds.keySet())) {
-      if (history.newestCatalog().find(view).isEmpty()) {
+      if (draft.catalog().find(view).isEmpty()) {
         Outcome dropped = new Outcome.Failed(SqlState.QUERY_CANCELED, "a DROP has ended the build");
-        replies.add(receipts.settle(requireNonNull(builds.remove(view)), dropped));
+        draft.answer(requireNonNull(builds.remove(view)), dropped);
       }
     }
   }

@@ -1,8 +1,10 @@
 package io.tidemark.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Defect;
-import io.tidemark.plan.Rules;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Outcome;
@@ -34,7 +36,12 @@ public final class ClusterState {
 
   private final ReadableEpochs history;
   private final ReceiptBook receipts;
-  private final CatalogKeeper catalogs;
+  private final SortedMap<RelationId, String> stoppedSources;
+
+  /** The request that has asked for each build. */
+  private final SortedMap<RelationId, CommitLogRecord.Submitted> builds;
+
+  private LogFormat logFormat;
   private Placements placements;
   private long placementAuthor;
   private Membership membership;
@@ -52,7 +59,7 @@ public final class ClusterState {
       SortedMap<RelationId, String> stoppedSources,
       SortedMap<RelationId, CommitLogRecord.Submitted> builds,
       SortedMap<NodeId, SortedMap<Long, Receipts>> receipts,
-      Rules rules,
+      @JsonProperty("rules") LogFormat logFormat,
       StateFormat stateFormat) {}
 
   /** An outcome to send. */
@@ -66,7 +73,27 @@ public final class ClusterState {
     workersAhead = image.workersAhead();
     format = image.stateFormat();
     receipts = new ReceiptBook(image.receipts());
-    catalogs = new CatalogKeeper(image, history, receipts);
+    stoppedSources = image.stoppedSources();
+    builds = image.builds();
+    logFormat = image.logFormat();
+  }
+
+  private ClusterState(ClusterState other) {
+    history = other.history.copy();
+    placements = other.placements;
+    placementAuthor = other.placementAuthor;
+    membership = other.membership;
+    workersAhead = other.workersAhead;
+    format = other.format;
+    receipts = other.receipts.copy();
+    stoppedSources = new TreeMap<>(other.stoppedSources);
+    builds = new TreeMap<>(other.builds);
+    logFormat = other.logFormat;
+  }
+
+  /** Returns a state that goes its own way from here. */
+  ClusterState copy() {
+    return new ClusterState(this);
   }
 
   public static ClusterState empty() {
@@ -80,7 +107,7 @@ public final class ClusterState {
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>(),
-            Rules.V1,
+            LogFormat.REQUESTS_OF_0_2,
             StateFormat.UNMIGRATED));
   }
 
@@ -97,10 +124,10 @@ public final class ClusterState {
             new CommitLogRecord.Place(placements.whole(), placementAuthor),
             membership,
             workersAhead,
-            catalogs.stoppedSources,
-            catalogs.builds,
+            stoppedSources,
+            builds,
             receipts.receipts(),
-            catalogs.rules(),
+            logFormat,
             format));
   }
 
@@ -136,11 +163,11 @@ public final class ClusterState {
 
   /** Returns a copy of why each stopped source has stopped. */
   public SortedMap<RelationId, String> stoppedSources() {
-    return new TreeMap<>(catalogs.stoppedSources);
+    return new TreeMap<>(stoppedSources);
   }
 
   public @Nullable String whyStopped(RelationId source) {
-    return catalogs.stoppedSources.get(source);
+    return stoppedSources.get(source);
   }
 
   public Receipts receiptsOf(NodeId gateway, RequestId id) {
@@ -148,21 +175,28 @@ public final class ClusterState {
   }
 
   /**
-   * Applies a committed record, and returns the outcomes that it decided. It must not throw, since
-   * it would again at each restart.
+   * Applies a committed record, and returns the outcomes that it decided. It must not throw for a
+   * record that a {@link Proposer} has logged, since it would again at each restart.
    */
   public List<Reply> apply(CommitLogRecord record) {
     List<Reply> replies = new ArrayList<>();
     switch (record) {
       case CommitLogRecord.Commit commit -> {
-        if (commit.epoch().stamp().generation() == placement().generation()
-            && commit.predecessor().equals(history.latest().stamp())) {
-          catalogs.commit(commit, replies);
+        if (isNext(commit) && fits(commit)) {
+          if (commit.change() != null) {
+            change(commit.change(), replies);
+          }
+          history.commit(commit);
+        }
+      }
+      case CommitLogRecord.Changed(CatalogChange change) -> {
+        if (fits(record)) {
+          change(change, replies);
         }
       }
       case CommitLogRecord.Place place -> place(place);
       case CommitLogRecord.WorkersAhead(List<NodeId> workers) -> workersAhead = workers;
-      case CommitLogRecord.Adopt adopt -> catalogs.adopt(adopt.rules(), replies);
+      case CommitLogRecord.Adopt adopt -> logFormat = adopt.format();
       case CommitLogRecord.BeginMigration(ReadableEpochs.Image migrated, StateFormat reached) -> {
         if (format == StateFormat.UNMIGRATED) {
           history.replaceWith(migrated);
@@ -181,13 +215,12 @@ public final class ClusterState {
         if (placement().version() == 0) {
           history.startFrom(origin);
           format = origin.stateFormat();
-          catalogs.stoppedSources.putAll(origin.epoch().stoppedSources());
+          stoppedSources.putAll(origin.epoch().stoppedSources());
         }
       }
       case CommitLogRecord.Submitted request -> {
-        if (receiptsOf(request.gateway(), request.id()).isNew(request.id())) {
-          replies.add(receipts.settle(request, run(request, replies)));
-          catalogs.failDroppedBuilds(replies);
+        if (isNew(request)) {
+          replies.add(receipts.settle(request, run(request)));
         }
       }
       case CommitLogRecord.Administered(
@@ -200,17 +233,13 @@ public final class ClusterState {
           replies.add(receipts.settle(gateway, id, outcome));
         }
       }
-      case CommitLogRecord.SkipGaps skip -> replies.addAll(skipGaps(skip));
-      case CommitLogRecord.StartBuild start -> catalogs.startBuild(start);
-      case CommitLogRecord.FinishBuild finish -> catalogs.finishBuild(finish, replies);
       case CommitLogRecord.StopSource stop ->
-          catalogs.stoppedSources.putIfAbsent(stop.source(), stop.reason());
-      case CommitLogRecord.SuspendView(
-              RelationId view,
-              String reason,
-              int operator,
-              boolean holds) ->
-          catalogs.suspend(view, reason, operator, holds, replies);
+          stoppedSources.putIfAbsent(stop.source(), stop.reason());
+      case CommitLogRecord.SkipGaps _,
+          CommitLogRecord.StartBuild _,
+          CommitLogRecord.FinishBuild _,
+          CommitLogRecord.SuspendView _ ->
+          throw new InvariantViolation(record + " was logged as it came");
       case CommitLogRecord.AgePins(var seconds) -> history.age(seconds);
       case CommitLogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
     }
@@ -219,7 +248,51 @@ public final class ClusterState {
 
   /** Returns the request that has asked for a build. */
   public CommitLogRecord.Submitted requestOf(Build build) {
-    return catalogs.requestOf(build);
+    return requireNonNull(builds.get(build.id()));
+  }
+
+  SortedMap<RelationId, CommitLogRecord.Submitted> builds() {
+    return builds;
+  }
+
+  /** Returns the format of the next record. */
+  public LogFormat logFormat() {
+    return logFormat;
+  }
+
+  /** Returns whether a request has neither run nor been given up. */
+  public boolean isNew(CommitLogRecord.Submitted request) {
+    return receiptsOf(request.gateway(), request.id()).isNew(request.id());
+  }
+
+  /** Returns whether a commit is of the current generation, and follows the latest. */
+  public boolean isNext(CommitLogRecord.Commit commit) {
+    return commit.epoch().stamp().generation() == placement().generation()
+        && commit.predecessor().equals(history.latest().stamp());
+  }
+
+  /** Returns false for a record whose change was worked out on another catalog than the newest. */
+  public boolean fits(CommitLogRecord record) {
+    CatalogChange change =
+        switch (record) {
+          case CommitLogRecord.Commit commit -> commit.change();
+          case CommitLogRecord.Changed changed -> changed.change();
+          default -> null;
+        };
+    return change == null || change.fromVersion() == history.newestCatalog().version();
+  }
+
+  private void change(CatalogChange change, List<Reply> replies) {
+    change.catalogs().forEach(delta -> history.define(delta.after(history.newestCatalog())));
+    if (change.withheldUntil() > 0) {
+      history.withhold(change.withheldUntil());
+    }
+    change.endedBuilds().forEach(builds::remove);
+    builds.putAll(change.begunBuilds());
+    change.restartedSources().forEach(stoppedSources::remove);
+    for (CatalogChange.Answer answer : change.answers()) {
+      replies.add(receipts.settle(answer.gateway(), answer.id(), answer.outcome()));
+    }
   }
 
   private void place(CommitLogRecord.Place place) {
@@ -237,38 +310,25 @@ public final class ClusterState {
     }
   }
 
-  private Outcome run(CommitLogRecord.Submitted request, List<Reply> replies) {
+  private Outcome run(CommitLogRecord.Submitted request) {
     try {
       return switch (request.command()) {
-        case Command.Define(var ddl) -> catalogs.define(request, ddl);
-        case Command.Cancel(long sequence) -> {
-          catalogs.cancel(request, sequence, replies);
-          yield ReceiptBook.done(sequence);
-        }
         case Command.Pin(long epoch, int mostEpochs) -> {
           history.pin(epoch, mostEpochs);
-          yield ReceiptBook.done(epoch);
+          yield LoggedOutcomes.done(epoch);
         }
         case Command.Release(long epoch) ->
-            ReceiptBook.done(history.release(epoch) ? history.latest().epoch() + 1 : 0L);
+            LoggedOutcomes.done(history.release(epoch) ? history.latest().epoch() + 1 : 0L);
         case Command.FindPinned(long epoch) -> {
           CommittedEpoch found = history.pinned(epoch);
-          yield ReceiptBook.done(
+          yield LoggedOutcomes.done(
               new ToGateway.Update(found, List.of(), history.catalogOf(found), List.of()));
         }
-        case Command.Report _, Command.Administer _ ->
+        case Command.Define _, Command.Cancel _, Command.Report _, Command.Administer _ ->
             throw new InvariantViolation(request.command() + " was logged as it came");
       };
     } catch (RuntimeException e) {
-      return ReceiptBook.failure(e);
+      return LoggedOutcomes.failure(e);
     }
-  }
-
-  private List<Reply> skipGaps(CommitLogRecord.SkipGaps skip) {
-    CommitLogRecord.Submitted request = skip.request();
-    if (receiptsOf(request.gateway(), request.id()).isNew(request.id())) {
-      catalogs.addGaps(skip.source(), skip.gaps());
-    }
-    return apply(request);
   }
 }

@@ -1,8 +1,8 @@
 package io.tidemark.coordinator.state;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.Defect;
-import io.tidemark.plan.Rules;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An entry of the commit log. Applying these, in order, is the only way that durable state changes.
+ *
+ * <p>Requests about the catalog are no longer logged as they are: a {@link Proposer} logs what
+ * comes of them. Those are {@link StartBuild}, {@link FinishBuild}, {@link SuspendView} and some of
+ * {@link Submitted}.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @Stored("commit-log-record")
@@ -32,14 +36,33 @@ public sealed interface CommitLogRecord {
    * @param floor earlier epochs are given up unless they are pinned or held
    * @param holds the epochs that each gateway's lease keeps readable
    * @param written the builds whose transactions' writes are in this epoch
+   * @param change what becomes of the catalog, such as that those transactions are published
    */
   record Commit(
       Stamp predecessor,
       CommittedEpoch epoch,
       long floor,
       SortedMap<NodeId, List<Long>> holds,
-      List<RelationId> written)
-      implements CommitLogRecord {}
+      List<RelationId> written,
+      @Nullable CatalogChange change)
+      implements CommitLogRecord {
+    /** Makes one whose change has yet to be worked out. */
+    public Commit(
+        Stamp predecessor,
+        CommittedEpoch epoch,
+        long floor,
+        SortedMap<NodeId, List<Long>> holds,
+        List<RelationId> written) {
+      this(predecessor, epoch, floor, holds, written, null);
+    }
+
+    Commit with(CatalogChange decided) {
+      return new Commit(predecessor, epoch, floor, holds, written, decided);
+    }
+  }
+
+  /** Changes the catalog between two commits, or answers a request that leaves it as it is. */
+  record Changed(CatalogChange change) implements CommitLogRecord {}
 
   /**
    * Changes the placement, if it starts from the present version. With a new generation this is a
@@ -50,11 +73,8 @@ public sealed interface CommitLogRecord {
    */
   record Place(PlacementChange change, long author) implements CommitLogRecord {}
 
-  /**
-   * A leader's first record. Those after it are applied by these rules, and it repairs what earlier
-   * ones have left broken.
-   */
-  record Adopt(Rules rules) implements CommitLogRecord {}
+  /** Begins a leader's records, and says which format they have. */
+  record Adopt(@JsonProperty("rules") LogFormat format) implements CommitLogRecord {}
 
   /**
    * Replaces the epochs and catalogs of an earlier release. Nothing comes between them and this.
@@ -75,7 +95,11 @@ public sealed interface CommitLogRecord {
   record WorkersAhead(List<NodeId> workers) implements CommitLogRecord {}
 
   /** A gateway's command. */
-  record Submitted(NodeId gateway, RequestId id, Command command) implements CommitLogRecord {}
+  record Submitted(NodeId gateway, RequestId id, Command command) implements CommitLogRecord {
+    public boolean concernsCatalog() {
+      return command instanceof Command.Define || command instanceof Command.Cancel;
+    }
+  }
 
   /** What the leader has made of a command on nodes: a change, or a refusal. */
   record Administered(

@@ -9,11 +9,20 @@ import java.util.Optional;
  * do.
  */
 public interface Migration {
+  /**
+   * Applies a record, on every coordinator, while the log is not yet one of {@link
+   * LogFormat#CHANGES}.
+   */
+  void replay(ClusterState state, CommitLogRecord record);
+
   /** Returns a backup's state in a form that epochs can run on. */
   RestorePoint begin(RestorePoint backup);
 
   /** Returns the record that does the same for a state that is {@link StateFormat#UNMIGRATED}. */
   CommitLogRecord.BeginMigration begin(ClusterState state);
+
+  /** Returns the record that follows either, and takes dangling references out of the catalog. */
+  CommitLogRecord.Changed repair(ClusterState state);
 
   /** Returns the last record for a state that is {@link StateFormat#RUNNABLE}, once it is due. */
   Optional<CommitLogRecord.FinishMigration> finish(ClusterState state);

@@ -24,7 +24,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +103,19 @@ public final class ReadableEpochs {
     withheld = image.withheld();
   }
 
+  ReadableEpochs copy() {
+    return new ReadableEpochs(
+        new Image(
+            List.copyOf(epochs.values()),
+            List.copyOf(catalogs.values()),
+            pins(),
+            holds,
+            floor,
+            pinSerial,
+            withheld,
+            List.of()));
+  }
+
   Image image() {
     return rewritten(UnaryOperator.identity(), UnaryOperator.identity());
   }
@@ -119,9 +131,7 @@ public final class ReadableEpochs {
         floor,
         pinSerial,
         withheld,
-        IntStream.range(1, all.size())
-            .mapToObj(i -> CatalogDelta.between(all.get(i - 1), all.get(i)))
-            .toList());
+        CatalogDelta.along(all));
   }
 
   public CommittedEpoch latest() {
@@ -133,9 +143,9 @@ public final class ReadableEpochs {
     return withheld == null ? latest() : requireNonNull(epochs.get(withheld.served()));
   }
 
-  /** Has no further epoch served until one has the newest catalog. */
-  void withhold() {
-    withheld = new Withheld(served().epoch(), newestCatalog().version());
+  /** Has no further epoch served until one has this catalog, or a later one. */
+  void withhold(long untilVersion) {
+    withheld = new Withheld(served().epoch(), untilVersion);
   }
 
   /** Returns the oldest epoch that short queries may be reading. */
@@ -216,11 +226,6 @@ public final class ReadableEpochs {
 
   void commit(CommitLogRecord.Commit commit) {
     epochs.put(commit.epoch().epoch(), commit.epoch());
-    // Release 0.2.0 counted a DROP USER of 0.1.0 twice, and went on if no commit had named it yet.
-    long version = commit.epoch().catalogVersion();
-    if (version > newestCatalog().version()) {
-      define(newestCatalog().asVersion(version));
-    }
     holds = commit.holds();
     floor = Math.clamp(commit.floor(), floor, served().epoch());
     if (withheld != null && commit.epoch().catalogVersion() >= withheld.untilVersion()) {

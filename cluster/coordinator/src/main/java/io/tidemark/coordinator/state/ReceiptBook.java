@@ -6,19 +6,13 @@ import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.Receipts;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.ToGateway;
-import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.NodeId;
-import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlState;
 import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The outcomes of each gateway's requests, so that one that comes again runs only once. */
 record ReceiptBook(SortedMap<NodeId, SortedMap<Long, Receipts>> receipts) {
-  private static final Logger LOG = LoggerFactory.getLogger(ReceiptBook.class);
 
   Receipts of(NodeId gateway, RequestId id) {
     return receipts
@@ -41,19 +35,9 @@ record ReceiptBook(SortedMap<NodeId, SortedMap<Long, Receipts>> receipts) {
     return new Reply(gateway, new ToGateway.Settled(id, outcome));
   }
 
-  static Outcome done(Object result) {
-    return new Outcome.Done(Codec.encode(result));
-  }
-
-  /**
-   * A change is worked out before any of it is kept, so even a bug in that fails only its request.
-   */
-  static Outcome failure(RuntimeException cause) {
-    if (cause instanceof SqlException refusal) {
-      return Outcome.Failed.of(refusal);
-    }
-    LOG.error("A command could not be applied, and has no effect", cause);
-    return new Outcome.Failed(
-        SqlState.INTERNAL_ERROR, "internal error; the coordinators' logs have its cause");
+  ReceiptBook copy() {
+    SortedMap<NodeId, SortedMap<Long, Receipts>> copied = new TreeMap<>(receipts);
+    copied.replaceAll((_, ofGateway) -> new TreeMap<>(ofGateway));
+    return new ReceiptBook(copied);
   }
 }

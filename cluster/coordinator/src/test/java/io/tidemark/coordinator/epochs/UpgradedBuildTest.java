@@ -8,6 +8,7 @@ import io.tidemark.connectors.SourceReader;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.coordinator.state.Proposer;
 import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Rel;
@@ -52,11 +53,12 @@ class UpgradedBuildTest implements Connectors, SourceMonitor {
   }
 
   private RelationId create(Relation relation) {
-    state.apply(
-        new CommitLogRecord.Submitted(
-            new NodeId("gateway"),
-            new RequestId(1, state.history().newestCatalog().nextId(), 0),
-            new Command.Define(new Statement.Create(relation, false, false))));
+    new Proposer(state, state::apply)
+        .propose(
+            new CommitLogRecord.Submitted(
+                new NodeId("gateway"),
+                new RequestId(1, state.history().newestCatalog().nextId(), 0),
+                new Command.Define(new Statement.Create(relation, false, false))));
     return state.history().newestCatalog().userRelations().getLast().id();
   }
 

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** What comes of DDL when other sessions change the catalog between its binding and its commit. */
 class ConcurrentDdlTest {
-  private final LoggedDdl log = new LoggedDdl().adopt();
+  private final LoggedDdl log = new LoggedDdl();
 
   @Test
   void aStatementNeverHitsARelationThatHasTakenItsName() {

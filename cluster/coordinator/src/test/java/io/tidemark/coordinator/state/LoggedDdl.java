@@ -7,13 +7,13 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Definition;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
-import io.tidemark.plan.Rules;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;
+import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
@@ -27,30 +27,32 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plays gateways and a leader that log DDL, and applies their records. */
-final class LoggedDdl {
+public class LoggedDdl {
   private static final NodeId GATEWAY = new NodeId("gateway");
   private static final RelationId NEW = new RelationId(0);
 
-  ClusterState state = ClusterState.empty();
+  public ClusterState state = ClusterState.empty();
   private long sequence;
 
   /** A statement that has yet to be bound. */
-  interface Text extends Function<Catalog, Statement.Ddl> {}
+  public interface Text extends Function<Catalog, Statement.Ddl> {}
 
-  LoggedDdl adopt() {
-    state.apply(new CommitLogRecord.Adopt(Rules.CURRENT));
-    return this;
+  /** Has a leader propose a record, and applies what it logs as a follower would. */
+  protected void log(CommitLogRecord record) {
+    new Proposer(
+            state, logged -> state.apply(Codec.decode(Codec.encode(logged), CommitLogRecord.class)))
+        .propose(record);
   }
 
-  Catalog catalog() {
+  public Catalog catalog() {
     return state.history().newestCatalog();
   }
 
-  RelationId id(String name) {
+  public RelationId id(String name) {
     return catalog().find(name).orElseThrow().id();
   }
 
-  List<String> published() {
+  public List<String> published() {
     return catalog().userRelations().stream()
         .filter(relation -> !relation.building())
         .map(Relation::name)
@@ -58,7 +60,7 @@ final class LoggedDdl {
   }
 
   /** Runs statements one by one, and publishes their builds. */
-  void define(Text... statements) {
+  public void define(Text... statements) {
     for (Text statement : statements) {
       if (outcomeOf(start(statement)) instanceof Outcome.Pending) {
         finish(catalog().builds().getLast());
@@ -66,12 +68,12 @@ final class LoggedDdl {
     }
   }
 
-  RequestId start(Text statement) {
+  public RequestId start(Text statement) {
     return submit(statement.apply(catalog()));
   }
 
   /** Binds a transaction now, to be submitted later. */
-  Statement.Steps transaction(boolean writes, Text... statements) {
+  public Statement.Steps transaction(boolean writes, Text... statements) {
     Catalog catalog = catalog();
     List<Statement.Step> steps = new ArrayList<>();
     for (Text statement : statements) {
@@ -83,42 +85,30 @@ final class LoggedDdl {
     return new Statement.Steps(++sequence, steps, writes);
   }
 
-  /** Returns a transaction as release 0.2.0 logged it. */
-  static Statement.Steps byName(Statement.Steps transaction) {
-    return new Statement.Steps(
-        transaction.token(),
-        transaction.steps().stream()
-            .map(step ->
-                new Statement.Step(
-                    step.ddl(), step.firstId(), step.idCount(), step.gaps(), new TreeMap<>()))
-            .toList(),
-        transaction.writes());
-  }
-
-  RequestId submit(Statement.Ddl ddl) {
+  public RequestId submit(Statement.Ddl ddl) {
     return submit(new Command.Define(ddl));
   }
 
-  RequestId submit(Command command) {
+  public RequestId submit(Command command) {
     RequestId id = new RequestId(1, ++sequence, 0);
-    state.apply(new CommitLogRecord.Submitted(GATEWAY, id, command));
+    log(new CommitLogRecord.Submitted(GATEWAY, id, command));
     return id;
   }
 
-  @Nullable Outcome outcomeOf(RequestId id) {
+  public @Nullable Outcome outcomeOf(RequestId id) {
     return state.receiptsOf(GATEWAY, id).outcomeOf(id);
   }
 
-  @Nullable SqlState failureOf(RequestId id) {
+  public @Nullable SqlState failureOf(RequestId id) {
     return outcomeOf(id) instanceof Outcome.Failed failed ? failed.state() : null;
   }
 
-  void finish(Build build) {
-    state.apply(new CommitLogRecord.FinishBuild(build.id(), null));
+  public void finish(Build build) {
+    log(new CommitLogRecord.FinishBuild(build.id(), null));
   }
 
   /** Commits an epoch that has the writes of all transactions that wait for theirs. */
-  void commitEpoch() {
+  public void commitEpoch() {
     Stamp before = state.history().latest().stamp();
     CommittedEpoch epoch =
         new CommittedEpoch(
@@ -132,22 +122,22 @@ final class LoggedDdl {
             List.of());
     List<RelationId> written =
         catalog().builds().stream().filter(Build::awaitsWrites).map(Build::id).toList();
-    state.apply(new CommitLogRecord.Commit(before, epoch, 0, new TreeMap<>(), written));
+    log(new CommitLogRecord.Commit(before, epoch, 0, new TreeMap<>(), written));
   }
 
-  static Text table(String name) {
+  public static Text table(String name) {
     return _ ->
         new Statement.Create(
             new Relation.Table(NEW, name, List.of(), List.of(), List.of()), false, false);
   }
 
-  static Text source(String name) {
+  public static Text source(String name) {
     return _ ->
         new Statement.Create(
             new Relation.Source(NEW, name, List.of(), List.of(), Map.of(), false), false, false);
   }
 
-  static Text plainView(String name) {
+  public static Text plainView(String name) {
     return _ ->
         new Statement.Create(
             new Relation.PlainView(NEW, name, List.of(), new Definition("", List.of()), false),
@@ -155,19 +145,19 @@ final class LoggedDdl {
             false);
   }
 
-  static Text view(String name, String input) {
+  public static Text view(String name, String input) {
     return catalog ->
         new Statement.Create(
             viewOver(NEW, name, catalog.find(input).orElseThrow().id()), false, false);
   }
 
-  static Text ifNotExists(Text create) {
+  public static Text ifNotExists(Text create) {
     return catalog ->
         new Statement.Create(((Statement.Create) create.apply(catalog)).relation(), true, false);
   }
 
   /** Replaces a view with one over some input, and the chain of views above it. */
-  static Text replace(String name, String input) {
+  public static Text replace(String name, String input) {
     return catalog -> {
       List<Relation> old = catalog.withDependents(catalog.find(name).orElseThrow().id());
       List<Relation> versions = new ArrayList<>();
@@ -181,11 +171,11 @@ final class LoggedDdl {
     };
   }
 
-  static Text rename(String from, String to) {
+  public static Text rename(String from, String to) {
     return _ -> new Statement.Rename(TABLE, from, false, to);
   }
 
-  static Text drop(Statement.ObjectKind kind, String... names) {
+  public static Text drop(Statement.ObjectKind kind, String... names) {
     return _ -> new Statement.Drop(kind, Stream.of(names).toList(), false, false);
   }
 

@@ -81,6 +81,6 @@ class RepeatedRequestTest {
   }
 
   private void submit(RequestId id, Command command) {
-    state.apply(new CommitLogRecord.Submitted(GATEWAY, id, command));
+    new Proposer(state, state::apply).propose(new CommitLogRecord.Submitted(GATEWAY, id, command));
   }
 }

@@ -24,7 +24,7 @@ class ResumptionsTest {
   private static final RequestId REQUEST = new RequestId(1, 1000, 0);
   private static final Statement.Ddl RESUME = new Statement.PauseSource("orders", false);
 
-  private final LoggedDdl log = new LoggedDdl().adopt();
+  private final LoggedDdl log = new LoggedDdl();
   private final List<CommitLogRecord> decided = new ArrayList<>();
   private final RelationId missingDeletes;
 
@@ -37,7 +37,7 @@ class ResumptionsTest {
   @Test
   void aRenameInItsTransactionDoesNotGetRoundARefusal() {
     decide(log.transaction(false, rename("orders", "old"), rename("next", "orders"), _ -> RESUME));
-    decided.forEach(log.state::apply);
+    decided.forEach(log::log);
 
     assertThat(log.failureOf(REQUEST)).isEqualTo(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
     assertThat(log.state.whyStopped(missingDeletes)).isNotNull();
@@ -47,7 +47,7 @@ class ResumptionsTest {
   void norDoesOneThatOvertakesItsRecord() {
     decide(RESUME);
     log.define(rename("orders", "old"), rename("next", "orders"));
-    decided.forEach(log.state::apply);
+    decided.forEach(log::log);
 
     assertThat(log.failureOf(REQUEST)).isEqualTo(SqlState.SERIALIZATION_FAILURE);
     assertThat(log.state.whyStopped(missingDeletes)).isNotNull();

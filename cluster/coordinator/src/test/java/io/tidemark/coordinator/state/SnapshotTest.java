@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** A snapshot has the catalog of each readable epoch, and stores what they share once. */
 class SnapshotTest {
-  private final LoggedDdl log = new LoggedDdl().adopt();
+  private final LoggedDdl log = new LoggedDdl();
 
   @Test
   void pinsBetweenChangesCostOnlyThoseChanges() {

@@ -1,6 +1,5 @@
-package io.tidemark.coordinator.state;
+package io.tidemark.upgrade.log;
 
-import static io.tidemark.coordinator.state.LoggedDdl.byName;
 import static io.tidemark.coordinator.state.LoggedDdl.drop;
 import static io.tidemark.coordinator.state.LoggedDdl.ifNotExists;
 import static io.tidemark.coordinator.state.LoggedDdl.plainView;
@@ -14,15 +13,26 @@ import static io.tidemark.types.SqlState.OBJECT_IN_USE;
 import static io.tidemark.types.SqlState.SERIALIZATION_FAILURE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.coordinator.state.LogFormat;
+import io.tidemark.coordinator.state.LoggedDdl;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.types.RelationId;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The logs of earlier releases replay as they did then, and what they broke is repaired. */
 class EarlierLogsTest {
-  private final LoggedDdl log = new LoggedDdl();
+  private final LoggedDdl log =
+      new LoggedDdl() {
+        @Override
+        protected void log(CommitLogRecord record) {
+          OldLogs.replay(state, record);
+        }
+      };
 
   @Test
   void dropUserRaisesTheVersionAsItsReleaseDid() {
@@ -47,7 +57,8 @@ class EarlierLogsTest {
 
   @Test
   void theRulesAreInTheSnapshot() {
-    log.adopt().define(table("t"));
+    adopt();
+    log.define(table("t"));
     log.start(view("v", "t"));
     log.state = ClusterState.restore(log.state.snapshot());
 
@@ -66,7 +77,7 @@ class EarlierLogsTest {
     log.finish(log.catalog().builds().getFirst());
     assertThat(log.catalog().builds()).hasSize(1);
 
-    log.adopt();
+    adopt();
 
     assertThat(log.failureOf(migration)).isEqualTo(SERIALIZATION_FAILURE);
     assertThat(log.catalog().builds()).isEmpty();
@@ -77,7 +88,7 @@ class EarlierLogsTest {
   void aViewThatScansItsOldVersionIsSuspendedWithThoseAboveIt() {
     log.define(table("t"), view("v", "t"), view("above", "v"), replace("v", "v"));
 
-    log.adopt();
+    adopt();
 
     assertThat(log.catalog().suspended()).containsOnlyKeys(log.id("v"), log.id("above"));
     assertThat(log.catalog().get(log.id("v")).dependencies()).isEmpty();
@@ -103,9 +114,25 @@ class EarlierLogsTest {
   void aTransactionThatIsBeingWrittenAtTheUpgradeStaysProtected() {
     log.submit(byName(log.transaction(true, table("t"))));
 
-    log.adopt();
+    adopt();
 
     assertThat(log.failureOf(log.start(table("t")))).isEqualTo(SERIALIZATION_FAILURE);
+  }
+
+  private void adopt() {
+    OldLogs.replay(log.state, new CommitLogRecord.Adopt(LogFormat.REQUESTS_OF_0_3));
+  }
+
+  /** Returns a transaction as release 0.2.0 logged it. */
+  private static Statement.Steps byName(Statement.Steps transaction) {
+    return new Statement.Steps(
+        transaction.token(),
+        transaction.steps().stream()
+            .map(step ->
+                new Statement.Step(
+                    step.ddl(), step.firstId(), step.idCount(), step.gaps(), new TreeMap<>()))
+            .toList(),
+        transaction.writes());
   }
 
   private static Statement.Ddl user(Statement.ChangeUser.Verb verb, @Nullable Boolean needsGrants) {

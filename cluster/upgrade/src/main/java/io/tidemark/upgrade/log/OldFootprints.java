@@ -1,0 +1,89 @@
+package io.tidemark.upgrade.log;
+
+import io.tidemark.plan.Build;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Footprint;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.User;
+import io.tidemark.types.RelationId;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Works out the {@link Footprint} of a change, which decides whether it was refused. */
+final class OldFootprints {
+  private OldFootprints() {}
+
+  /** Returns the footprint of the change that leads from one catalog to another. */
+  static Footprint between(Catalog before, Catalog after) {
+    Footprint found = new Footprint(new TreeSet<>(), new TreeSet<>());
+    noteOwnOf(found.changed(), before, after);
+    noteOwnOf(found.changed(), after, before);
+    for (Relation relation : after.userRelations()) {
+      if (before.find(relation.id()).isEmpty()) {
+        relation.dependencies().forEach(input -> found.used().add(ofRelation(input)));
+      }
+    }
+    for (Build build : after.builds()) {
+      if (before.find(build.id()).isEmpty()) {
+        build.replaces().forEach(old -> found.changed().add(ofRelation(old)));
+      }
+    }
+    return found;
+  }
+
+  /** Returns the footprint of one statement of a transaction. */
+  static Footprint of(Statement.Step step, Catalog before, Catalog after) {
+    Footprint found = between(before, after);
+    step.targets()
+        .forEach((name, id) ->
+            found.used().add(id.equals(Statement.Step.ABSENT) ? ofName(name) : ofRelation(id)));
+    switch (step.ddl()) {
+      case Statement.ChangeRights change ->
+          change.grantees().forEach(name -> found.used().add(ofUser(name)));
+      case Statement.ChangeUser change -> found.changed().add(ofUser(change.name()));
+      default -> {}
+    }
+    return found;
+  }
+
+  static Footprint ofAll(Stream<Footprint> parts) {
+    Footprint all = new Footprint(new TreeSet<>(), new TreeSet<>());
+    parts.forEach(part -> {
+      all.changed().addAll(part.changed());
+      all.used().addAll(part.used());
+    });
+    return all;
+  }
+
+  /** Notes what one catalog has, and the other lacks or has in another state. */
+  private static void noteOwnOf(Set<String> changed, Catalog catalog, Catalog other) {
+    for (Relation relation : catalog.userRelations()) {
+      if (other.find(relation.id()).filter(relation::equals).isEmpty()) {
+        changed.add(ofRelation(relation.id()));
+        if (OldCatalogChanges.holdsItsName(catalog, relation)) {
+          changed.add(ofName(relation.name()));
+        }
+      }
+    }
+    if (!catalog.users().equals(other.users())) {
+      Set<User> others = Set.copyOf(other.users());
+      catalog.users().stream()
+          .filter(user -> !others.contains(user))
+          .forEach(user -> changed.add(ofUser(user.name())));
+    }
+  }
+
+  private static String ofRelation(RelationId id) {
+    return "relation " + id;
+  }
+
+  private static String ofName(String name) {
+    return "name " + name;
+  }
+
+  private static String ofUser(String name) {
+    return "user " + name;
+  }
+}

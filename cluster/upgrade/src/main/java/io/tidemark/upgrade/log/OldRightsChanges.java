@@ -1,0 +1,100 @@
+package io.tidemark.upgrade.log;
+
+import io.tidemark.coordinator.state.LogFormat;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Grants;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement.ChangeRights;
+import io.tidemark.plan.Statement.ObjectKind;
+import io.tidemark.plan.SystemRelations;
+import io.tidemark.plan.User;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Applies GRANT and REVOKE to a catalog. */
+final class OldRightsChanges {
+  private OldRightsChanges() {}
+
+  static Catalog apply(Catalog catalog, ChangeRights change, LogFormat rules) {
+    List<RelationId> relations = relationsOf(catalog, change).map(Relation::id).toList();
+    Catalog after = catalog;
+    for (String grantee : change.grantees()) {
+      if (!grantee.equals(User.BUILT_IN)) {
+        after = apply(after, change, grantee, relations, rules);
+      }
+    }
+    return after;
+  }
+
+  private static Catalog apply(
+      Catalog catalog,
+      ChangeRights change,
+      String grantee,
+      List<RelationId> relations,
+      LogFormat rules) {
+    Grants grants = catalog.grants();
+    if (!grantee.equals(Grants.PUBLIC)) {
+      User user =
+          catalog
+              .user(grantee)
+              .orElseThrow(() ->
+                  new SqlException(
+                      SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(grantee)));
+      if (change.scope() == ChangeRights.Scope.EVERYTHING) {
+        Catalog after = needingGrants(catalog, user, !change.grants());
+        return rules == LogFormat.REQUESTS_OF_0_2
+            ? after
+            : after.withGrants(grants.withoutThoseForRole(grantee));
+      }
+      if (!change.grants() && !user.needsGrants() && !change.names().isEmpty()) {
+        // A REVOKE that left the user reading everything would be a trap. The other relations of
+        // users stay readable, but not the system tables, which show events and failed rows.
+        List<RelationId> all = inSchema(catalog, "public").map(Relation::id).toList();
+        Grants instead =
+            rules == LogFormat.REQUESTS_OF_0_2
+                ? grants.adding(grantee, all)
+                : grants.addingForRole(grantee, all);
+        return needingGrants(catalog, user, true).withGrants(instead.removing(grantee, relations));
+      }
+    }
+    return catalog.withGrants(
+        change.grants() ? grants.adding(grantee, relations) : grants.removing(grantee, relations));
+  }
+
+  private static Catalog needingGrants(Catalog catalog, User user, boolean needsGrants) {
+    return catalog.withUser(
+        user.name(),
+        new User(user.name(), user.administrator(), user.password(), needsGrants, user.id()));
+  }
+
+  private static Stream<Relation> relationsOf(Catalog catalog, ChangeRights change) {
+    return change.names().stream()
+        .flatMap(name ->
+            change.scope() == ChangeRights.Scope.SCHEMAS
+                ? inSchema(catalog, name)
+                : Stream.of(named(catalog, name)));
+  }
+
+  private static Stream<Relation> inSchema(Catalog catalog, String schema) {
+    return (schema.equals("public") ? catalog.userRelations() : SystemRelations.ALL)
+        .stream()
+            .filter(
+                relation -> !relation.building() && ObjectKind.of(relation) != ObjectKind.INDEX);
+  }
+
+  private static Relation named(Catalog catalog, String name) {
+    Relation relation =
+        catalog
+            .find(name)
+            .orElseThrow(() ->
+                new SqlException(
+                    SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name)));
+    if (ObjectKind.of(relation) == ObjectKind.INDEX) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is an index".formatted(name));
+    }
+    return relation;
+  }
+}
