@@ -50,12 +50,6 @@ public record Catalog(
   public static final int FIRST_USER_ID = 1000;
   public static final Catalog EMPTY = new Catalog(0, FIRST_USER_ID, List.of());
 
-  /** Far more than a relation has within the life of a pin. */
-  private static final int MAX_EARLIER_VERSIONS = 1000;
-
-  /** Stands for the operator of a suspension that only spreads to further views. */
-  private static final int NO_OPERATOR = -1;
-
   public Catalog {
     userRelations = RelationList.of(userRelations);
     failedOperators = new TreeMap<>(failedOperators);
@@ -77,6 +71,11 @@ public record Catalog(
         Collections.emptySortedMap(),
         Collections.emptySortedMap(),
         Collections.emptySortedMap());
+  }
+
+  /** Begins the next version. */
+  public CatalogBuilder next() {
+    return new CatalogBuilder(this);
   }
 
   /** Returns the system relations and then the users'. */
@@ -183,17 +182,11 @@ public record Catalog(
     }
     Build build = new Build(List.copyOf(ids.values()), replaces, discards, null);
     Catalog added =
-        new Catalog(
-            version + 1,
-            nextId + ids.size(),
-            List.copyOf(all),
-            Stream.concat(builds.stream(), Stream.of(build)).toList(),
-            users,
-            suspended,
-            granted,
-            failedOperators,
-            heldOperators,
-            earlierVersions);
+        next()
+            .nextId(nextId + ids.size())
+            .relations(List.copyOf(all))
+            .builds(Stream.concat(builds.stream(), Stream.of(build)).toList())
+            .build();
     return relations.stream().anyMatch(Relation.View.class::isInstance)
         ? added
         : added.publishing(build);
@@ -209,36 +202,21 @@ public record Catalog(
 
   /** Returns the catalog in which a build's relations have taken the places of the old ones. */
   public Catalog publishing(Build build) {
-    return new Catalog(
-        version + 1,
-        nextId,
-        userRelations.stream()
-            .filter(relation -> !build.replaces().contains(relation.id()))
-            .map(relation ->
-                build.adds().contains(relation.id()) ? relation.withBuilding(false) : relation)
-            .toList(),
-        builds.stream().filter(other -> !other.equals(build)).toList(),
-        users,
-        suspendedExcept(build.replaces()),
-        grants().after(build.replaces(), successors(build)).byUser(),
-        failedOperators,
-        heldOperators,
-        earlierVersionsAfter(build.replaces(), successors(build)));
+    return next()
+        .relations(
+            userRelations.stream()
+                .filter(relation -> !build.replaces().contains(relation.id()))
+                .map(relation ->
+                    build.adds().contains(relation.id()) ? relation.withBuilding(false) : relation)
+                .toList())
+        .builds(builds.stream().filter(other -> !other.equals(build)).toList())
+        .forgetting(build.replaces(), successors(build))
+        .build();
   }
 
   /** Returns the catalog with other relations and builds, and another id for the next relation. */
   public Catalog with(int otherNextId, List<Relation> relations, List<Build> otherBuilds) {
-    return new Catalog(
-        version + 1,
-        otherNextId,
-        relations,
-        otherBuilds,
-        users,
-        suspended,
-        granted,
-        failedOperators,
-        heldOperators,
-        earlierVersions);
+    return next().nextId(otherNextId).relations(relations).builds(otherBuilds).build();
   }
 
   /** Returns the catalog with only the first so many of the users' relations. */
@@ -258,33 +236,18 @@ public record Catalog(
 
   /** Returns the same definitions under another version. */
   public Catalog asVersion(long other) {
-    return new Catalog(
-        other,
-        nextId,
-        userRelations,
-        builds,
-        users,
-        suspended,
-        granted,
-        failedOperators,
-        heldOperators,
-        earlierVersions);
+    return next().version(other).build();
   }
 
   /** Returns the catalog without some relations, and without all that they are built with. */
   public Catalog removing(Collection<RelationId> ids) {
     Set<RelationId> gone = withTheirBuilds(ids);
-    return new Catalog(
-        version + 1,
-        nextId,
-        userRelations.stream().filter(relation -> !gone.contains(relation.id())).toList(),
-        builds.stream().filter(build -> !gone.contains(build.id())).toList(),
-        users,
-        suspendedExcept(gone),
-        grants().after(gone, Map.of()).byUser(),
-        failedOperators,
-        heldOperators,
-        earlierVersionsAfter(gone, Map.of()));
+    return next()
+        .relations(
+            userRelations.stream().filter(relation -> !gone.contains(relation.id())).toList())
+        .builds(builds.stream().filter(build -> !gone.contains(build.id())).toList())
+        .forgetting(gone, Map.of())
+        .build();
   }
 
   /** Returns some relations, and all that is added by the builds that add or replace them. */
@@ -300,17 +263,12 @@ public record Catalog(
 
   /** Returns the catalog with another state of the relation that has the same id. */
   public Catalog updating(Relation changed) {
-    return new Catalog(
-        version + 1,
-        nextId,
-        userRelations.stream().map(old -> old.id().equals(changed.id()) ? changed : old).toList(),
-        builds,
-        users,
-        suspended,
-        granted,
-        failedOperators,
-        heldOperators,
-        earlierVersions);
+    return next()
+        .relations(
+            userRelations.stream()
+                .map(old -> old.id().equals(changed.id()) ? changed : old)
+                .toList())
+        .build();
   }
 
   /** Returns the catalog in which a view, and every view over it, is no longer kept up to date. */
@@ -325,41 +283,14 @@ public record Catalog(
 
   /** Does the same for an operator that perhaps keeps its input for later. */
   public Catalog suspending(RelationId view, String reason, int operator, boolean holds) {
-    SortedMap<RelationId, String> all = new TreeMap<>(suspended);
-    SortedMap<RelationId, List<Integer>> failed = new TreeMap<>(failedOperators);
-    String inherited =
-        "it reads \"%s\", which is suspended: %s".formatted(get(view).name(), reason);
-    for (Relation each : withDependents(view)) {
-      if (each instanceof Relation.View
-          && all.putIfAbsent(each.id(), each.id().equals(view) ? reason : inherited) == null) {
-        failed.put(each.id(), List.of());
-      }
-      if (operator == 0) {
-        failed.remove(each.id());
-      }
+    List<Relation> affected = withDependents(view);
+    Suspensions all = suspensions().spreading(get(view), reason, affected);
+    if (operator == 0) {
+      return next().suspensions(all.stopping(affected)).build();
     }
-    SortedMap<RelationId, List<Integer>> held = new TreeMap<>(heldOperators);
-    if (holds) {
-      held.putIfAbsent(view, List.of());
-    }
-    if (operator != NO_OPERATOR) {
-      (holds ? held : failed)
-          .computeIfPresent(
-              view,
-              (_, earlier) ->
-                  Stream.concat(earlier.stream(), Stream.of(operator)).distinct().toList());
-    }
-    return new Catalog(
-        version + 1,
-        nextId,
-        userRelations,
-        builds,
-        users,
-        all,
-        granted,
-        failed,
-        held,
-        earlierVersions);
+    return next()
+        .suspensions(holds ? all.holding(view, operator) : all.failing(view, operator))
+        .build();
   }
 
   /** Returns the catalog in which the held operators of some views count as failed for good. */
@@ -377,9 +308,15 @@ public record Catalog(
   public Catalog withInheritedSuspensions() {
     Catalog result = this;
     for (Map.Entry<RelationId, String> view : suspended.entrySet()) {
-      if (withDependents(view.getKey()).stream()
+      List<Relation> affected = withDependents(view.getKey());
+      if (affected.stream()
           .anyMatch(each -> each instanceof Relation.View && !suspended.containsKey(each.id()))) {
-        result = result.suspending(view.getKey(), view.getValue(), NO_OPERATOR);
+        result =
+            result
+                .next()
+                .suspensions(
+                    result.suspensions().spreading(get(view.getKey()), view.getValue(), affected))
+                .build();
       }
     }
     return result;
@@ -402,10 +339,8 @@ public record Catalog(
     return !suspended.containsKey(id) || failedOperators.containsKey(id);
   }
 
-  private SortedMap<RelationId, String> suspendedExcept(Collection<RelationId> gone) {
-    SortedMap<RelationId, String> left = new TreeMap<>(suspended);
-    left.keySet().removeAll(gone);
-    return left;
+  Suspensions suspensions() {
+    return new Suspensions(suspended, failedOperators, heldOperators);
   }
 
   /** Returns the new version of each relation that a build replaces. */
@@ -417,28 +352,9 @@ public record Catalog(
     return successors;
   }
 
-  private SortedMap<RelationId, List<RelationId>> earlierVersionsAfter(
-      Collection<RelationId> gone, Map<RelationId, RelationId> successors) {
-    if (successors.isEmpty() && gone.stream().noneMatch(earlierVersions::containsKey)) {
-      return earlierVersions;
-    }
-    SortedMap<RelationId, List<RelationId>> all = new TreeMap<>(earlierVersions);
-    successors.forEach((old, next) ->
-        all.put(
-            next,
-            Stream.concat(Stream.of(old), earlierVersions.getOrDefault(old, List.of()).stream())
-                .limit(MAX_EARLIER_VERSIONS)
-                .toList()));
-    gone.forEach(all::remove);
-    return all;
-  }
-
   /** Finds the relation that has replaced another, in one step or several, whatever its name. */
   public Optional<RelationId> successorOf(RelationId old) {
-    return earlierVersions.entrySet().stream()
-        .filter(entry -> entry.getValue().contains(old))
-        .map(Map.Entry::getKey)
-        .findFirst();
+    return new VersionHistory(earlierVersions).successorOf(old);
   }
 
   public Grants grants() {
@@ -446,17 +362,7 @@ public record Catalog(
   }
 
   public Catalog withGrants(Grants grants) {
-    return new Catalog(
-        version + 1,
-        nextId,
-        userRelations,
-        builds,
-        users,
-        suspended,
-        grants.byUser(),
-        failedOperators,
-        heldOperators,
-        earlierVersions);
+    return next().grants(grants).build();
   }
 
   public Optional<User> user(String name) {
@@ -466,17 +372,7 @@ public record Catalog(
   /** Returns the catalog in which a name stands for another user, or with null for none. */
   public Catalog withUser(String name, @Nullable User user) {
     Stream<User> others = users.stream().filter(other -> !other.name().equals(name));
-    return new Catalog(
-        version + 1,
-        nextId,
-        userRelations,
-        builds,
-        Stream.concat(others, Stream.ofNullable(user)).toList(),
-        suspended,
-        granted,
-        failedOperators,
-        heldOperators,
-        earlierVersions);
+    return next().users(Stream.concat(others, Stream.ofNullable(user)).toList()).build();
   }
 
   private RelationList indexed() {

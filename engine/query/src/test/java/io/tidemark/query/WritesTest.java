@@ -331,17 +331,10 @@ class WritesTest {
     transaction.follow(before, before.removing(List.of(table("notes").id())));
     RelationId build = new RelationId(before.nextId());
     database.define(
-        new Catalog(
-            before.version() + 1,
+        before.with(
             before.nextId() + 1,
             before.userRelations(),
-            List.of(new Build(List.of(build), List.of(), false, null)),
-            before.users(),
-            before.suspended(),
-            before.granted(),
-            before.failedOperators(),
-            before.heldOperators(),
-            before.earlierVersions()));
+            List.of(new Build(List.of(build), List.of(), false, null))));
     byte[] late = client.request("INSERT INTO notes VALUES ('a')");
 
     assertThat(send(transaction.request(), build)).isEqualTo(WriteResult.done(1));
