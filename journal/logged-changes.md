@@ -34,8 +34,17 @@ does, and it logs the result.
 
 ## Old logs
 
-`upgrade/log` has a copy of the code of 0.3.0, about 1,300 lines. Without the copy, the branches would only have moved, and no rule of DDL could change.
+`upgrade/log` has a copy of the code of 0.3.0, about 1,500 lines. Without the copy, the branches would only have moved, and no rule of DDL could change.
 
 The copy still calls `Catalog`, `Relation` and `Grants`. To guard those, the real 0.3.0 applied random logs: 150 steps of DDL over seven names,
 with stale transactions, cancels, suspensions and commits, under the old rules, the new ones, or both in turn. The copy reached the same
 snapshot for all 1,500 logs, with 181,845 records. `RandomLogsTest` keeps the first 60.
+
+## The cluster version
+
+The version could have been a record of its own, which takes effect with a new generation. It is a field of the catalog instead. That
+already reaches every worker and gateway between two epochs, and every snapshot and backup, so raising it needs no message and no rollback.
+
+A first idea was that the gateway names the version. But a gateway of the old release would then report success and change nothing. So the
+leader adopts its own newest version, and only if every node has reported the same. A node can still be put back just after it has reported.
+So a coordinator refuses to read a catalog that is too new, and any other node is told to stop when it calls.

@@ -3,6 +3,7 @@ package io.tidemark.coordinator;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.epochs.Backpressure;
 import io.tidemark.coordinator.epochs.SourceWatch;
+import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.placement.LeavingNodes;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.reads.Announcer;
@@ -15,6 +16,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.ClusterReport.NodeReport;
 import io.tidemark.protocol.ClusterReport.SourceReport;
+import io.tidemark.protocol.NodeRelease;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.ShardPlacement;
@@ -68,7 +70,8 @@ final class ClusterReporter {
   }
 
   ClusterReport report(
-      ClusterState state, Leader leader, List<NodeId> coordinators, Announcer announcer) {
+      ClusterState state, Leader leader, NodeRegistry register, Announcer announcer) {
+    List<NodeId> coordinators = register.voters();
     Set<NodeId> refused = announcer.refused();
     SortedSet<NodeId> nodes = new TreeSet<>(coordinators);
     nodes.addAll(state.placement().addresses().keySet());
@@ -84,7 +87,13 @@ final class ClusterReporter {
     return new ClusterReport(
         nodes.stream()
             .map(node ->
-                node(node, state.placement(), replicas, leader, coordinators.contains(node)))
+                node(
+                    node,
+                    state.placement(),
+                    replicas,
+                    leader,
+                    coordinators.contains(node),
+                    register.releaseOf(node)))
             .toList(),
         SourceWatch.sourcesOf(state.history().newestCatalog()).stream()
             .filter(source -> !source.building())
@@ -168,7 +177,8 @@ final class ClusterReporter {
       Placement placement,
       Map<NodeId, List<ShardPlacement>> replicas,
       Leader leader,
-      boolean coordinates) {
+      boolean coordinates,
+      @Nullable NodeRelease release) {
     List<Role> roles = new ArrayList<>();
     if (coordinates) {
       roles.add(Role.COORDINATOR);
@@ -189,7 +199,8 @@ final class ClusterReporter {
     int missing = own.size() - inSync;
     String state = "catching up";
     String detail = null;
-    if (!peerHeard && !workers.isHeard(node) && !gateways.isHeard(node)) {
+    boolean isDown = !peerHeard && !workers.isHeard(node) && !gateways.isHeard(node);
+    if (isDown) {
       state = "down";
     } else if (leavers.isStopping(node)) {
       state = "stopping";
@@ -213,7 +224,8 @@ final class ClusterReporter {
       state = "up";
       detail = node.equals(self) ? leader.obstacle() : null;
     }
-    return new NodeReport(node, roles, state, node.equals(self), led, inSync, detail);
+    return new NodeReport(
+        node, roles, state, node.equals(self), led, inSync, detail, isDown ? null : release);
   }
 
   private SourceReport source(Relation.Source source, ClusterState state, SourceWatch watch) {

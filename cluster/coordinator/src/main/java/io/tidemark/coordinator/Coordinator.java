@@ -299,7 +299,8 @@ public final class Coordinator {
           reviewLead();
         }
       }
-      case ToCoordinator.Presence presence -> register().accept(from, presence);
+      case ToCoordinator.Presence presence ->
+          register().accept(from, presence, state.history().newestCatalog().clusterVersion());
       case ToCoordinator.StandBy(int era) -> {
         if (era >= log().era().number()) {
           log().standBy();
@@ -390,13 +391,18 @@ public final class Coordinator {
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, outcome));
     } else if (leader != null && command instanceof Command.Report) {
       Outcome report =
-          new Outcome.Done(
-              Codec.encode(reporter.report(state, leader, register().voters(), announcer)));
+          new Outcome.Done(Codec.encode(reporter.report(state, leader, register(), announcer)));
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, report));
     } else if (leader != null
         && command instanceof Command.Pin
         && PinLimits.refusal(workers) instanceof Outcome.Failed refusal) {
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, refusal));
+    } else if (leader != null
+        && Finalization.isAskedBy(command)
+        && Finalization.refusal(reporter.report(state, leader, register(), announcer).nodes())
+            instanceof Outcome.Failed refusal) {
+      // It goes through the log, since a repeat of the request may be judged differently.
+      leader.append(new CommitLogRecord.Administered(gateway, id, null, refusal));
     } else if (leader != null && receipts.isNew(id)) {
       leader.submit(new CommitLogRecord.Submitted(gateway, id, command));
     }

@@ -194,6 +194,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     List<Decision> all = new ArrayList<>();
     all.add(new Decision("lag_millis", null, lagMillis));
     all.add(new Decision("behind", null, timings().isBehind(lagMillis) ? 1 : 0));
+    all.add(
+        new Decision("cluster_version", null, state.history().newestCatalog().clusterVersion()));
     all.add(new Decision("generation", null, state.placement().generation()));
     all.add(new Decision("patience_millis", null, stalls.patienceNanos(timings()) / 1_000_000));
     all.addAll(pacing.decisions(workers.worstStrain()));

@@ -27,7 +27,7 @@ public record ClusterReport(
   /** An epoch below the floor, and who keeps it readable. */
   public record Held(long epoch, String holder) {}
 
-  /** One node. */
+  /** One node. Its release is unknown while it is down. */
   public record NodeReport(
       NodeId node,
       List<Role> roles,
@@ -35,7 +35,8 @@ public record ClusterReport(
       boolean leader,
       int shardsLed,
       int replicasInSync,
-      @Nullable String detail) {}
+      @Nullable String detail,
+      @Nullable NodeRelease release) {}
 
   /** One source. Its lag is unknown while it cannot be reached. */
   public record SourceReport(

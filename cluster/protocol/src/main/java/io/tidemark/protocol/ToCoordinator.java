@@ -190,7 +190,8 @@ public sealed interface ToCoordinator {
    * @param run names its process
    * @param stopping whether it asks for leave to stop
    */
-  record Presence(int era, long run, String address, boolean stopping, long wallMillis)
+  record Presence(
+      int era, long run, String address, boolean stopping, long wallMillis, NodeRelease release)
       implements ToCoordinator {}
 
   /** Asks for the highest epoch that the coordinator knows of, and tells it of the gateway's. */

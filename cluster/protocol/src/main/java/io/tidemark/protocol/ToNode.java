@@ -15,4 +15,7 @@ public sealed interface ToNode {
 
   /** Tells a node's process that an operator has removed it, and that it holds nothing. */
   record Removed(long run) implements ToNode {}
+
+  /** Tells a node's process that its release cannot run the cluster's version. */
+  record TooOld(long run, int clusterVersion) implements ToNode {}
 }

@@ -130,7 +130,8 @@ final class SystemRows {
               node.leader(),
               node.shardsLed(),
               node.replicasInSync(),
-              node.detail()));
+              node.detail(),
+              node.release() == null ? null : node.release().name()));
     }
     return batch(SystemRelations.NODES, rows);
   }

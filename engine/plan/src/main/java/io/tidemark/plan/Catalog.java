@@ -2,6 +2,7 @@ package io.tidemark.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.types.ClusterVersion;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  *     later. Those that depend on them go on too, and so lose nothing.
  * @param earlierVersions for each relation that has replaced another, the ids of its earlier
  *     versions, the latest first
+ * @param clusterVersion says which formats nodes may use; see {@link ClusterVersion}
  */
 public record Catalog(
     long version,
@@ -46,11 +48,16 @@ public record Catalog(
     SortedMap<String, List<RelationId>> granted,
     SortedMap<RelationId, List<Integer>> failedOperators,
     SortedMap<RelationId, List<Integer>> heldOperators,
-    SortedMap<RelationId, List<RelationId>> earlierVersions) {
+    SortedMap<RelationId, List<RelationId>> earlierVersions,
+    int clusterVersion) {
   public static final int FIRST_USER_ID = 1000;
   public static final Catalog EMPTY = new Catalog(0, FIRST_USER_ID, List.of());
 
   public Catalog {
+    // Checked here, it holds for every log, snapshot and backup that is read.
+    if (clusterVersion > ClusterVersion.NEWEST) {
+      throw ClusterVersion.tooNew(clusterVersion);
+    }
     userRelations = RelationList.of(userRelations);
     failedOperators = new TreeMap<>(failedOperators);
     failedOperators.keySet().retainAll(suspended.keySet());
@@ -70,7 +77,8 @@ public record Catalog(
         Collections.emptySortedMap(),
         Collections.emptySortedMap(),
         Collections.emptySortedMap(),
-        Collections.emptySortedMap());
+        Collections.emptySortedMap(),
+        0);
   }
 
   /** Begins the next version. */

@@ -15,6 +15,7 @@ public final class CatalogBuilder {
   private Grants grants;
   private Suspensions suspensions;
   private VersionHistory history;
+  private int clusterVersion;
 
   CatalogBuilder(Catalog from) {
     version = from.version() + 1;
@@ -25,6 +26,7 @@ public final class CatalogBuilder {
     grants = from.grants();
     suspensions = from.suspensions();
     history = new VersionHistory(from.earlierVersions());
+    clusterVersion = from.clusterVersion();
   }
 
   public CatalogBuilder version(long other) {
@@ -62,6 +64,11 @@ public final class CatalogBuilder {
     return this;
   }
 
+  public CatalogBuilder clusterVersion(int other) {
+    clusterVersion = other;
+    return this;
+  }
+
   /** Forgets all that is known about some relations, or passes it on to their successors. */
   CatalogBuilder forgetting(Collection<RelationId> gone, Map<RelationId, RelationId> successors) {
     grants = grants.after(gone, successors);
@@ -81,6 +88,7 @@ public final class CatalogBuilder {
         grants.byUser(),
         suspensions.failed(),
         suspensions.held(),
-        history.earlierVersions());
+        history.earlierVersions(),
+        clusterVersion);
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.plan;
 
 import io.tidemark.plan.Statement.ObjectKind;
+import io.tidemark.types.ClusterVersion;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -29,6 +30,8 @@ public final class CatalogChanges {
       case Statement.AddColumns change -> Alterations.addColumns(catalog, change);
       case Statement.AcceptState(ObjectKind kind, String name) ->
           catalog.updating(require(catalog, name, kind).withDefects(List.of()));
+      case Statement.FinalizeUpgrade _ ->
+          catalog.next().clusterVersion(ClusterVersion.NEWEST).build();
       case Statement.PauseSource pause -> pause(catalog, pause);
       case Statement.ReconnectSource change -> reconnect(catalog, change);
       case Statement.ChangeRights change -> RightsChanges.apply(catalog, change);

@@ -28,7 +28,7 @@ public sealed interface Statement {
   /** Asks how a view is kept up to date, or would be. */
   record ExplainView(Relation.View view) implements Explain {}
 
-  /** A statement that changes the catalog. Coordinators check it again when they apply it. */
+  /** A statement that changes the catalog. The leading coordinator checks it again. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   sealed interface Ddl extends Statement {
     /** Returns the statement with other ids for the relations that it names by id. */
@@ -47,7 +47,7 @@ public sealed interface Statement {
         case ReconnectSource change -> List.of(change.source().name());
         case ChangeRights change ->
             change.scope() == ChangeRights.Scope.RELATIONS ? change.names() : List.of();
-        case Create _, Replace _, ChangeUser _, Steps _ -> List.of();
+        case Create _, Replace _, ChangeUser _, FinalizeUpgrade _, Steps _ -> List.of();
       };
     }
 
@@ -245,6 +245,9 @@ public sealed interface Statement {
 
   /** ALTER with ACCEPT STATE, which declares a relation right in spite of its {@link Defect}s. */
   record AcceptState(ObjectKind kind, String name) implements Ddl {}
+
+  /** ALTER CLUSTER FINALIZE UPGRADE. */
+  record FinalizeUpgrade() implements Ddl {}
 
   /** ALTER with RENAME TO. As in PostgreSQL, ALTER TABLE and ALTER INDEX take any relation. */
   record Rename(ObjectKind kind, String name, boolean ifExists, String newName) implements Ddl {}

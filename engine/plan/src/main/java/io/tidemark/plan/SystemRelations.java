@@ -51,7 +51,8 @@ public final class SystemRelations {
               new Column("is_leader", SqlType.BOOLEAN),
               new Column("shards_led", SqlType.INTEGER),
               new Column("copies_in_sync", SqlType.INTEGER),
-              new Column("detail", SqlType.TEXT)));
+              new Column("detail", SqlType.TEXT),
+              new Column("release", SqlType.TEXT)));
 
   public static final Relation.Virtual SOURCES =
       new Relation.Virtual(

@@ -60,6 +60,13 @@ public final class Transactions {
   /** Returns the catalog with the transaction's build, or with its result if it needs none. */
   static Catalog stage(Catalog catalog, Statement.Steps transaction, List<ViewError> errors) {
     transaction.requireUsers(catalog);
+    // The nodes were checked just now, and a larger transaction may take effect much later.
+    if (transaction.parts().contains(new Statement.FinalizeUpgrade())
+        && (transaction.writes() || transaction.steps().size() > 1)) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "ALTER CLUSTER must be the only change in its transaction");
+    }
     SortedMap<RelationId, RelationId> ids = new TreeMap<>();
     List<Statement.Step> effective = new ArrayList<>();
     Catalog after = catalog;

@@ -3,6 +3,7 @@ package io.tidemark.coordinator.membership;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.consensus.log.Era;
 import io.tidemark.protocol.CoordinatorList;
+import io.tidemark.protocol.NodeRelease;
 import io.tidemark.protocol.ToCoordinator.CoordinatorStatus;
 import io.tidemark.protocol.ToCoordinator.Presence;
 import io.tidemark.protocol.ToNode;
@@ -70,7 +71,11 @@ public final class NodeRegistry {
     soughtVotersNanos = soughtNanos;
   }
 
-  public void accept(NodeId node, Presence presence) {
+  /** Notes a node's call, and tells it to stop if it cannot run the cluster's version. */
+  public void accept(NodeId node, Presence presence, int clusterVersion) {
+    if (presence.release().newestVersion() < clusterVersion) {
+      network.send(node, Channel.MEMBERSHIP, new ToNode.TooOld(presence.run(), clusterVersion));
+    }
     nodes.put(node, new Heard<>(presence, clock.nanos()));
     noteClock(node, presence.wallMillis());
     if (presence.stopping()) {
@@ -196,6 +201,12 @@ public final class NodeRegistry {
   /** Returns the latest word of a node that seems to be running. */
   @Nullable Presence presence(NodeId node) {
     return within(nodes.get(node), PRESENT_NANOS);
+  }
+
+  /** Returns null for a node that has not called lately. */
+  public @Nullable NodeRelease releaseOf(NodeId node) {
+    Presence presence = presence(node);
+    return presence == null ? null : presence.release();
   }
 
   boolean hasHeardOf(NodeId node) {

@@ -62,7 +62,8 @@ public record CatalogDelta(
             granted,
             later.failedOperators(),
             later.heldOperators(),
-            versions),
+            versions,
+            later.clusterVersion()),
         relationRuns,
         buildRuns,
         userRuns,
@@ -92,7 +93,8 @@ public record CatalogDelta(
         granted,
         own.failedOperators(),
         own.heldOperators(),
-        versions.equals(earlier.earlierVersions()) ? earlier.earlierVersions() : versions);
+        versions.equals(earlier.earlierVersions()) ? earlier.earlierVersions() : versions,
+        own.clusterVersion());
   }
 
   /** Returns where the items of a later list come from, and adds those that are new to a list. */

@@ -172,6 +172,12 @@ final class CatalogKeeper {
     }
   }
 
+  void raiseClusterVersion(int version) {
+    if (draft.catalog().clusterVersion() < version) {
+      draft.define(draft.catalog().next().clusterVersion(version).build());
+    }
+  }
+
   void startBuild(CommitLogRecord.StartBuild start) {
     Catalog catalog = draft.catalog();
     if (catalog.find(start.view()).orElse(null) instanceof Relation.View view && view.building()) {

@@ -2,6 +2,7 @@ package io.tidemark.coordinator.state;
 
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.StateFormat;
+import io.tidemark.types.ClusterVersion;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -39,6 +40,9 @@ public final class Proposer {
       append(migration.repair(proposed));
     }
     append(new CommitLogRecord.Adopt(LogFormat.CHANGES));
+    boolean isNewCluster = proposed.placement().version() == 0;
+    appendResult(keeper ->
+        keeper.raiseClusterVersion(isNewCluster ? ClusterVersion.NEWEST : ClusterVersion.OLDEST));
   }
 
   /**

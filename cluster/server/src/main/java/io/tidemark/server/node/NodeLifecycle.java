@@ -2,6 +2,7 @@ package io.tidemark.server.node;
 
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.protocol.CoordinatorList;
+import io.tidemark.protocol.NodeRelease;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToNode;
@@ -11,9 +12,11 @@ import io.tidemark.runtime.Network;
 import io.tidemark.runtime.NoteFile;
 import io.tidemark.runtime.Platform;
 import io.tidemark.runtime.codec.Stored;
+import io.tidemark.types.ClusterVersion;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.ResourceBundle;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,10 @@ public final class NodeLifecycle {
 
   private static final String FILE = "coordinators";
   private static final int FORMAT = 1;
+  private static final NodeRelease RELEASE =
+      new NodeRelease(
+          ResourceBundle.getBundle("io.tidemark.server.version").getString("version"),
+          ClusterVersion.NEWEST);
   private static final Duration CALL = Duration.ofSeconds(5);
   private static final Duration URGENT_CALL = Duration.ofMillis(100);
 
@@ -118,7 +125,9 @@ public final class NodeLifecycle {
         }
       }
       case ToNode.Removed removal when removal.run() == run -> removed.complete(null);
-      case ToNode.Coordinators _, ToNode.Leave _, ToNode.Removed _ -> {}
+      case ToNode.TooOld refusal when refusal.run() == run ->
+          platform.halt(ClusterVersion.tooNew(refusal.clusterVersion()));
+      case ToNode.Coordinators _, ToNode.Leave _, ToNode.Removed _, ToNode.TooOld _ -> {}
     }
   }
 
@@ -164,7 +173,12 @@ public final class NodeLifecycle {
   private void call() {
     ToCoordinator presence =
         new ToCoordinator.Presence(
-            roster.era(), run, config.advertise(), stopping, platform.clock().wallMillis());
+            roster.era(),
+            run,
+            config.advertise(),
+            stopping,
+            platform.clock().wallMillis(),
+            RELEASE);
     Stream.concat(roster.coordinators().stream(), config.coordinators().keySet().stream())
         .distinct()
         .forEach(node -> network.send(node, Channel.COORDINATOR, presence));

@@ -35,6 +35,7 @@ definition
   | 'alter' 'source' qualifiedName 'set' '(' option (',' option)* ')'         # reconnectSource
   | 'alter' 'materialized' 'view' qualifiedName 'resume'                      # resumeView
   | 'alter' (kind='source' | kind='materialized' 'view') qualifiedName 'accept' 'state' # acceptState
+  | 'alter' 'cluster' 'finalize' 'upgrade'                                    # finalizeUpgrade
   | 'alter' (kind='source' | kind='table' | kind='materialized' 'view' | kind='view' | kind='index')
       ('if' exists='exists')? 'only'? qualifiedName 'rename' 'to' name        # rename
   | 'alter' (kind='source' | kind='table') ('if' exists='exists')? 'only'? qualifiedName
@@ -297,7 +298,8 @@ name: bareLabel | intervalUnit | 'char' | 'character' | 'filter' | 'over' | 'pre
 label: name | reserved;
 
 bareLabel
-  : NAME | QUOTED_NAME | 'abort' | 'accept' | 'state' | 'alter' | 'at' | 'begin' | 'between' | 'by' | 'cascade'
+  : NAME | QUOTED_NAME | 'cluster' | 'finalize' | 'upgrade'
+  | 'abort' | 'accept' | 'state' | 'alter' | 'at' | 'begin' | 'between' | 'by' | 'cascade'
   | 'characteristics' | 'commit' | 'committed' | 'copy' | 'csv' | 'data' | 'deallocate' | 'decimal'
   | 'delete' | 'delimiter' | 'discard' | 'double' | 'drop' | 'encoding' | 'escape' | 'exists'
   | 'explain'

@@ -22,6 +22,7 @@ import io.tidemark.sql.grammar.SqlParser.DefineUserContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.DropContext;
 import io.tidemark.sql.grammar.SqlParser.DropUserContext;
+import io.tidemark.sql.grammar.SqlParser.FinalizeUpgradeContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.sql.grammar.SqlParser.ReconnectSourceContext;
 import io.tidemark.sql.grammar.SqlParser.RenameContext;
@@ -123,6 +124,7 @@ final class DefinitionBinder {
       case AcceptStateContext accept ->
           new Statement.AcceptState(
               kindOf(accept.kind), existingName(accept.qualifiedName(), binding.catalog()));
+      case FinalizeUpgradeContext _ -> new Statement.FinalizeUpgrade();
       case DefineUserContext user -> UserBinder.bind(user);
       case ChangeRightsContext rights -> RightsBinder.bind(rights);
       case DropUserContext user -> UserBinder.bind(user);
