@@ -48,3 +48,8 @@ already reaches every worker and gateway between two epochs, and every snapshot 
 A first idea was that the gateway names the version. But a gateway of the old release would then report success and change nothing. So the
 leader adopts its own newest version, and only if every node has reported the same. A node can still be put back just after it has reported.
 So a coordinator refuses to read a catalog that is too new, and any other node is told to stop when it calls.
+
+One drill used four real nodes, and two builds that differed only in their name and newest version. They were upgraded one by one, put back,
+upgraded again and finalized, while a client committed 70 transactions that each made a table, a row and a view. None failed, and all views
+were right. `FINALIZE` was refused with a node down and with mixed builds. Afterwards the old build stopped, as a coordinator and as a worker, and
+refused the backup.

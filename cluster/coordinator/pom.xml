@@ -55,6 +55,8 @@
               <goal>test-jar</goal>
             </goals>
             <configuration>
+              <!-- Maven wants the jar even in a build without tests, where it is empty. -->
+              <skip>false</skip>
               <includes>
                 <include>**/LoggedDdl*</include>
               </includes>

@@ -397,14 +397,17 @@ public final class Coordinator {
         && command instanceof Command.Pin
         && PinLimits.refusal(workers) instanceof Outcome.Failed refusal) {
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, refusal));
-    } else if (leader != null
-        && Finalization.isAskedBy(command)
-        && Finalization.refusal(reporter.report(state, leader, register(), announcer).nodes())
-            instanceof Outcome.Failed refusal) {
-      // It goes through the log, since a repeat of the request may be judged differently.
-      leader.append(new CommitLogRecord.Administered(gateway, id, null, refusal));
     } else if (leader != null && receipts.isNew(id)) {
-      leader.submit(new CommitLogRecord.Submitted(gateway, id, command));
+      Outcome.Failed refusal =
+          Finalization.isAskedBy(command)
+              ? Finalization.refusal(reporter.report(state, leader, register(), announcer).nodes())
+              : null;
+      if (refusal == null) {
+        leader.submit(new CommitLogRecord.Submitted(gateway, id, command));
+      } else {
+        // It goes through the log, since a repeat of the request may be judged differently.
+        leader.append(new CommitLogRecord.Administered(gateway, id, null, refusal));
+      }
     }
   }
 
