@@ -86,6 +86,8 @@ The [bugs](bugs.md) have a short page each.
 | [Reprocessing](reprocessing.md) | A new version backfills inside the live epochs, and is published by one commit. |
 | [Replacing a view without its history](keeping-state.md) | A new version takes over the tables of every operator that it leaves unchanged. |
 | [History that Kafka no longer has](history-that-is-gone.md) | A replacement that would count fewer events fails, unless its statement says to discard them. |
+| [The catalog stores each view's graph](stored-graphs.md) | A view is compiled once, so the compiler is free to change. |
+| [Old state is judged once](judging-old-state.md) | The upgrade marks what earlier releases can have spoiled, by the definitions alone. |
 | [When a view may move to another source](moves-between-sources.md) | Only if that has read all of the same log, with no hole and no further rejection. |
 | [Which gaps stop a source](gaps.md) | Every offset that was not read does, unless it is known to have held nothing that a view needs. |
 

@@ -1,5 +1,7 @@
 # Q41: an upsert that an earlier release rejected leaves its row outdated
 
+This is how it stood in release 0.3.0. Since then, [the upgrade judges such state](judging-old-state.md).
+
 **Found by** a tester, as a lead. It is open.
 
 **How it showed.** Release 0.2.0 rejected an update that changed a description. After the upgrade the older row was still served, and the

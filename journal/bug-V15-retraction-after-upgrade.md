@@ -1,5 +1,7 @@
 # V15: a view of 0.1.0 took back rows that it had never got
 
+This is how it stood in release 0.3.0. Since then, [the upgrade judges such state](judging-old-state.md).
+
 **Found by** the review of 14958fd2.
 
 **How it showed.** A row with `NaN` or `infinity` had failed a cast in 0.1.0. Deleting it after the upgrade left NaN, a phantom

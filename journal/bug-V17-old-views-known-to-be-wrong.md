@@ -1,5 +1,7 @@
 # V17: some views of 0.1.0 that may be wrong still answered
 
+This is how it stood in release 0.3.0. Since then, [the upgrade judges such state](judging-old-state.md).
+
 **Found by** the review of 14958fd2.
 
 **How it showed.** After the upgrade, a duration of 5 s from Debezium still read as 1,388 hours. The uses of a `WITH` query kept

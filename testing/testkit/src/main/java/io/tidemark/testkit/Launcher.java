@@ -16,7 +16,7 @@ public record Launcher(@Nullable Path otherBuild, boolean unprivileged) {
   public static final Launcher THIS_BUILD = new Launcher(null, false);
 
   /** Returns a call of that build's {@code bin/tidemark}. */
-  ProcessBuilder tidemark(String... arguments) {
+  public ProcessBuilder tidemark(String... arguments) {
     ProcessBuilder call = Commands.tidemark(arguments);
     if (otherBuild != null) {
       Path root = otherBuild.toAbsolutePath();

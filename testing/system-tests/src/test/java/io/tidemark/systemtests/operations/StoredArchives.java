@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.KafkaBroker;
+import io.tidemark.testkit.Launcher;
 import io.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,21 +35,20 @@ final class StoredArchives {
 
   /** Starts a new cluster of this build, or of the one in {@code -Dstore.build}. */
   static LocalCluster startToStore(Path dir, String... arguments) {
-    return LocalCluster.start(dir.resolve("cluster"), OPTIONS, storingBuild(), arguments);
+    return LocalCluster.start(dir.resolve("cluster"), OPTIONS, storingBuild(), Map.of(), arguments);
   }
 
   /** Has the same build write the folder {@code backup}. */
   static void backUp(LocalCluster cluster, Path dir) {
     ProcessBuilder backup =
-        Commands.tidemark(
-            "backup", "--gateway=" + cluster.sqlPort(0), "--dir=" + dir.resolve("backup"));
-    backup.environment().putAll(storingBuild());
+        storingBuild().tidemark("backup", "--gateway=" + cluster.sqlPort(0), "--dir=" + dir.resolve("backup"));
+    
     Commands.run(backup).checkedOutput();
   }
 
-  private static Map<String, String> storingBuild() {
+  private static Launcher storingBuild() {
     String build = System.getProperty("store.build");
-    return build == null ? Map.of() : Map.of("TIDEMARK_BUILD", build);
+    return build == null ? Launcher.THIS_BUILD : new Launcher(Path.of(build), false);
   }
 
   /** Starts a new cluster from the backup of an archive that has been unpacked. */
