@@ -9,6 +9,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.StateFormat;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
@@ -41,7 +42,7 @@ public final class EarlyWarmUps {
             .filter(node -> !invited.contains(node))
             .filter(node -> workers.isHeard(node) && workers.status(node).cold())
             .toList();
-    if (cold.isEmpty()) {
+    if (cold.isEmpty() || state.format() == StateFormat.UNMIGRATED) {
       return;
     }
     invited.addAll(cold);

@@ -1,12 +1,12 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.types.InvariantViolation;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.EpochPlan;
+import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +30,7 @@ final class CompiledCatalog {
       LongSupplier clockNanos,
       @Nullable CompiledCatalog earlier) {
     this.catalog = catalog;
-requireGraphs(catalog);
+    requireGraphs(catalog);
     try {
       plan = DataflowPlan.of(catalog, shards, clockNanos, earlier == null ? null : earlier.plan);
     } catch (RuntimeException | StackOverflowError e) {
@@ -41,12 +41,17 @@ requireGraphs(catalog);
   }
 
   /** A view that was compiled here might not fit its state, and would then answer wrongly. */
-private static void requireGraphs(Catalog catalog) {
-for (Relation relation : catalog.userRelations()) {
-if (relation instanceof Relation.View view && view.graph() == null && catalog.runsOperatorsOf(view.id())) {
-throw new InvariantViolation("view %s has no stored graph".formatted(view.id())); } } }
+  private static void requireGraphs(Catalog catalog) {
+    for (Relation relation : catalog.userRelations()) {
+      if (relation instanceof Relation.View view
+          && view.graph() == null
+          && catalog.runsOperatorsOf(view.id())) {
+        throw new InvariantViolation("view %s has no stored graph".formatted(view.id()));
+      }
+    }
+  }
 
-/** Finds by bisection the relation with which a catalog ceases to compile. */
+  /** Finds by bisection the relation with which a catalog ceases to compile. */
   private static RelationId firstThatFails(Catalog catalog, int shards) {
     List<Relation> relations = catalog.userRelations();
     int low = 0;

@@ -219,7 +219,7 @@ final class Planner {
     Rel pushed = Rels.rescanned(wanted, _ -> chain.scan().relation());
     Fragment fragment =
         new Fragment(
-            RelationsRead.catalogFor(pushed, catalog),
+            RelationsRead.catalogToScan(chain.scan().relation(), catalog),
             pushed,
             needed.stream().boxed().toList(),
             Expressions.parameters(Rels.expressions(pushed).stream()));

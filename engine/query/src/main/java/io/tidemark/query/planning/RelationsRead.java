@@ -7,7 +7,9 @@ import io.tidemark.plan.Rels;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.types.RelationId;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -46,5 +48,25 @@ public final class RelationsRead {
         catalog.version(),
         catalog.nextId(),
         catalog.userRelations().stream().filter(relation -> read.contains(relation.id())).toList());
+  }
+
+  /**
+   * Returns what a worker needs to decode a relation's rows. That goes with every request of a
+   * scan, so a view comes with its graph but no plan, and with only the columns of its inputs.
+   */
+  static Catalog catalogToScan(RelationId id, Catalog catalog) {
+    Relation relation = catalog.get(id);
+    if (!(relation instanceof Relation.View view) || view.graph() == null) {
+      return catalogFor(new Rel.Scan(id, relation.types()), catalog);
+    }
+    List<Relation> needed = new ArrayList<>();
+    view.reads()
+        .forEach(
+            input -> needed.add(new Relation.Virtual(input, "", catalog.get(input).columns())));
+    needed.add(
+        view.inheriting(
+                new Rel.Values(List.of(), List.of()), view.layoutVersion(), view.inheritance())
+            .withGraph(view.graph()));
+    return new Catalog(catalog.version(), catalog.nextId(), needed);
   }
 }

@@ -41,8 +41,10 @@ final class StoredArchives {
   /** Has the same build write the folder {@code backup}. */
   static void backUp(LocalCluster cluster, Path dir) {
     ProcessBuilder backup =
-        storingBuild().tidemark("backup", "--gateway=" + cluster.sqlPort(0), "--dir=" + dir.resolve("backup"));
-    
+        storingBuild()
+            .tidemark(
+                "backup", "--gateway=" + cluster.sqlPort(0), "--dir=" + dir.resolve("backup"));
+
     Commands.run(backup).checkedOutput();
   }
 

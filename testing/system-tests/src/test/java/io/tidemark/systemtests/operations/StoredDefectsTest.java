@@ -30,8 +30,7 @@ class StoredDefectsTest {
   void wrongStateIsRefusedUntilItIsBuiltAgainOrAccepted(Path archive) throws Exception {
     try (LocalCluster cluster = StoredArchives.start(archive, dir);
         KafkaBroker kafka = StoredArchives.startKafka(dir)) {
-      new StoredScript(cluster, kafka, dir)
-          .run(resource("spoiled.checks"));
+      new StoredScript(cluster, kafka, dir).run(resource("spoiled.checks"));
       cluster.down();
       try (LocalCluster restored = StoredArchives.restore(dir)) {
         new StoredScript(restored, kafka, dir).run(resource("spoiled.checks"));
@@ -42,8 +41,11 @@ class StoredDefectsTest {
   @Test
   @EnabledIfSystemProperty(named = "store", matches = "0[.]1[.]0")
   void store() throws Exception {
-    try (KafkaBroker kafka = StoredArchives.startKafka(dir); LocalCluster cluster = StoredArchives.startToStore(dir)) {
-new StoredScript(cluster, kafka, dir).run(resource("spoiled.history")); cluster.killAll(); }
+    try (KafkaBroker kafka = StoredArchives.startKafka(dir);
+        LocalCluster cluster = StoredArchives.startToStore(dir)) {
+      new StoredScript(cluster, kafka, dir).run(resource("spoiled.history"));
+      cluster.killAll();
+    }
     StoredArchives.pack(dir, STORED.resolve(System.getProperty("store") + ".tar.gz"), "kafka/logs");
   }
 }
