@@ -94,12 +94,12 @@ public final class Gateway implements AutoCloseable {
             CompletableFuture.runAsync(
                 () -> validateSource.accept(source), Thread::startVirtualThread);
     Map<Executor, LoopState> states = new HashMap<>();
-    Capacity capacity = new Capacity(limits.memoryBytes(), limits.scans());
+    Capacity capacity = new Capacity(limits.memory().sessions(), limits.scans());
     subscriptions =
         new Subscriptions(
             cluster,
             capacity,
-            limits.memoryBytes() / 2,
+            limits.memory().sessions().limitBytes() / 2,
             helpers(Thread.ofPlatform().name("subscriptions")));
     for (EventExecutor executor : loops) {
       EventLoop loop = (EventLoop) executor;
@@ -112,7 +112,7 @@ public final class Gateway implements AutoCloseable {
           new Services(
               cluster,
               new QueryBatcher(cluster, loop, admission),
-              new PlanCache(background, PlanCache.SHARE_BYTES / threads),
+              new PlanCache(background, limits.memory().planCacheBytes() / threads),
               turns,
               capacity,
               subscriptions,

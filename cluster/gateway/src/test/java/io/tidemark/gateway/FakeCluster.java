@@ -5,6 +5,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewError;
+import io.tidemark.query.QueryMemory;
 import io.tidemark.query.write.Requests;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Cluster.Confirmation;
@@ -181,12 +182,13 @@ final class FakeCluster implements Cluster {
       byte[] request, CompletableFuture<?> cancel, Duration lockTimeout) {
     withdrawals.add(cancel);
     writes.add(request);
-    if (diskFull && Requests.create().mayStoreRows(request)) {
+    if (diskFull && Requests.create(QueryMemory.DETACHED).mayStoreRows(request)) {
       return CompletableFuture.failedFuture(
           new SqlException(SqlState.INSUFFICIENT_RESOURCES, "the disk is full"));
     }
-    return changeOutcome.thenApply(
-        _ -> Requests.create().write(request, catalog, shard(), epoch.get() + 1, (_, _) -> {}));
+    return changeOutcome.thenApply(_ ->
+        Requests.create(QueryMemory.DETACHED)
+            .write(request, catalog, shard(), epoch.get() + 1, (_, _) -> {}));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tidemark.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.Relation;
+import io.tidemark.types.NodeMemory;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.io.IOException;
@@ -35,7 +36,7 @@ abstract class GatewayFixture {
   }
 
   GatewayLimits limits() {
-    return GatewayLimits.of(1, false);
+    return GatewayLimits.of(1, false, NodeMemory.ofProcess(false));
   }
 
   WireClient connect() throws IOException {

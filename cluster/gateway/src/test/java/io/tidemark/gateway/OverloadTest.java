@@ -3,6 +3,7 @@ package io.tidemark.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.router.Pressure;
+import io.tidemark.types.NodeMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,7 @@ class OverloadTest extends GatewayFixture {
 
   @Override
   GatewayLimits limits() {
-    return new GatewayLimits(1, 1, 1 << 20, 1);
+    return new GatewayLimits(1, 1, new NodeMemory(4 << 20, false), 1);
   }
 
   @Test

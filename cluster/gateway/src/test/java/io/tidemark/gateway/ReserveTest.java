@@ -3,6 +3,7 @@ package io.tidemark.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.User;
+import io.tidemark.types.NodeMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,7 @@ class ReserveTest extends GatewayFixture {
 
   @Override
   GatewayLimits limits() {
-    return new GatewayLimits(1, 1, 1 << 20, 8);
+    return new GatewayLimits(1, 1, new NodeMemory(4 << 20, false), 8);
   }
 
   @BeforeEach

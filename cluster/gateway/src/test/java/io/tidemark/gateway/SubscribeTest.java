@@ -9,6 +9,7 @@ import io.tidemark.plan.Transactions;
 import io.tidemark.plan.ViewError;
 import io.tidemark.query.write.WaitingPins;
 import io.tidemark.sql.ParsedStatement;
+import io.tidemark.types.NodeMemory;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.Timeout;
 class SubscribeTest extends GatewayFixture {
   @Override
   GatewayLimits limits() {
-    return new GatewayLimits(1, 1, 8 << 20, 4);
+    return new GatewayLimits(1, 1, new NodeMemory(32 << 20, false), 4);
   }
 
   @Test

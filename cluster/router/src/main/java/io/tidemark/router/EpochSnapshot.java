@@ -10,6 +10,7 @@ import io.tidemark.plan.postgres.CatalogRows;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.SourceProgress;
+import io.tidemark.query.QueryMemory;
 import io.tidemark.query.ReadCache;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.storage.ShardReader;
@@ -192,6 +193,11 @@ final class EpochSnapshot implements Snapshot {
   @Override
   public Scan startScan() {
     return client.reads().startScan(stamp);
+  }
+
+  @Override
+  public QueryMemory memory() {
+    return client.reads().memory();
   }
 
   @Override

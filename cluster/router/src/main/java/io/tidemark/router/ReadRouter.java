@@ -3,6 +3,7 @@ package io.tidemark.router;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
+import io.tidemark.query.QueryMemory;
 import io.tidemark.query.ReadCache;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.runtime.Channel;
@@ -44,8 +45,8 @@ final class ReadRouter {
   private final Lease lease;
   private final PressureGauge gauge;
   private final ScanQueue scans;
-  private final ReadCache cache =
-      new ReadCache(Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32));
+  private final ReadCache cache;
+  private final QueryMemory memory;
   private final AtomicLong ids;
   private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
 
@@ -81,11 +82,17 @@ final class ReadRouter {
   ReadRouter(Platform platform, EpochFeed feed, Lease lease, PressureGauge gauge) {
     this.network = platform.network();
     this.clock = platform.clock();
+    cache = new ReadCache(platform.memory().readCacheBytes());
+    memory = QueryMemory.of(platform.memory());
     this.feed = feed;
     this.lease = lease;
     this.gauge = gauge;
     this.scans = new ScanQueue(clock, () -> feed.placement().addresses().size());
     this.ids = new AtomicLong(platform.newRandom().nextLong());
+  }
+
+  QueryMemory memory() {
+    return memory;
   }
 
   ReadCache cache() {

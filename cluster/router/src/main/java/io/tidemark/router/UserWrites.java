@@ -5,6 +5,7 @@ import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardResponse;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
+import io.tidemark.types.MemoryPool;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -12,14 +13,10 @@ import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Sends users' writes to the leader of their shard, and confirms each once all queries see it. */
 final class UserWrites {
-  private static final long MAX_WRITE_BYTES_IN_FLIGHT =
-      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
-
   /** Workers take about this long to enter a new generation. */
   private static final Duration RECOVERY = Duration.ofMillis(100);
 
@@ -30,7 +27,7 @@ final class UserWrites {
   private final Visibility visibility;
   private final Runnable onUse;
   private final Requester requester;
-  private final AtomicLong writeBytesInFlight = new AtomicLong();
+
   private @Nullable NodeId sequencer;
   private long generation;
 
@@ -55,36 +52,36 @@ final class UserWrites {
       @Nullable RelationId build,
       CompletableFuture<?> cancel,
       Duration lockTimeout) {
-    CompletableFuture<byte[]> result = new CompletableFuture<>();
-    if (writeBytesInFlight.getAndAdd(request.length) > MAX_WRITE_BYTES_IN_FLIGHT) {
-      result.completeExceptionally(
+    MemoryPool memory = platform.memory().sentWrites();
+    if (!memory.tryReserve(request.length)) {
+      return CompletableFuture.failedFuture(
           new SqlException(
               SqlState.INSUFFICIENT_RESOURCES, "too many writes are waiting; try again later"));
-    } else {
-      // Otherwise this would run on the caller's thread whenever the confirmation is first.
-      var _ =
-          cluster
-              .confirmed(loop)
-              .whenCompleteAsync(
-                  (_, failure) -> {
-                    if (failure == null) {
-                      new WriteCall(
-                              loop,
-                              platform.clock(),
-                              this::submit,
-                              request,
-                              build,
-                              cancel,
-                              lockTimeout,
-                              result)
-                          .offer();
-                    } else {
-                      result.completeExceptionally(failure);
-                    }
-                  },
-                  loop);
     }
-    return result.whenComplete((_, _) -> writeBytesInFlight.addAndGet(-request.length));
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    // Otherwise this would run on the caller's thread whenever the confirmation is first.
+    var _ =
+        cluster
+            .confirmed(loop)
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure == null) {
+                    new WriteCall(
+                            loop,
+                            platform.clock(),
+                            this::submit,
+                            request,
+                            build,
+                            cancel,
+                            lockTimeout,
+                            result)
+                        .offer();
+                  } else {
+                    result.completeExceptionally(failure);
+                  }
+                },
+                loop);
+    return result.whenComplete((_, _) -> memory.release(request.length));
   }
 
   void acknowledge(ShardResponse.Written written) {

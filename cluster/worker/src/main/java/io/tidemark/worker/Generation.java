@@ -94,7 +94,14 @@ final class Generation {
     if (replicas != null) {
       replicas.place(next);
     }
-    if (pipeline != null && !leads(Dataflow.SINGLETON_SHARD)) {
+    if (!leads(Dataflow.SINGLETON_SHARD)) {
+      dropWaitingWrites();
+    }
+  }
+
+  /** Gives their memory back. Their gateways send them again. */
+  void dropWaitingWrites() {
+    if (pipeline != null) {
       pipeline.dropWaitingWrites();
     }
   }

@@ -12,6 +12,7 @@ import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
+import io.tidemark.query.QueryMemory;
 import io.tidemark.query.ShardRequests;
 import io.tidemark.query.write.Requests;
 import io.tidemark.runtime.Channel;
@@ -81,7 +82,7 @@ public final class Worker {
   private final Utilisation utilisation;
   private final CoordinatorLink uplink;
   private final StatusReports reports;
-  private final ShardRequests requests = Requests.create();
+  private final ShardRequests requests;
   private final RandomGenerator random;
   private final RandomGenerator copyRandom;
 
@@ -101,6 +102,7 @@ public final class Worker {
     this.platform = platform;
     this.network = platform.network();
     this.connectors = connectors;
+    requests = Requests.create(QueryMemory.of(platform.memory()));
     warm = settings.warmedUp();
     control = platform.newLoop("worker");
     ticker = new Ticker(control, platform.clock(), this::tick);
@@ -132,7 +134,8 @@ public final class Worker {
   public static Worker start(Platform platform, WorkerSettings settings, Connectors connectors) {
     Worker worker = new Worker(platform, settings, connectors);
     worker.listen();
-    worker.lanes.forEach(lane -> lane.loop().execute(HeapGuard::guardThisThread));
+    worker.lanes.forEach(
+        lane -> lane.loop().execute(() -> HeapGuard.guardThisThread(platform.memory())));
     worker.keeper.open();
     platform.offerProbe(worker.control, worker::obstacle);
     worker.control.execute(() -> worker.ticker.within(TICK));
@@ -271,7 +274,7 @@ public final class Worker {
               platform.clock(),
               connectors,
               () -> control.execute(ended));
-      rehearsal.start(plan);
+      rehearsal.start(plan, platform.memory());
     }
   }
 
@@ -325,7 +328,14 @@ public final class Worker {
       return;
     }
     WorkerContext context =
-        new WorkerContext(network, platform.clock(), open, lanes, newScope(next), reports::changed);
+        new WorkerContext(
+            network,
+            platform.clock(),
+            platform.memory(),
+            open,
+            lanes,
+            newScope(next),
+            reports::changed);
     Generation entering =
         new Generation(context, next, requests, new Transfers(context, transferLoop, copyRandom));
     leaveGeneration(() ->
@@ -339,6 +349,7 @@ public final class Worker {
     generation = null;
     if (leaving != null) {
       leaving.scope().end();
+      leaving.dropWaitingWrites();
       transferLoop.execute(leaving.transfers()::close);
     }
     List<Loop> loops =

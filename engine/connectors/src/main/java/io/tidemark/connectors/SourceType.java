@@ -3,6 +3,8 @@ package io.tidemark.connectors;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
+import io.tidemark.types.MemoryPool;
+import java.util.function.Function;
 
 /** A source whose options have been checked. Each connector has one implementation. */
 public interface SourceType {
@@ -13,6 +15,9 @@ public interface SourceType {
   /** What a node's sources share. */
   interface Surroundings {
     Clock clock();
+
+    /** Returns the node's one budget of some kind, which all its sources share. */
+    <T> T budget(Class<T> kind, Function<MemoryPool, T> maker);
 
     /** Returns the loop that starts threads. It has ordinary priority, and never blocks. */
     Loop starterLoop();

@@ -6,14 +6,27 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.runtime.system.ThreadLoop;
+import io.tidemark.types.MemoryPool;
+import io.tidemark.types.NodeMemory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** Real time and one real thread. */
 public final class RealSurroundings implements SourceType.Surroundings, AutoCloseable {
   private final List<Throwable> failures = Collections.synchronizedList(new ArrayList<>());
   private final ThreadLoop loop = new ThreadLoop("sources", failures::add);
+
+  private final Map<Class<?>, Object> budgets = new ConcurrentHashMap<>();
+
+  @Override
+  public <T> T budget(Class<T> kind, Function<MemoryPool, T> maker) {
+    return kind.cast(
+        budgets.computeIfAbsent(kind, _ -> maker.apply(NodeMemory.ofProcess(true).fetches())));
+  }
 
   @Override
   public Clock clock() {

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 public record ChangedRows(ShardAccess later, long earlierEpoch, boolean before)
     implements ShardAccess {
   @Override
+  public QueryMemory memory() {
+    return later.memory();
+  }
+
+  @Override
   public int shardCount() {
     return later.shardCount();
   }

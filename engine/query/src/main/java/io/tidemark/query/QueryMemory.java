@@ -1,27 +1,40 @@
 package io.tidemark.query;
 
+import io.tidemark.types.MemoryPool;
+import io.tidemark.types.NodeMemory;
 import io.tidemark.types.QueryVectors;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The heap that queries may fill with the rows that they sort, join and group. Safe from any
  * thread.
  */
 public final class QueryMemory {
-  /** A third of the heap in all, and at most 256 MB for one query. */
-  public static final QueryMemory OF_PROCESS =
-      new QueryMemory(
-          Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 6), QueryVectors.SHARE_BYTES);
+  private static final long MAX_QUERY_BYTES = 256 << 20;
+
+  /**
+   * The same limits as this process's node has, apart from its pool. It serves checks of a size,
+   * and work on rows that something else has paid for, such as a transaction or an epoch.
+   */
+  public static final QueryMemory DETACHED = of(NodeMemory.ofProcess(false));
 
   private final long queryLimitBytes;
-  private final long totalLimitBytes;
-  private final AtomicLong usedBytes = new AtomicLong();
+  private final MemoryPool pool;
 
   public QueryMemory(long queryLimitBytes, long totalLimitBytes) {
+    this(queryLimitBytes, new MemoryPool(totalLimitBytes));
+  }
+
+  private QueryMemory(long queryLimitBytes, MemoryPool pool) {
     this.queryLimitBytes = queryLimitBytes;
-    this.totalLimitBytes = totalLimitBytes;
+    this.pool = pool;
+  }
+
+  /** Returns a node's memory for queries, of which one may take at most half. */
+  public static QueryMemory of(NodeMemory node) {
+    return new QueryMemory(
+        Math.min(MAX_QUERY_BYTES, node.queries().limitBytes() / 2), node.queries());
   }
 
   /**
@@ -43,7 +56,7 @@ public final class QueryMemory {
 
   /** Throws {@link SqlException} if a query and its buffers would not fit even alone. */
   public void checkFitsAlone(long bytes) {
-    if (bytes > totalLimitBytes) {
+    if (bytes > totalLimitBytes()) {
       throw tooLarge();
     }
   }
@@ -58,23 +71,27 @@ public final class QueryMemory {
 
   /** Works as {@link #resize} does, for memory that does not grow with the size of a query. */
   public void resizeBuffers(long fromBytes, long toBytes) {
-    long growth = toBytes - fromBytes;
-    if (usedBytes.addAndGet(growth) > totalLimitBytes && growth > 0) {
-      usedBytes.addAndGet(-growth);
+    if (toBytes < fromBytes) {
+      pool.release(fromBytes - toBytes);
+    } else if (!pool.tryReserve(toBytes - fromBytes)) {
       throw QueryVectors.othersHoldTheMemory();
     }
   }
 
   /** Returns the same limit for one statement, for work that has no end at which to give back. */
   public QueryMemory unshared() {
-    return new QueryMemory(queryLimitBytes, Long.MAX_VALUE);
+    return new QueryMemory(queryLimitBytes, totalLimitBytes());
   }
 
   public long queryLimitBytes() {
     return queryLimitBytes;
   }
 
+  public long totalLimitBytes() {
+    return pool.limitBytes();
+  }
+
   public long usedBytes() {
-    return usedBytes.get();
+    return pool.usedBytes();
   }
 }

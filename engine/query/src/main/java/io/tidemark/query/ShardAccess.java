@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 public interface ShardAccess {
   int shardCount();
 
+  /** Returns the memory of the node on which the query runs. */
+  default QueryMemory memory() {
+    return QueryMemory.DETACHED;
+  }
+
   /** Returns a reader if this process has a replica that holds the epoch, to be used in place. */
   @Nullable ShardReader local(int shard);
 

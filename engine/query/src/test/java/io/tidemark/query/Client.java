@@ -34,13 +34,13 @@ public final class Client {
   final FakeAccess access;
   final Database database;
   List<ViewError> errors = List.of();
-  QueryMemory memory = QueryMemory.OF_PROCESS;
+  QueryMemory memory = QueryMemory.DETACHED;
   List<SqlType> declaredTypes = List.of();
   LongConsumer writeMemory = _ -> {};
 
   public Client(Database database) {
     this.database = database;
-    this.access = new FakeAccess(database);
+    this.access = new FakeAccess(database, () -> memory);
   }
 
   /** A query that can run many times. */
@@ -56,7 +56,7 @@ public final class Client {
       bound = new BoundStatement(Explanations.of(explain, database.catalog()), List.of());
     }
     Rel plan = ((Statement.Query) bound.statement()).plan();
-    return new Prepared(new PlannedQuery(plan, database.catalog(), memory), bound);
+    return new Prepared(new PlannedQuery(plan, database.catalog()), bound);
   }
 
   Cursor open(Prepared prepared, String... parameters) {

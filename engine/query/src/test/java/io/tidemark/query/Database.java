@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 public final class Database {
   static final long TIME_MICROS = 1_800_000_000_000_000L;
 
-  final ShardRequests requests = Requests.create();
+  final ShardRequests requests = Requests.create(QueryMemory.DETACHED);
   private final List<? extends ShardWriter> shards;
   private Catalog catalog = Catalog.EMPTY;
   private DataflowPlan plan;

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /** Shards whose answers come only when a test delivers them, and in any order. */
 final class FakeAccess implements ShardAccess {
@@ -28,6 +29,7 @@ final class FakeAccess implements ShardAccess {
   }
 
   private final Database database;
+  private final Supplier<QueryMemory> memory;
   private final Random random = new Random(1);
   private final List<Runnable> undelivered = new ArrayList<>();
   IntFunction<Copy> copies = _ -> Copy.LOCAL;
@@ -46,8 +48,14 @@ final class FakeAccess implements ShardAccess {
   long answerBytes;
   int largestAnswerBytes;
 
-  FakeAccess(Database database) {
+  FakeAccess(Database database, Supplier<QueryMemory> memory) {
+    this.memory = memory;
     this.database = database;
+  }
+
+  @Override
+  public QueryMemory memory() {
+    return memory.get();
   }
 
   @Override

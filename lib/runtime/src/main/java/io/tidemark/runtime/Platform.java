@@ -1,5 +1,6 @@
 package io.tidemark.runtime;
 
+import io.tidemark.types.NodeMemory;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -11,6 +12,9 @@ public interface Platform {
 
   /** Returns the node's data folder. */
   Disk disk();
+
+  /** Returns the pools from which the node's roles reserve their heap. */
+  NodeMemory memory();
 
   /** Returns whether the data folder tells its cluster from any other that has the same id. */
   default boolean knowsItsCluster() {

@@ -1,5 +1,7 @@
 package io.tidemark.types;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +28,8 @@ public final class HeapGuard {
   /** A checkpoint copies a stored value several times, on every replica and without a guard. */
   private static final long MAX_STORED_BYTES = HEAP_BYTES / 10;
 
-  /** What is left for other threads, and for the copies that the store makes of the rows. */
-  private static final long RESERVE_BYTES = HEAP_BYTES * 2 / 5;
+  /** The rest is for other threads, and for the copies that the store makes of the rows. */
+  private static final double USABLE_SHARE = 0.6;
 
   private static final ThreadLocal<@Nullable Tally> TALLIES = new ThreadLocal<>();
 
@@ -41,8 +43,13 @@ public final class HeapGuard {
 
   /** What one thread does. */
   private static final class Tally {
+    final NodeMemory memory;
     @Nullable Account account;
     long grownBytes;
+
+    Tally(NodeMemory memory) {
+      this.memory = memory;
+    }
   }
 
   /**
@@ -69,8 +76,8 @@ public final class HeapGuard {
   }
 
   /** Turns the guard on for the calling thread, which runs views. */
-  public static void guardThisThread() {
-    TALLIES.set(new Tally());
+  public static void guardThisThread(NodeMemory memory) {
+    TALLIES.set(new Tally(memory));
   }
 
   /** Charges what this thread asks for to an account, and returns the one that was charged. */
@@ -157,18 +164,21 @@ public final class HeapGuard {
 
   /** One thread at a time, or all would see the same room. */
   private static synchronized <T> T ifThereIsRoom(long bytes, long total, Supplier<T> work) {
-    if (!fits(bytes)) {
+    NodeMemory memory = requireNonNull(TALLIES.get()).memory;
+    if (!fits(bytes, memory.clientBytes())) {
       // Only a collection tells how much of the heap is garbage.
       System.gc();
-      if (!fits(bytes)) {
+      if (!fits(bytes, memory.clientBytes())) {
         throw new Exhausted(total);
       }
     }
     return work.get();
   }
 
-  static boolean fits(long bytes) {
+  /** Judges the heap without what clients have reserved, which their own pools keep in bounds. */
+  static boolean fits(long bytes, long clientBytes) {
     Runtime heap = Runtime.getRuntime();
-    return heap.totalMemory() - heap.freeMemory() + bytes <= HEAP_BYTES - RESERVE_BYTES;
+    return heap.totalMemory() - heap.freeMemory() - clientBytes + bytes
+        <= USABLE_SHARE * (HEAP_BYTES - clientBytes);
   }
 }

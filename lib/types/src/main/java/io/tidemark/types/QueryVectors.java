@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Nothing tells when a vector is let go, so they are held weakly.
  */
 public final class QueryVectors {
-  /** The part of the heap that all queries may take. */
-  public static final long SHARE_BYTES = Runtime.getRuntime().maxMemory() / 3;
-
   /** The array of a single value is smaller, and is soon garbage. */
   private static final int IGNORED_BYTES = 1 << 10;
 
@@ -42,6 +39,7 @@ public final class QueryVectors {
   private long heldBytes;
 
   // Only the run's own thread uses these.
+  private long shareBytes;
   private boolean holds;
   private long unnotedBytes;
 
@@ -52,6 +50,11 @@ public final class QueryVectors {
     QueryVectors before = CURRENT.get();
     CURRENT.set(run);
     return before;
+  }
+
+  /** Takes how much all queries may hold together. */
+  public void setShare(long bytes) {
+    shareBytes = bytes;
   }
 
   /** Ends the run, and returns whether its vectors have grown much. */
@@ -87,7 +90,7 @@ public final class QueryVectors {
   }
 
   private void requireRoom(long length) {
-    if (totalBytes + length > SHARE_BYTES) {
+    if (totalBytes + length > shareBytes) {
       HOLDERS.forEach(QueryVectors::forgetCollected);
     }
     if (lacksRoom(length)) {
@@ -96,11 +99,11 @@ public final class QueryVectors {
       HOLDERS.forEach(QueryVectors::forgetCollected);
     }
     if (lacksRoom(length)) {
-      throw heldBytes + length > SHARE_BYTES
+      throw heldBytes + length > shareBytes
           ? new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED,
               "the statement's copies of the rows that pass through it take more than %d MB"
-                  .formatted(SHARE_BYTES >> 20))
+                  .formatted(shareBytes >> 20))
           : othersHoldTheMemory();
     }
   }
@@ -120,9 +123,9 @@ public final class QueryVectors {
   }
 
   private boolean lacksRoom(long length) {
-    return totalBytes + length > SHARE_BYTES
+    return totalBytes + length > shareBytes
         && heldBytes + length > BLAMELESS_BYTES
-        && !HeapGuard.fits(length);
+        && !HeapGuard.fits(length, 0);
   }
 
   private void forgetCollected() {

@@ -5,6 +5,7 @@ import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
 import io.tidemark.runtime.ReservingDisk;
+import io.tidemark.types.NodeMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -13,6 +14,10 @@ import java.util.random.RandomGenerator;
 
 /** One run of a node's program. Once it has ended, nothing that it does has any effect. */
 final class SimulatedProcess implements Platform, Clock {
+  /** It is not the real heap, so that a seed meets the same refusals on every machine. */
+  private static final long HEAP_BYTES = 1 << 30;
+
+  private final NodeMemory memory = new NodeMemory(HEAP_BYTES, true);
   private final SimulatedNode node;
   private final Simulation simulation;
   private final SplittableRandom random;
@@ -33,6 +38,11 @@ final class SimulatedProcess implements Platform, Clock {
     disk = node.diskReserveBytes == 0 ? plain : new ReservingDisk(plain, node.diskReserveBytes);
     // Like System.nanoTime, it may be negative, and means nothing to another process.
     nanosAtOrigin = random.nextLong(-1L << 50, 1L << 50);
+  }
+
+  @Override
+  public NodeMemory memory() {
+    return memory;
   }
 
   @Override

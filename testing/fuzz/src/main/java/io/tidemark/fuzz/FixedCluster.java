@@ -7,6 +7,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewError;
+import io.tidemark.query.QueryMemory;
 import io.tidemark.query.write.Requests;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Cluster.Confirmation;
@@ -160,7 +161,9 @@ final class FixedCluster implements Cluster, Snapshot {
   public CompletableFuture<byte[]> write(
       byte[] request, CompletableFuture<?> cancel, Duration lockTimeout) {
     return CompletableFuture.supplyAsync(
-        () -> Requests.create().write(request, catalog, new HeapShard(), 1, (_, _) -> {}),
+        () ->
+            Requests.create(QueryMemory.DETACHED)
+                .write(request, catalog, new HeapShard(), 1, (_, _) -> {}),
         Runnable::run);
   }
 

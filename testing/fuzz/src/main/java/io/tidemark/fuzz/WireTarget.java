@@ -21,6 +21,8 @@ import io.tidemark.gateway.wire.LoopState;
 import io.tidemark.gateway.wire.OpenSessions;
 import io.tidemark.plan.Password;
 import io.tidemark.runtime.system.SystemClock;
+import io.tidemark.types.MemoryPool;
+import io.tidemark.types.NodeMemory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -49,7 +51,8 @@ final class WireTarget {
 
   /** Its thread never runs, so a subscription just waits. */
   private static final Subscriptions SUBSCRIPTIONS =
-      new Subscriptions(CLUSTER, new Capacity(MEMORY_BYTES, 1), MEMORY_BYTES, _ -> null);
+      new Subscriptions(
+          CLUSTER, new Capacity(new MemoryPool(MEMORY_BYTES), 1), MEMORY_BYTES, _ -> null);
 
   private WireTarget() {}
 
@@ -102,7 +105,7 @@ final class WireTarget {
             return new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
           }
         };
-    Capacity capacity = new Capacity(MEMORY_BYTES, 2).forUser(() -> true);
+    Capacity capacity = new Capacity(new MemoryPool(MEMORY_BYTES), 2).forUser(() -> true);
     channel
         .pipeline()
         .addLast(
@@ -140,7 +143,7 @@ final class WireTarget {
     return new Services(
         CLUSTER,
         new QueryBatcher(CLUSTER, loop, new Admission(new SystemClock(), CLUSTER::pressure, 1)),
-        new PlanCache(loop, PlanCache.SHARE_BYTES),
+        new PlanCache(loop, NodeMemory.ofProcess(false).planCacheBytes()),
         turns,
         capacity,
         SUBSCRIPTIONS,

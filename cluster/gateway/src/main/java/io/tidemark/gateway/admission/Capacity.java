@@ -1,9 +1,9 @@
 package io.tidemark.gateway.admission;
 
+import io.tidemark.types.MemoryPool;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -18,21 +18,20 @@ public final class Capacity {
   private final BooleanSupplier isAdministrator;
 
   private record Shared(
-      long memoryBytes,
+      MemoryPool memory,
       int scans,
-      AtomicLong usedBytes,
       AtomicInteger runningScans,
       HeldEpochs heldEpochs,
       Lobby lobby) {}
 
   /** Makes the capacity as those have it who are not administrators. */
-  public Capacity(long memoryBytes, int scans) {
-    AtomicLong usedBytes = new AtomicLong();
+  public Capacity(MemoryPool memory, int scans) {
+    long memoryBytes = memory.limitBytes();
     // The lobby never shrinks to nothing, so that an administrator can always log in.
     Lobby lobby =
-        new Lobby(() -> Math.max(memoryBytes - usedBytes.get(), memoryBytes / RESERVED_PART / 2));
-    shared =
-        new Shared(memoryBytes, scans, usedBytes, new AtomicInteger(), new HeldEpochs(), lobby);
+        new Lobby(
+            () -> Math.max(memoryBytes - memory.usedBytes(), memoryBytes / RESERVED_PART / 2));
+    shared = new Shared(memory, scans, new AtomicInteger(), new HeldEpochs(), lobby);
     isAdministrator = () -> false;
   }
 
@@ -58,6 +57,14 @@ public final class Capacity {
   /** Looks the user up only where that matters. */
   private boolean exceeds(long amount, long whole) {
     return amount > unreserved(whole) && amount > shareOf(whole);
+  }
+
+  /** Administrators get their part even while queries hold all that the node has to lend. */
+  private boolean holdsTooMuch() {
+    MemoryPool memory = shared.memory;
+    long overdraft = memory.overdraftBytes();
+    return exceeds(memory.usedBytes(), memory.limitBytes())
+        || exceeds(unreserved(memory.limitBytes()) + overdraft, memory.limitBytes());
   }
 
   private static long unreserved(long whole) {
@@ -113,18 +120,18 @@ public final class Capacity {
 
     private synchronized void change(long newBytes) {
       long growth = newBytes - bytes;
-      if (growth > 0 && exceeds(newBytes, shared.memoryBytes)) {
+      if (growth > 0 && exceeds(newBytes, shared.memory.limitBytes())) {
         throw new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
             "this needs more than its user may take of the %d MB that the gateway has for all sessions; send less at once"
-                .formatted(shared.memoryBytes >> 20));
+                .formatted(shared.memory.limitBytes() >> 20));
       }
-      long used = shared.usedBytes.addAndGet(growth);
-      if (growth > 0 && exceeds(used, shared.memoryBytes)) {
-        shared.usedBytes.addAndGet(-growth);
+      shared.memory.reserve(growth);
+      if (growth > 0 && holdsTooMuch()) {
+        shared.memory.release(growth);
         throw new SqlException(
             SqlState.INSUFFICIENT_RESOURCES,
-            "sessions are using all of this gateway's memory; try again later");
+            "sessions and queries are using all of this gateway's memory; try again later");
       }
       bytes = newBytes;
       shared.lobby.makeRoom();

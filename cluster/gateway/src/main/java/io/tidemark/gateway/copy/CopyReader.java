@@ -310,7 +310,7 @@ public final class CopyReader {
   /** A row may take far more than its line, by its defaults or by numbers with exponents. */
   private void countLast(Vector values) {
     batchBytes += Vector.ROW_BYTES + values.memoryBytes(values.size - 1);
-    QueryMemory.OF_PROCESS.checkFits(batchBytes);
+    QueryMemory.DETACHED.checkFits(batchBytes);
   }
 
   private Column column(int field) {

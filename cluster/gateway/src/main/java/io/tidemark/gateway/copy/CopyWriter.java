@@ -36,7 +36,7 @@ public final class CopyWriter {
   /** Returns a vector for the text of a result's row, which may take as much as one query. */
   public static BytesVector newRowText() {
     BytesVector text = new BytesVector();
-    text.maxBytes = (int) QueryMemory.OF_PROCESS.queryLimitBytes();
+    text.maxBytes = (int) QueryMemory.DETACHED.queryLimitBytes();
     return text;
   }
 
@@ -61,7 +61,7 @@ public final class CopyWriter {
       TextFormat.format(columns.get(i).type(), batch.column(i), row, zone, fields);
       nullBytes += fields.isNull(i) ? options.nullText().length : 0;
     }
-    QueryMemory.OF_PROCESS.checkFits(nullBytes);
+    QueryMemory.DETACHED.checkFits(nullBytes);
     writeLine(out);
   }
 

@@ -36,7 +36,7 @@ final class Defaults {
   private static UnaryOperator<Vector> rowLimit() {
     AtomicLong bytes = new AtomicLong();
     return value -> {
-      QueryMemory.OF_PROCESS.checkFits(bytes.addAndGet(value.memoryBytes(0)));
+      QueryMemory.DETACHED.checkFits(bytes.addAndGet(value.memoryBytes(0)));
       return value;
     };
   }

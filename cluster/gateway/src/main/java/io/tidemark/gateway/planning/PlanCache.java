@@ -12,9 +12,6 @@ import java.util.concurrent.Executor;
 
 /** The texts that one event loop has seen lately. Only that loop uses it. */
 public final class PlanCache {
-  /** The part of the heap that the caches of all loops may take. */
-  public static final long SHARE_BYTES = Runtime.getRuntime().maxMemory() / 16;
-
   private static final int MAX_TEXTS = 512;
   private static final int MAX_TEXT_LENGTH = 8192;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.plan.Catalog;
+import io.tidemark.types.MemoryPool;
 import io.tidemark.types.text.Zone;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,7 @@ class PlanCacheTest {
     Template kept = template("SELECT 1 AS kept");
     Plan unpaidPlan = planOf(unpaid);
     Plan keptPlan = planOf(kept);
-    Runnable release = kept.keep(keptPlan, new Capacity(1 << 20, 1));
+    Runnable release = kept.keep(keptPlan, new Capacity(new MemoryPool(1 << 20), 1));
     String wide = "SELECT " + "*, ".repeat(20) + "* FROM (SELECT " + "1, ".repeat(10) + "1) t";
     for (int i = 0; i < 10; i++) {
       planOf(template(wide + i));

@@ -14,6 +14,7 @@ import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.server.backup.Restore;
 import io.tidemark.server.http.HttpPort;
 import io.tidemark.storage.node.BulkLoader;
+import io.tidemark.types.NodeMemory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -97,7 +98,8 @@ public final class Node implements AutoCloseable {
               Gateway.start(
                   cluster,
                   config.sqlAddress(),
-                  GatewayLimits.of(config.lanes(), config.roles().contains(Role.WORKER))
+                  GatewayLimits.of(
+                          config.lanes(), config.roles().contains(Role.WORKER), platform.memory())
                       .on(Affinity.shareOf(config.name().name(), config.lanes())),
                   config.credentials() == null ? null : config.credentials().security(),
                   StandardConnectors::validate));
@@ -168,6 +170,7 @@ public final class Node implements AutoCloseable {
         config.advertise(),
         config.dataDir(),
         config.credentials() == null ? null : config.credentials().peerTls(),
-        ProtocolVersion.CURRENT);
+        ProtocolVersion.CURRENT,
+        NodeMemory.ofProcess(config.roles().contains(Role.WORKER)));
   }
 }

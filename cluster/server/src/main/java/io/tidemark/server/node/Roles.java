@@ -42,7 +42,7 @@ public final class Roles {
     LocalShards localShards = LocalShards.NONE;
     if (config.roles().contains(Role.WORKER)) {
       long memory = config.memoryBytes();
-      long jvmBytes = Runtime.getRuntime().maxMemory() + JVM_BYTES + memory / MEMORY_PER_JVM_BYTE;
+      long jvmBytes = platform.memory().heapBytes() + JVM_BYTES + memory / MEMORY_PER_JVM_BYTE;
       long storeBytes = Math.max(memory / 8, memory - jvmBytes);
       WorkerSettings settings =
           new WorkerSettings(

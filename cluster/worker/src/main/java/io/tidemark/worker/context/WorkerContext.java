@@ -7,12 +7,14 @@ import io.tidemark.runtime.Network;
 import io.tidemark.storage.Shard;
 import io.tidemark.storage.Store;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.NodeMemory;
 import java.util.List;
 
 /** What the parts of a worker share during one generation. */
 public record WorkerContext(
     Network network,
     Clock clock,
+    NodeMemory memory,
     Store store,
     List<Lane> lanes,
     GenerationScope scope,

@@ -92,7 +92,9 @@ public final class EpochPipeline {
         IntStream.range(0, lanes)
             .mapToObj(lane -> new SourcePump(context, lane, listener))
             .toList();
-    writes = new WriteSequencer(context.network(), context.clock(), requests);
+    writes =
+        new WriteSequencer(
+            context.network(), context.clock(), requests, context.memory().queuedWrites());
     opened = placement.base().epoch();
   }
 

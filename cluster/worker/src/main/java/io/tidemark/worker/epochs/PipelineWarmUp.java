@@ -9,6 +9,7 @@ import io.tidemark.protocol.EpochPlan;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import io.tidemark.types.HeapGuard;
+import io.tidemark.types.NodeMemory;
 import io.tidemark.worker.sources.WorkerSources;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,8 +57,8 @@ public final class PipelineWarmUp {
   }
 
   /** Starts on a plan that has its catalog. */
-  public void start(EpochPlan plan) {
-    loop.execute(HeapGuard::guardThisThread);
+  public void start(EpochPlan plan, NodeMemory memory) {
+    loop.execute(() -> HeapGuard.guardThisThread(memory));
     loop.execute(() ->
         attempt(() -> {
           CompiledCatalog program =

@@ -25,6 +25,7 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.MemoryPool;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -50,8 +51,8 @@ final class WriteSequencer {
   /** Relation 0 is no relation of any catalog. The table maps a client to its {@link Receipts}. */
   private static final TableId RECEIPTS = new TableId(new RelationId(0), 0, false);
 
-  private static final long MAX_QUEUED_BYTES =
-      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
+  /** The part of the queue that large writes may fill. */
+  private static final int PART_FOR_LARGE_WRITES = 4;
 
   /** Writes up to this size may queue further, so that a large one does not shut them out. */
   private static final int SMALL_WRITE_BYTES = 64 << 10;
@@ -66,6 +67,7 @@ final class WriteSequencer {
   private final Network network;
   private final Clock clock;
   private final ShardRequests requests;
+  private final MemoryPool memory;
   private final Set<List<Long>> unanswered = new HashSet<>();
   private final Deque<Turn> uncommitted = new ArrayDeque<>();
 
@@ -81,7 +83,8 @@ final class WriteSequencer {
     }
   }
 
-  WriteSequencer(Network network, Clock clock, ShardRequests requests) {
+  WriteSequencer(Network network, Clock clock, ShardRequests requests, MemoryPool memory) {
+    this.memory = memory;
     this.clock = clock;
     this.network = network;
     this.requests = requests;
@@ -106,10 +109,14 @@ final class WriteSequencer {
   /** Queues a write. One that does not fit is dropped, and the gateway sends it again. */
   void offer(NodeId gateway, Write write) {
     Queued queued = new Queued(gateway, write);
-    long room = MAX_QUEUED_BYTES * (write.request().length <= SMALL_WRITE_BYTES ? 4 : 1);
-    if (queuedBytes < room && unanswered.add(queued.key())) {
+    int bytes = write.request().length;
+    long room = memory.limitBytes() / (bytes <= SMALL_WRITE_BYTES ? 1 : PART_FOR_LARGE_WRITES);
+    // An empty queue takes any write, so that writes go on however short memory is.
+    boolean fits = queue.isEmpty() || (queuedBytes < room && memory.overdraftBytes() == 0);
+    if (fits && unanswered.add(queued.key())) {
       queue.add(queued);
-      queuedBytes += write.request().length;
+      queuedBytes += bytes;
+      memory.reserve(bytes);
     }
   }
 
@@ -120,6 +127,7 @@ final class WriteSequencer {
   void dropWaiting() {
     queue.forEach(queued -> unanswered.remove(queued.key()));
     queue = new ArrayList<>();
+    memory.release(queuedBytes);
     queuedBytes = 0;
   }
 
@@ -136,6 +144,7 @@ final class WriteSequencer {
       uncommitted.add(turn);
     }
     queue = new ArrayList<>();
+    memory.release(queuedBytes);
     queuedBytes = 0;
     return turn;
   }

@@ -139,7 +139,12 @@ class WriteSequencerTest implements ShardRequests {
   }
 
   private void anotherLeaderTakesOver() {
-    leader = new WriteSequencer(worker.platform().network(), worker.platform().clock(), this);
+    leader =
+        new WriteSequencer(
+            worker.platform().network(),
+            worker.platform().clock(),
+            this,
+            worker.platform().memory().queuedWrites());
   }
 
   private void run(long epoch, Write write) {

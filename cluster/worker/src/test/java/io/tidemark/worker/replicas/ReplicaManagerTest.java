@@ -78,6 +78,7 @@ class ReplicaManagerTest {
     return new WorkerContext(
         platform.network(),
         platform.clock(),
+        platform.memory(),
         Stores.open(platform, STORE_BYTES),
         List.of(new Lane(loop, null, null)),
         new GenerationScope(

@@ -58,7 +58,7 @@ final class Brokers implements AutoCloseable {
   private final Metrics metrics = new Metrics();
   private final Selector selector;
   private final NetworkClient client;
-  private final ReceiveBuffers buffers = FetchBudget.OF_PROCESS.receiveBuffers;
+  private final ReceiveBuffers buffers;
   private final Map<Node, Awaited> awaited = new HashMap<>();
 
   /** Since when each broker has been refusing requests. */
@@ -68,7 +68,8 @@ final class Brokers implements AutoCloseable {
   private boolean lacksMemory;
   private int oversizedBytes;
 
-  Brokers(Addresses addresses, BrokerLogin login) {
+  Brokers(ReceiveBuffers buffers, Addresses addresses, BrokerLogin login) {
+    this.buffers = buffers;
     // Every reader would log each failed connection. The monitor reports an outage once instead.
     LogContext silent =
         new LogContext() {

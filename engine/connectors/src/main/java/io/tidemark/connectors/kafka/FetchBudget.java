@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.SourceType;
+import io.tidemark.types.MemoryPool;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,12 +12,10 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memory that all Kafka readers of a process may use. Bytes are granted before they are
- * allocated, and a reader that is refused tries again later. Safe from any thread.
+ * The memory that all Kafka readers of a node may use. Bytes are granted before they are allocated,
+ * and a reader that is refused tries again later. Safe from any thread.
  */
 final class FetchBudget {
-  static final FetchBudget OF_PROCESS = new FetchBudget(Runtime.getRuntime().maxMemory() / 8);
-
   private static final long MOST_BYTES_PER_READER = 32 << 20;
 
   /** What a half-read batch may hold in its decompressor. */
@@ -49,34 +49,38 @@ final class FetchBudget {
   private int readers;
   private final AtomicLong refusals = new AtomicLong();
 
-  FetchBudget(long bytes) {
-    this.bytes = bytes;
+  /** Half of the pool is for fetched batches, and the rest for unpacking and decoding them. */
+  FetchBudget(MemoryPool pool) {
+    bytes = pool.limitBytes() / 2;
     receiveBuffers = new ReceiveBuffers(bytes);
-    fetched = new Account(bytes);
-    largeRecords = new Account(bytes / 2);
-    blocks = new Account(bytes / 2);
+    fetched = new Account(pool.child(0, bytes));
+    largeRecords = new Account(pool.child(0, bytes / 2));
+    blocks = new Account(pool.child(0, bytes / 2));
     mostOpenBatches = Math.max(LEAST_OPEN_BATCHES, bytes / BYTES_PER_OPEN_BATCH);
+  }
+
+  static FetchBudget of(SourceType.Surroundings node) {
+    return node.budget(FetchBudget.class, FetchBudget::new);
   }
 
   /** A number of bytes. While none are taken any request is granted, so that each can be met. */
   static final class Account {
-    private final long limit;
-    private long taken;
+    private final MemoryPool pool;
 
-    private Account(long limit) {
-      this.limit = limit;
+    private Account(MemoryPool pool) {
+      this.pool = pool;
     }
 
     synchronized boolean tryTake(long count) {
-      if (taken > 0 && taken + count > limit) {
-        return false;
+      if (pool.usedBytes() > 0) {
+        return pool.tryReserve(count);
       }
-      taken += count;
+      pool.reserve(count);
       return true;
     }
 
     synchronized void giveBack(long count) {
-      taken -= count;
+      pool.release(count);
     }
   }
 

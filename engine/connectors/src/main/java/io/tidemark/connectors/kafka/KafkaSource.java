@@ -64,7 +64,7 @@ public record KafkaSource(
     return new KafkaReader(
         new TopicLink(this, surroundings),
         format.decoders(wanted, surroundings.clock()),
-        FetchBudget.OF_PROCESS,
+        FetchBudget.of(surroundings),
         surroundings);
   }
 

@@ -72,7 +72,9 @@ final class TopicLink implements AutoCloseable {
     clock = surroundings.clock();
     brokers =
         new Brokers(
-            new Addresses(task -> surroundings.blockingLoop().execute(task)), source.login());
+            FetchBudget.of(surroundings).receiveBuffers,
+            new Addresses(task -> surroundings.blockingLoop().execute(task)),
+            source.login());
     contacts = source.seeds();
     nextRefreshNanos = clock.nanos();
   }

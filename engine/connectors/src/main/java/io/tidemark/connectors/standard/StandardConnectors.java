@@ -13,13 +13,17 @@ import io.tidemark.plan.WantedColumns;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
+import io.tidemark.types.MemoryPool;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** The connectors that come with the engine. Safe from any thread. */
 public final class StandardConnectors implements Connectors, AutoCloseable {
@@ -34,7 +38,9 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
         new NodeSurroundings(
             platform.clock(),
             platform.newLoop("source-starter"),
-            platform.newLoop("source-lookup")));
+            platform.newLoop("source-lookup"),
+            platform.memory().fetches(),
+            new ConcurrentHashMap<>()));
   }
 
   public StandardConnectors(SourceType.Surroundings surroundings) {
@@ -107,6 +113,16 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
   /**
    * Its loops are started at once, since a thread inherits the priority of the one that starts it.
    */
-  private record NodeSurroundings(Clock clock, Loop starterLoop, Loop blockingLoop)
-      implements SourceType.Surroundings {}
+  private record NodeSurroundings(
+      Clock clock,
+      Loop starterLoop,
+      Loop blockingLoop,
+      MemoryPool memory,
+      Map<Class<?>, Object> budgets)
+      implements SourceType.Surroundings {
+    @Override
+    public <T> T budget(Class<T> kind, Function<MemoryPool, T> maker) {
+      return kind.cast(budgets.computeIfAbsent(kind, _ -> maker.apply(memory)));
+    }
+  }
 }

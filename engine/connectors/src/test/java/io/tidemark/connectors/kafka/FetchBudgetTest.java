@@ -3,6 +3,7 @@ package io.tidemark.connectors.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.types.MemoryPool;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -20,7 +21,7 @@ class FetchBudgetTest {
   private static final int LENGTH_AT = 8;
   private static final int ATTRIBUTES_AT = 21;
 
-  private final FetchBudget budget = new FetchBudget(8 << 20);
+  private final FetchBudget budget = new FetchBudget(new MemoryPool(16 << 20));
 
   @Test
   void batchesOfOneSnappyBlockTakeTurns() throws Exception {

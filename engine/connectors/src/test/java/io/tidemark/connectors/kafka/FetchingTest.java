@@ -13,6 +13,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
+import io.tidemark.types.MemoryPool;
 import io.tidemark.types.SqlType;
 import java.io.IOException;
 import java.util.List;
@@ -48,7 +49,7 @@ class FetchingTest implements SourceReader.Sink {
 
   @Test
   void aReaderThatIsHeldBackGivesItsMemoryToOneThatFindsNone() {
-    FetchBudget forOneBatch = new FetchBudget(2);
+    FetchBudget forOneBatch = new FetchBudget(new MemoryPool(4));
     try (SourceReader held = reader(forOneBatch);
         SourceReader due = reader(forOneBatch)) {
       held.limit(0, 0);
@@ -71,7 +72,7 @@ class FetchingTest implements SourceReader.Sink {
               relation,
               new SourceOptions(
                   Map.of("format", "json", "topic", "t", "brokers", other.address())));
-      try (SourceReader reader = reader(wide, new FetchBudget(1 << 30))) {
+      try (SourceReader reader = reader(wide, new FetchBudget(new MemoryPool(2L << 30)))) {
         TestTopic.await(() -> reader.poll(1, SourceReader.UNLIMITED, this) > 0);
         TestTopic.await(() -> reader.poll(1, SourceReader.UNLIMITED, this) > 0);
       }

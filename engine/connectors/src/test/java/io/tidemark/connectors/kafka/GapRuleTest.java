@@ -7,6 +7,7 @@ import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.runtime.Clock;
+import io.tidemark.types.MemoryPool;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -173,7 +174,8 @@ class GapRuleTest {
   }
 
   private boolean passesGap(Moment caughtUp) throws UnreadableLog {
-    PartitionBuffer partition = new PartitionBuffer(this, new FetchBudget(1 << 20), "log", 0, 0);
+    PartitionBuffer partition =
+        new PartitionBuffer(this, new FetchBudget(new MemoryPool(2 << 20)), "log", 0, 0);
     MemoryRecords later =
         MemoryRecords.withRecords(5, Compression.NONE, new SimpleRecord(new byte[1]));
     return gapRule.allow(

@@ -3,6 +3,7 @@ package io.tidemark.connectors.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.types.MemoryPool;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,7 +21,7 @@ class PartitionBufferTest {
   private static final long PRODUCER = 7;
 
   private final PartitionBuffer partition =
-      new PartitionBuffer(this, new FetchBudget(1 << 20), "log", 0, 0);
+      new PartitionBuffer(this, new FetchBudget(new MemoryPool(2 << 20)), "log", 0, 0);
 
   @Test
   void anUnreadTailThatIsLostLeavesNoBacklog() throws UnreadableLog {

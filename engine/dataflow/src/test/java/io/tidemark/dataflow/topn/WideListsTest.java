@@ -10,6 +10,7 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.NodeMemory;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
@@ -54,7 +55,7 @@ class WideListsTest {
   private static long grownBytes(Runnable work) {
     return CompletableFuture.supplyAsync(
             () -> {
-              HeapGuard.guardThisThread();
+              HeapGuard.guardThisThread(NodeMemory.ofProcess(true));
               work.run();
               return HeapGuard.takeGrownBytes();
             },

@@ -41,7 +41,6 @@ public final class OperatorContext {
   private static final int EPOCH_INPUT = 1;
   private static final int FIRST_PARAMETER_INPUT = 2;
 
-  private final QueryMemory memory;
   private final List<Reservation> reservations = new ArrayList<>();
   private final Reservation expressions = newReservation();
   private final List<Runnable> endings = new ArrayList<>();
@@ -49,6 +48,7 @@ public final class OperatorContext {
   private final QueryVectors vectors = new QueryVectors();
   private final LongVector time = new LongVector();
   private final LongVector epoch = new LongVector();
+  private QueryMemory memory = QueryMemory.DETACHED;
   private @Nullable QueryContext context;
   private @Nullable Batch outerRows;
   private ShardAccess.@Nullable Scan scan;
@@ -61,8 +61,7 @@ public final class OperatorContext {
   private long usedBytes;
   private long grantedBytes;
 
-  public OperatorContext(QueryMemory memory) {
-    this.memory = memory;
+  public OperatorContext() {
     time.add(0);
     epoch.add(0);
   }
@@ -84,6 +83,12 @@ public final class OperatorContext {
   }
 
   public void begin(QueryContext newContext) {
+    begin(newContext, newContext.shards().memory());
+  }
+
+  public void begin(QueryContext newContext, QueryMemory charged) {
+    memory = charged;
+    vectors.setShare(charged.totalLimitBytes());
     context = newContext;
     systemRows.clear();
     run++;

@@ -11,7 +11,6 @@ import io.tidemark.plan.ViewError;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.JointRun;
 import io.tidemark.query.QueryContext;
-import io.tidemark.query.QueryMemory;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.OperatorContext;
@@ -68,7 +67,7 @@ public final class PlannedQuery implements PreparedQuery {
     }
   }
 
-  public PlannedQuery(Rel plan, Catalog catalog, QueryMemory memory) {
+  public PlannedQuery(Rel plan, Catalog catalog) {
     Trace trace = new Trace();
     Planner planner = new Planner(catalog, trace);
     Shape shape = Shape.whole(plan.types());
@@ -85,10 +84,10 @@ public final class PlannedQuery implements PreparedQuery {
     indexes = trace.indexes();
     // A cached plan must not keep the whole catalog of its time.
     Catalog least = indexes.isEmpty() ? Catalog.EMPTY : RelationsRead.catalogFor(plan, catalog);
-    replanner = () -> new PlannedQuery(plan, least, memory);
+    replanner = () -> new PlannedQuery(plan, least);
     trees =
         new Spares<>(() -> {
-          OperatorContext execution = new OperatorContext(memory);
+          OperatorContext execution = new OperatorContext();
           return new Tree(execution, root.create(execution));
         });
     // Making a tree compiles the expressions, which may refuse the query.

@@ -5,7 +5,6 @@ import io.tidemark.plan.Statement;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.JointRun;
 import io.tidemark.query.QueryContext;
-import io.tidemark.query.QueryMemory;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.util.List;
@@ -22,7 +21,7 @@ public interface PreparedQuery {
    * @throws SqlException if it cannot be run
    */
   static PreparedQuery prepare(Statement.Query query, Catalog catalog) {
-    return new PlannedQuery(query.plan(), catalog, QueryMemory.OF_PROCESS);
+    return new PlannedQuery(query.plan(), catalog);
   }
 
   /** Returns whether it reads a relation other than by key, however small that is. */

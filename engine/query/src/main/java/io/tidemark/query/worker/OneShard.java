@@ -1,5 +1,6 @@
 package io.tidemark.query.worker;
 
+import io.tidemark.query.QueryMemory;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.WorkLimit;
@@ -7,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A shard that is at hand, as the only one there is. Every read is done when it returns. */
 public final class OneShard implements ShardAccess {
-  private static final ShardReads READS = new ShardReads();
+  private static final ShardReads READS = new ShardReads(QueryMemory.DETACHED);
 
   private final ShardReader reader;
 

@@ -22,16 +22,18 @@ import org.jspecify.annotations.Nullable;
 final class PageRunner {
   private static final long MAX_OUTPUT_BYTES = 256 << 10;
 
-  private final OperatorContext execution = new OperatorContext(QueryMemory.OF_PROCESS);
+  private final OperatorContext execution = new OperatorContext();
   private final OperatorContext.Reservation outputMemory = execution.newReservation();
 
+  private final QueryMemory memory;
   private final Fragment fragment;
   private final RowCodec codec;
   private final RowBuffer output;
   private final PageReader reader;
   private final RowSource root;
 
-  PageRunner(Fragment fragment, FragmentPlan plan) {
+  PageRunner(Fragment fragment, FragmentPlan plan, QueryMemory memory) {
+    this.memory = memory;
     Shape shape = fragment.shape();
     this.fragment = fragment;
     this.codec = RowCodec.of(shape.types(), shape.neededColumns());
@@ -48,7 +50,8 @@ final class PageRunner {
       @Nullable WorkLimit time,
       Spares<PageRunner> spares) {
     execution.begin(
-        Bindings.decode(fragment.parameters(), request.bindings()).contextOn(new OneShard(shard)));
+        Bindings.decode(fragment.parameters(), request.bindings()).contextOn(new OneShard(shard)),
+        memory);
     byte[] answer;
     try {
       reader.seek(request, shard, others, time);

@@ -3,6 +3,7 @@ package io.tidemark.query.worker;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidemark.query.BackupPages;
+import io.tidemark.query.QueryMemory;
 import io.tidemark.query.operator.Spares;
 import io.tidemark.query.planning.FragmentPlan;
 import io.tidemark.query.read.Fragment;
@@ -40,7 +41,13 @@ public final class ShardReads {
           .maximumWeight(CACHED_PLAN_BYTES)
           .weigher(
               (ByteBuffer plan, Spares<PageRunner> _) -> plan.capacity() + EXTRA_BYTES_PER_PLAN)
-          .build(ShardReads::compile);
+          .build(this::compile);
+
+  private final QueryMemory memory;
+
+  public ShardReads(QueryMemory memory) {
+    this.memory = memory;
+  }
 
   /** Works as {@link ShardRequests#read} does. */
   public byte[] read(
@@ -128,9 +135,9 @@ public final class ShardReads {
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // Each key wraps a whole array.
-  private static Spares<PageRunner> compile(ByteBuffer encoded) {
+  private Spares<PageRunner> compile(ByteBuffer encoded) {
     Fragment fragment = Codec.decode(encoded.array(), Fragment.class);
     FragmentPlan plan = new FragmentPlan(fragment);
-    return new Spares<>(() -> new PageRunner(fragment, plan));
+    return new Spares<>(() -> new PageRunner(fragment, plan, memory));
   }
 }

@@ -6,7 +6,6 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.QueryContext;
-import io.tidemark.query.QueryMemory;
 import io.tidemark.query.WriteTarget;
 import io.tidemark.query.planning.PlannedQuery;
 import io.tidemark.query.planning.PreparedQuery;
@@ -39,8 +38,7 @@ record DeletedKeys(RelationId table, BytesVector keys) {
         run -> {
           Relation.Table table = TableChange.tableIn(catalog, delete.table());
           RowEdit edit = new RowEdit(delete, table, context, EvaluationSlices.unhurried());
-          PreparedQuery matching =
-              new PlannedQuery(edit.matching(), catalog, QueryMemory.OF_PROCESS);
+          PreparedQuery matching = new PlannedQuery(edit.matching(), catalog);
           StoredLayout layout = StoredLayout.of(table);
           BytesVector found = new BytesVector();
           return run.drain(

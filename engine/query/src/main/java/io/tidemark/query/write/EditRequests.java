@@ -4,7 +4,6 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.QueryContext;
-import io.tidemark.query.QueryMemory;
 import io.tidemark.query.operator.Bindings;
 import io.tidemark.query.planning.PlannedQuery;
 import io.tidemark.query.planning.PreparedQuery;
@@ -68,8 +67,7 @@ public final class EditRequests {
         run -> {
           Relation.Table table = TableChange.tableIn(catalog, write.table());
           EditRequests scan = new EditRequests(write, table, context, memory, upload);
-          PreparedQuery matching =
-              new PlannedQuery(scan.edit.matching(), catalog, QueryMemory.OF_PROCESS);
+          PreparedQuery matching = new PlannedQuery(scan.edit.matching(), catalog);
           return run.drain(matching, context, scan::add, upload::room)
               .thenCompose(_ -> scan.finish());
         });

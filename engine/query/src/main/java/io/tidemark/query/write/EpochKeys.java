@@ -4,7 +4,6 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.query.QueryContext;
-import io.tidemark.query.QueryMemory;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.planning.PlannedQuery;
 import io.tidemark.query.planning.PreparedQuery;
@@ -39,7 +38,7 @@ final class EpochKeys {
         new Rel.Project(plan, Expressions.references(table.columns().size(), table.types()));
     this.table = table.id();
     width = table.columns().size();
-    taken = new PlannedQuery(stored, catalog, QueryMemory.OF_PROCESS);
+    taken = new PlannedQuery(stored, catalog);
   }
 
   CompletableFuture<?> findTaken(

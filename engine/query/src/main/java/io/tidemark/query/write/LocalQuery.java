@@ -5,7 +5,6 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
-import io.tidemark.query.QueryMemory;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Bindings;
 import io.tidemark.query.planning.PlannedQuery;
@@ -27,7 +26,7 @@ final class LocalQuery {
       Consumer<Batch> sink) {
     Catalog catalog = new Catalog(0, table.id().value() + 1, List.of(table));
     QueryContext context = Bindings.of(values).contextOn(new OneShard(shard));
-    try (Cursor cursor = new PlannedQuery(plan, catalog, QueryMemory.OF_PROCESS).open(context)) {
+    try (Cursor cursor = new PlannedQuery(plan, catalog).open(context)) {
       for (Step step = cursor.next(); !(step instanceof Step.Done); step = cursor.next()) {
         if (step instanceof Step.Rows(Batch rows)) {
           sink.accept(rows);

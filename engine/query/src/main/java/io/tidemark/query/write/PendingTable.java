@@ -8,7 +8,6 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.QueryContext;
-import io.tidemark.query.QueryMemory;
 import io.tidemark.query.operator.Bindings;
 import io.tidemark.query.operator.RowBuffer;
 import io.tidemark.query.operator.Shape;
@@ -196,7 +195,7 @@ final class PendingTable {
     // The condition must not see rows that are gone, because it might fail on them.
     Rel plan = removedRows.isEmpty() ? edit.matching() : edit.candidates();
     return run.drain(
-            new PlannedQuery(plan, catalog, QueryMemory.OF_PROCESS),
+            new PlannedQuery(plan, catalog),
             context,
             rows -> edit.apply(withoutRemoved(rows), ofEpoch))
         .thenApply(_ -> record(edit, ofOwn, ofEpoch));

@@ -5,7 +5,6 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.QueryContext;
-import io.tidemark.query.QueryMemory;
 import io.tidemark.query.planning.PlannedQuery;
 import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.query.planning.RelationsRead;
@@ -219,7 +218,7 @@ public final class PendingWrites implements Transaction {
     reads.note(Rels.scanned(insert.rows()), catalog, context.epoch());
     Relation.Table target = TableChange.tableIn(catalog, insert.table());
     PendingTable table = pending(target);
-    PreparedQuery query = new PlannedQuery(insert.rows(), catalog, QueryMemory.OF_PROCESS);
+    PreparedQuery query = new PlannedQuery(insert.rows(), catalog);
     if (insert.onConflict() != null) {
       Proposals proposals = new Proposals(insert.onConflict(), table.budget());
       return run.drain(query, context, rows -> proposals.add(target, rows))

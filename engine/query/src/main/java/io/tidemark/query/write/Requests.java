@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import io.tidemark.query.QueryMemory;
 import io.tidemark.query.ShardRequests;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteTarget;
@@ -15,13 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The workers' side of queries and writes. */
 public final class Requests implements ShardRequests {
-  private final ShardReads reads = new ShardReads();
+  private final ShardReads reads;
 
-  private Requests() {}
+  private Requests(QueryMemory memory) {
+    reads = new ShardReads(memory);
+  }
 
   /** Returns a handler for all of a node's shards and threads. */
-  public static ShardRequests create() {
-    return new Requests();
+  public static ShardRequests create(QueryMemory memory) {
+    return new Requests(memory);
   }
 
   @Override

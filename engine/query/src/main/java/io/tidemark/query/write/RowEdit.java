@@ -6,7 +6,6 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.QueryContext;
-import io.tidemark.query.QueryMemory;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.operator.Formula;
 import io.tidemark.query.operator.OperatorContext;
@@ -52,8 +51,8 @@ final class RowEdit {
   RowEdit(
       Statement.Write write, Relation.Table table, QueryContext context, EvaluationSlices pace) {
     List<Expr> expressions = expressionsOf(write);
-    OperatorContext execution = new OperatorContext(QueryMemory.OF_PROCESS.unshared());
-    execution.begin(context);
+    OperatorContext execution = new OperatorContext();
+    execution.begin(context, context.shards().memory().unshared());
     this.table = table;
     this.context = context;
     this.condition = expressions.getFirst();

@@ -76,7 +76,7 @@ final class RowLog {
     for (long bytes = 0; to < rows.size() && bytes <= Upload.PIECE_BYTES; to++) {
       long rowBytes = variableBytes(rows, to);
       // Its columns may share one value, of which the encoded row has a copy for each.
-      QueryMemory.OF_PROCESS.checkFits(rowBytes);
+      QueryMemory.DETACHED.checkFits(rowBytes);
       bytes += rowBytes;
     }
     return to;

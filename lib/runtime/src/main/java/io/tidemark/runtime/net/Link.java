@@ -1,6 +1,7 @@
 package io.tidemark.runtime.net;
 
 import io.netty.channel.EventLoop;
+import io.tidemark.types.MemoryPool;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
@@ -34,7 +35,7 @@ final class Link {
   private volatile boolean lastAttemptFailed;
   private boolean resting;
 
-  Link(Sockets sockets, Supplier<Hello> greeting, List<Address> addresses) {
+  Link(Sockets sockets, MemoryPool unsent, Supplier<Hello> greeting, List<Address> addresses) {
     hello = greeting.get();
     Traffic traffic = Traffic.of(hello.channel());
     this.sockets = sockets;
@@ -42,7 +43,7 @@ final class Link {
     this.addresses = addresses;
     address = addresses.getFirst();
     loop = sockets.nextLoop(traffic);
-    outbox = new SendQueue(traffic.maxWaitingBytes);
+    outbox = new SendQueue(traffic.maxWaitingBytes, unsent, System::nanoTime);
   }
 
   /** Safe from any thread. */

@@ -6,6 +6,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Receivers;
+import io.tidemark.types.MemoryPool;
 import io.tidemark.types.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,6 +36,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final long run = new SecureRandom().nextLong();
   private final Address advertised;
   private final Sockets sockets;
+  private final MemoryPool unsent;
   private final Receivers receivers = new Receivers();
   private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
   private volatile boolean stopping;
@@ -54,7 +56,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
       NodeId self,
       Address listen,
       Address advertised,
-      @Nullable PeerTls tls) {
+      @Nullable PeerTls tls,
+      MemoryPool unsent) {
+    this.unsent = unsent;
     sockets = new Sockets(tls);
     this.protocol = protocol;
     this.clusterId = clusterId;
@@ -215,6 +219,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
           _ ->
               new Link(
                   sockets,
+                  unsent,
                   () ->
                       new Hello(
                           protocol,

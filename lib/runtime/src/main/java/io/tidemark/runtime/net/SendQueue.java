@@ -2,6 +2,7 @@ package io.tidemark.runtime.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.tidemark.types.MemoryPool;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -16,24 +17,12 @@ final class SendQueue {
   /** So much may always wait, so that no peer's backlog costs another its small messages. */
   private static final long OWN_BYTES = 64 << 10;
 
-  private static final int LIMITS_FOR_SLOW_PEERS = 4;
-
-  private static final Backlog OF_PROCESS = new Backlog(Runtime.getRuntime().maxMemory() / 16);
-
-  /**
-   * What waits in all queues. Beyond the limit, nothing is added for peers that take nothing, and
-   * beyond a few times that, nothing for those that never catch up.
-   */
-  record Backlog(AtomicLong bytes, long limitBytes) {
-    Backlog(long limitBytes) {
-      this(new AtomicLong(), limitBytes);
-    }
-  }
+  private static final int PART_FOR_SILENT_PEERS = 4;
 
   private final Queue<MessageFrame> frames = new ConcurrentLinkedQueue<>();
   private final AtomicLong waitingBytes = new AtomicLong();
   private final long maxWaitingBytes;
-  private final Backlog backlog;
+  private final MemoryPool backlog;
   private final LongSupplier nanos;
 
   /**
@@ -44,11 +33,13 @@ final class SendQueue {
   private volatile long behindSinceNanos;
   private volatile long untakenSinceNanos;
 
-  SendQueue(long maxWaitingBytes) {
-    this(maxWaitingBytes, OF_PROCESS, System::nanoTime);
-  }
-
-  SendQueue(long maxWaitingBytes, Backlog backlog, LongSupplier nanos) {
+  /**
+   * Makes a queue.
+   *
+   * @param backlog what waits in all queues. Beyond a part of its limit, nothing is added for peers
+   *     that take nothing, and beyond all of it, nothing for those that never catch up.
+   */
+  SendQueue(long maxWaitingBytes, MemoryPool backlog, LongSupplier nanos) {
     this.backlog = backlog;
     this.nanos = nanos;
     this.maxWaitingBytes = maxWaitingBytes;
@@ -105,17 +96,16 @@ final class SendQueue {
   }
 
   private boolean isOverItsShare() {
-    long all = backlog.bytes.get();
-    if (all < backlog.limitBytes || !isBehind) {
+    long all = backlog.usedBytes();
+    if (all < backlog.limitBytes() / PART_FOR_SILENT_PEERS || !isBehind) {
       return false;
     }
-    long sinceNanos =
-        all < LIMITS_FOR_SLOW_PEERS * backlog.limitBytes ? untakenSinceNanos : behindSinceNanos;
+    long sinceNanos = all < backlog.limitBytes() ? untakenSinceNanos : behindSinceNanos;
     return nanos.getAsLong() - sinceNanos > BURST_NANOS;
   }
 
   private void count(long bytes) {
     waitingBytes.addAndGet(bytes);
-    backlog.bytes.addAndGet(bytes);
+    backlog.reserve(bytes);
   }
 }

@@ -12,6 +12,7 @@ import io.tidemark.runtime.net.CreationGuard;
 import io.tidemark.runtime.net.NettyNetwork;
 import io.tidemark.runtime.net.PeerTls;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.NodeMemory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -58,7 +59,8 @@ public final class SystemPlatform implements Platform, AutoCloseable {
       String advertisedAddress,
       Path dataFolder,
       @Nullable PeerTls tls,
-      String protocol) {
+      String protocol,
+      NodeMemory memory) {
     /** Describes a node without credentials, and with no protocol version to insist on. */
     public Settings(
         NodeId node,
@@ -66,7 +68,15 @@ public final class SystemPlatform implements Platform, AutoCloseable {
         String listenAddress,
         String advertisedAddress,
         Path dataFolder) {
-      this(node, clusterId, listenAddress, advertisedAddress, dataFolder, null, "");
+      this(
+          node,
+          clusterId,
+          listenAddress,
+          advertisedAddress,
+          dataFolder,
+          null,
+          "",
+          NodeMemory.ofProcess(true));
     }
 
     public Settings {
@@ -87,6 +97,7 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   private volatile int addedNiceness;
   private final Queue<Supplier<CompletableFuture<String>>> probes = new ConcurrentLinkedQueue<>();
   private final Consumer<Throwable> onHalt;
+  private final NodeMemory memory;
   private final DataFolder folder;
   private final CreationGuard guard;
   private final NettyNetwork network;
@@ -106,6 +117,7 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   /** For a node that shares its process, and so must be stopped in some other way when it halts. */
   public SystemPlatform(Settings settings, Consumer<Throwable> onHalt) {
     this.onHalt = onHalt;
+    memory = settings.memory();
     Address listen = Address.parse(settings.listenAddress());
     Address advertised = Address.parse(settings.advertisedAddress());
     folder =
@@ -125,7 +137,8 @@ public final class SystemPlatform implements Platform, AutoCloseable {
               settings.node(),
               listen,
               advertised,
-              settings.tls());
+              settings.tls(),
+              memory.messages());
     } catch (RuntimeException e) {
       folder.close();
       throw e;
@@ -157,6 +170,11 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   @Override
   public boolean knowsItsCluster() {
     return !guard.creation().equals(Creation.UNRECORDED);
+  }
+
+  @Override
+  public NodeMemory memory() {
+    return memory;
   }
 
   @Override

@@ -8,7 +8,9 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.runtime.message.MessageCodec;
+import io.tidemark.types.MemoryPool;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.NodeMemory;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -250,7 +252,7 @@ class NettyNetworkTest {
 
   @Test
   void dropsMessagesBeyondTheBound() {
-    var outbox = new SendQueue(1000);
+    var outbox = new SendQueue(1000, new MemoryPool(1 << 30), System::nanoTime);
 
     assertThat(outbox.offer(new MessageFrame(new Note(1, List.of(new byte[5000]))))).isTrue();
     assertThat(outbox.offer(new MessageFrame(new Note(2)))).isFalse();
@@ -274,7 +276,8 @@ class NettyNetworkTest {
             node,
             address,
             address,
-            null));
+            null,
+            NodeMemory.ofProcess(true).messages()));
     return networks.getLast();
   }
 

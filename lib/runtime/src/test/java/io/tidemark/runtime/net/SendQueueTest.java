@@ -3,6 +3,7 @@ package io.tidemark.runtime.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.tidemark.types.MemoryPool;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -11,7 +12,7 @@ class SendQueueTest {
 
   record Rows(List<byte[]> parts) {}
 
-  private final SendQueue.Backlog backlog = new SendQueue.Backlog(4 * MEGABYTE);
+  private final MemoryPool backlog = new MemoryPool(16 * MEGABYTE);
   private long nanos;
 
   @Test
