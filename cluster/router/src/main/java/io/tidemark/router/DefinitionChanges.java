@@ -12,6 +12,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.Outcome;
+import io.tidemark.query.write.Transaction;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.RelationId;
@@ -72,7 +73,7 @@ final class DefinitionChanges {
   }
 
   CompletableFuture<Void> execute(Statement.Ddl ddl, CompletableFuture<?> cancel) {
-    return apply(ddl, cancel, NOT_YET_COMMITTED).thenCompose(_ -> awaitStarts(ddl));
+    return apply(ddl, false, cancel, NOT_YET_COMMITTED).thenCompose(_ -> awaitStarts(ddl));
   }
 
   CompletableFuture<Void> commit(
@@ -80,8 +81,43 @@ final class DefinitionChanges {
       Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> request,
       CompletableFuture<?> cancel,
       Duration lockTimeout) {
+    return attempt(ddl, false, request, cancel, lockTimeout)
+        .thenCompose(committed ->
+            committed
+                ? CompletableFuture.completedFuture(true)
+                : attempt(ddl, true, request, cancel, lockTimeout)
+                    .exceptionallyCompose(DefinitionChanges::withReasonForBackfill))
+        .thenCompose(_ -> awaitStarts(ddl));
+  }
+
+  private static CompletableFuture<Boolean> withReasonForBackfill(Throwable failure) {
+    return CompletableFuture.failedFuture(
+        failure.getCause() instanceof SqlException error
+                && error.state() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
+            ? cannotKeepState(error.getMessage())
+            : failure);
+  }
+
+  private static SqlException cannotKeepState(String obstacle) {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "the transaction had no effect. A replaced view could not keep its state, as happens if a written row fails in its old version; commit the replacement before the writes. Backfilling it instead failed: "
+            + obstacle);
+  }
+
+  /**
+   * Tries to commit a transaction. Completes with false if it had no effect, and its own writes may
+   * have spoilt the state that a new view was to keep. They would do so in every try that is not
+   * {@code cautious}.
+   */
+  private CompletableFuture<Boolean> attempt(
+      Statement.Steps ddl,
+      boolean cautious,
+      Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> request,
+      CompletableFuture<?> cancel,
+      Duration lockTimeout) {
     CompletableFuture<Boolean> abandon = new CompletableFuture<>();
-    return apply(ddl, CompletableFuture.anyOf(cancel, abandon), GIVEN_UP)
+    return apply(ddl, cautious, CompletableFuture.anyOf(cancel, abandon), GIVEN_UP)
         .exceptionally(failure -> {
           // Without the writes nothing takes effect, so the outcome is known.
           throw stateOf(failure) == SqlState.STATEMENT_COMPLETION_UNKNOWN
@@ -89,10 +125,27 @@ final class DefinitionChanges {
               : new CompletionException(failure.getCause());
         })
         .thenCompose(_ -> {
-          Build build = buildOf(ddl, cluster.newest()).orElseThrow(GIVEN_UP::toException);
+          Snapshot built = cluster.newest();
+          Build build = buildOf(ddl, built).orElseThrow(GIVEN_UP::toException);
+          boolean atRisk = !cautious && canBeSpoilt(build, built.catalog());
           return request
               .apply(requireNonNull(build.transaction()).ids())
-              .thenCompose(bytes -> writes.write(bytes, build.id(), cancel, lockTimeout));
+              .thenCompose(bytes ->
+                  writes
+                      .write(bytes, build.id(), cancel, lockTimeout)
+                      .thenApply(_ -> true)
+                      .exceptionally(failure -> {
+                        if (!atRisk
+                            || cancel.isDone()
+                            || stateOf(failure) != SqlState.CANNOT_CONNECT_NOW
+                            || buildOf(ddl, cluster.newest()).isPresent()) {
+                          throw new CompletionException(failure.getCause());
+                        }
+                        if (!Transaction.carriesItsRows(bytes)) {
+                          throw cannotKeepState("the rows of a large write cannot be sent twice");
+                        }
+                        return false;
+                      }));
         })
         .exceptionallyCompose(failure -> {
           abandon.complete(true);
@@ -107,8 +160,15 @@ final class DefinitionChanges {
                   ? Outcomes.CANCELLED.toException()
                   : failure;
           return gone.handle((_, _) -> reported).thenCompose(CompletableFuture::failedFuture);
-        })
-        .thenCompose(_ -> awaitStarts(ddl));
+        });
+  }
+
+  private static boolean canBeSpoilt(Build build, Catalog catalog) {
+    return catalog
+        .views()
+        .filter(view -> build.adds().contains(view.id()))
+        .map(Relation.View::inheritance)
+        .anyMatch(kept -> kept != null && !kept.provisos().isEmpty());
   }
 
   private static @Nullable SqlState stateOf(Throwable failure) {
@@ -122,30 +182,31 @@ final class DefinitionChanges {
   }
 
   private CompletableFuture<Void> apply(
-      Statement.Ddl ddl, CompletableFuture<?> cancel, Outcome.Failed ifUnseen) {
+      Statement.Ddl ddl, boolean cautious, CompletableFuture<?> cancel, Outcome.Failed ifUnseen) {
     // A gateway that is cut off says so before it sends anything, while the outcome is still known.
     return cluster
         .confirmed(loop)
         .thenCompose(snapshot ->
             ddl.parts().stream().anyMatch(Statement.Replace.class::isInstance)
-                ? planAside(ddl, snapshot, cancel)
+                ? planAside(ddl, cautious, snapshot, cancel)
                     .thenComposeAsync(planned -> commands.define(planned, cancel), loop)
-                : commands.define(plan(ddl, snapshot), cancel))
+                : commands.define(plan(ddl, cautious, snapshot), cancel))
         .thenCompose(version ->
             visibility.await(snapshot -> snapshot.catalog().version() >= version, ifUnseen));
   }
 
   /** All queries of this gateway need its loop. */
   private synchronized CompletableFuture<Statement.Ddl> planAside(
-      Statement.Ddl ddl, Snapshot snapshot, CompletableFuture<?> cancel) {
+      Statement.Ddl ddl, boolean cautious, Snapshot snapshot, CompletableFuture<?> cancel) {
     planner = planner == null ? platform.newBulkLoop("replacements") : planner;
     CompletableFuture<Statement.Ddl> planned = new CompletableFuture<>();
     var _ = cancel.thenRun(() -> planned.completeExceptionally(Outcomes.CANCELLED.toException()));
     WorkLimit untilCancelled = planned::isDone;
-    return planned.completeAsync(() -> untilCancelled.over(() -> plan(ddl, snapshot)), planner);
+    return planned.completeAsync(
+        () -> untilCancelled.over(() -> plan(ddl, cautious, snapshot)), planner);
   }
 
-  private static Statement.Ddl plan(Statement.Ddl ddl, Snapshot snapshot) {
+  private static Statement.Ddl plan(Statement.Ddl ddl, boolean cautious, Snapshot snapshot) {
     Catalog catalog = catalogFor(ddl, snapshot);
     // A blocked view has missed nothing, so its next version may keep all its state.
     List<ViewError> errors =
@@ -153,7 +214,7 @@ final class DefinitionChanges {
             .committed().errors().stream().filter(error -> !error.blocks()).toList();
     Statement.Ddl planned =
         NewViews.compile(
-            StateReuse.plan(ddl, catalog, snapshot.shardCount(), errors),
+            StateReuse.plan(ddl, catalog, snapshot.shardCount(), errors, cautious),
             catalog,
             snapshot.shardCount());
 

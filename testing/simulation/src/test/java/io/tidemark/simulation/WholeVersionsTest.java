@@ -144,7 +144,7 @@ class WholeVersionsTest {
   }
 
   @Test
-  void aTransactionWhoseOwnWriteSpoilsTheKeptStateHasNoEffect() {
+  void aTransactionWhoseOwnWriteSpoilsTheKeptStateBackfillsInstead() {
     String query = " AS SELECT count(*), max(amount / n) FROM wires JOIN rates ON payer = id";
     define("CREATE TABLE rates (id BIGINT, n BIGINT)");
     define("CREATE MATERIALIZED VIEW seen" + query);
@@ -155,12 +155,14 @@ class WholeVersionsTest {
                 await(session().latest()),
                 1,
                 List.of(
+                    "CREATE TABLE versions (n BIGINT)",
                     "CREATE OR REPLACE MATERIALIZED VIEW seen WITH (on_error = 'skip')" + query),
-                List.of("INSERT INTO rates VALUES (0, 0)"),
+                List.of("INSERT INTO rates VALUES (0, 0)", "INSERT INTO versions VALUES (2)"),
                 new CompletableFuture<>());
 
-    assertThatThrownBy(() -> await(committed)).hasMessageContaining("had no effect");
-    assertThat(query("SELECT count(*) FROM rates")).isZero();
+    await(committed);
+    assertThat(query("SELECT count(*) FROM rates")).isOne();
+    assertThat(query("SELECT count(*) FROM versions")).isOne();
     assertThat(seen()).isZero();
   }
 

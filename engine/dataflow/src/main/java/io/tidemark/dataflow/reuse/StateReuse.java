@@ -101,6 +101,15 @@ public final class StateReuse {
    */
   public static Statement.Ddl plan(
       Statement.Ddl ddl, Catalog before, int shardCount, List<ViewError> errors) {
+    return plan(ddl, before, shardCount, errors, false);
+  }
+
+  /**
+   * If {@code cautious}, keeps no state that a failing row could spoil, whatever history that
+   * takes.
+   */
+  public static Statement.Ddl plan(
+      Statement.Ddl ddl, Catalog before, int shardCount, List<ViewError> errors, boolean cautious) {
     if (ddl.parts().stream().noneMatch(Statement.Replace.class::isInstance)) {
       return ddl;
     }
@@ -110,22 +119,23 @@ public final class StateReuse {
       return ddl;
     }
     Build build = catalog.builds().getLast();
-    Heirs heirs = safestHeirs(catalog.givingUp(build.replaces()), build, shardCount, errors);
+    Heirs heirs =
+        safestHeirs(catalog.givingUp(build.replaces()), build, shardCount, errors, cautious);
     // Building a held operator again is better if it takes no history: its cause may have gone.
     if (heirs.replays > 0
         && !catalog.heldOperators().isEmpty()
         && ddl.parts().stream()
             .anyMatch(part -> part instanceof Statement.Replace replace && replace.resumes())) {
-      Heirs resumed = safestHeirs(catalog, build, shardCount, errors);
+      Heirs resumed = safestHeirs(catalog, build, shardCount, errors, cautious);
       heirs = resumed.replays < heirs.replays ? resumed : heirs;
     }
     return withVersions(ddl, heirs.catalog, build);
   }
 
   private static Heirs safestHeirs(
-      Catalog staged, Build build, int shardCount, List<ViewError> errors) {
-    Heirs heirs = heirs(staged, build, shardCount, errors, false);
-    if (!heirs.tookRisks) {
+      Catalog staged, Build build, int shardCount, List<ViewError> errors, boolean onlyCautious) {
+    Heirs heirs = heirs(staged, build, shardCount, errors, onlyCautious);
+    if (onlyCautious || !heirs.tookRisks) {
       return heirs;
     }
     Heirs cautious = heirs(staged, build, shardCount, errors, true);

@@ -106,6 +106,11 @@ final class PendingTable {
     sendAheadIfLarge();
   }
 
+  /** Returns the id by which its statements know it, which may be provisional. */
+  RelationId boundId() {
+    return table.id();
+  }
+
   WriteBudget budget() {
     return budget;
   }

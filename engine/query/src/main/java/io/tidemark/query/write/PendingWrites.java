@@ -145,7 +145,9 @@ public final class PendingWrites implements Transaction {
   public void retarget(Map<RelationId, RelationId> ids) {
     SortedMap<RelationId, PendingTable> before = new TreeMap<>(tables);
     tables.clear();
-    before.forEach((id, table) -> tables.put(ids.getOrDefault(id, id), table));
+    before
+        .values()
+        .forEach(table -> tables.put(ids.getOrDefault(table.boundId(), table.boundId()), table));
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.WriteResult;
+import io.tidemark.query.wire.WireReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import java.util.Map;
@@ -87,6 +88,11 @@ public interface Transaction {
     return DeletedKeys.find(delete, catalog, context, executor);
   }
 
+  /** Returns whether a request has all its rows in it, and so can be sent again after it failed. */
+  static boolean carriesItsRows(byte[] request) {
+    return ShardWrites.mayStoreRows(new WireReader(request));
+  }
+
   /** Returns how many rows a request changed, given its result. */
   static long rowCount(byte[] result) {
     return WriteResult.of(result).number();
@@ -108,7 +114,9 @@ public interface Transaction {
    */
   void follow(Catalog committed, Catalog defined);
 
-  /** Moves the changes of its own tables from their provisional ids to the real ones. */
+  /**
+   * Moves the changes of its own tables from their provisional ids to those of this try to commit.
+   */
   void retarget(Map<RelationId, RelationId> ids);
 
   /** Returns whether there is nothing to commit. */
