@@ -145,6 +145,7 @@ The [bugs](bugs.md) have a short page each.
 | [Sizing work before it is read](sizing-by-worst-case.md) | A batch is sized for the most that the views could make of it. |
 | [Views in a small heap](views-in-a-small-heap.md) | Operators hold only scratch memory, and are dropped when it runs short. |
 | [Staying within `--memory`](memory-budget.md) | The JVM has a reserve, and the store's budget bounds each epoch's input. |
+| [One pool of memory](memory-pool.md) | A node's heap is a tree of pools with floors and limits, which the platform hands down. |
 | [A deaf gateway, many pins and a full disk](holding-the-cluster-back.md) | Each has a bound, so that commits go on. |
 
 ## Running a cluster

@@ -12,9 +12,13 @@ could break is not kept at all. For the others, `SpoiltState` checks each epoch 
 epoch is rolled back instead, and runs again with the new version or without those writes.
 
 **Test.** `KeptStateTest.aRowOfATableMayFailWhileTheNewVersionIsBuilt`, and in `WholeVersionsTest`
-`anEventThatFailsWhileItsArgumentIsBeingDroppedIsNeverLost` and `aTransactionWhoseOwnWriteSpoilsTheKeptStateHasNoEffect`.
+`anEventThatFailsWhileItsArgumentIsBeingDroppedIsNeverLost` and `aTransactionWhoseOwnWriteSpoilsTheKeptStateBackfillsInstead`.
 
 **Tried in vain.** A check at the publishing epoch alone is not enough: up to three later epochs are already running with the old
 version.
 
 **Cost.** A new stored field, and one rollback in the rare case above.
+
+**Later.** A transaction whose own write spoilt the state got "try again", in every try. The gateway now tries once more by itself,
+and keeps no state that a failing row could spoil. Planning so from the start was simpler, but every migration that replaces a view and
+writes one of its tables would then have read its source's history again. A large write cannot be sent twice, and gets `55000`.
