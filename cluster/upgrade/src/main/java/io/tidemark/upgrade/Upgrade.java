@@ -10,6 +10,7 @@ import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.ViewOptions;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.StateFormat;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -93,12 +95,27 @@ public final class Upgrade implements Migration {
                             MisreadDurations.in(source, provenance))
                         .toList());
             case Relation.View view when view.graph() != null ->
-                view.withDefects(
-                    judged.computeIfAbsent(
-                        view.id(), _ -> defectsOf(view, compiled, stored, provenance)));
+                withUnknownStarts(view, catalog)
+                    .withDefects(
+                        judged.computeIfAbsent(
+                            view.id(), _ -> defectsOf(view, compiled, stored, provenance)));
             default -> relation;
           });
     };
+  }
+
+  /** Release 0.1.0 did not record where a view began that could do without some history. */
+  private static Relation.View withUnknownStarts(Relation.View view, Catalog catalog) {
+    if (view.layoutVersion() > 0
+        || !view.isOfEarlierRelease()
+        || !ViewOptions.acceptMissingHistory(view.options())) {
+      return view;
+    }
+    Map<RelationId, List<Long>> starts = new TreeMap<>(view.starts());
+    view.reads().stream()
+        .filter(id -> catalog.get(id) instanceof Relation.Source)
+        .forEach(source -> starts.putIfAbsent(source, List.of()));
+    return view.startingAt(starts);
   }
 
   private static List<Defect> defectsOf(

@@ -76,4 +76,18 @@ class UpgradeTest {
     RestorePoint backup = new RestorePoint(2, cluster.backup().epoch(), accepted).restored();
     assertThat(OldCluster.spoiledIn(new Upgrade().begin(backup).catalog())).isEmpty();
   }
+
+  @Test
+  void aViewThatMayHaveStartedLateGetsAnUnknownStart() {
+    Catalog catalog =
+        cluster
+            .run("CREATE SOURCE e (n int) WITH ($KAFKA)")
+            .run("CREATE MATERIALIZED VIEW whole AS SELECT sum(n) FROM e")
+            .run(
+                "CREATE MATERIALIZED VIEW late WITH (history = 'available') AS SELECT sum(n) FROM e")
+            .upgraded();
+    RelationId source = catalog.find("e").orElseThrow().id();
+    assertThat(catalog.views().filter(view -> view.hasUnknownStart(source)).map(Relation::name))
+        .containsExactly("late");
+  }
 }

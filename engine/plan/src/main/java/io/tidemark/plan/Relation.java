@@ -573,12 +573,9 @@ public sealed interface Relation {
       return inputs;
     }
 
-    /** Returns whether release 0.1.0 may have let it start late, without a record of where. */
+    /** Returns whether it may have started late, without a record of where. */
     public boolean hasUnknownStart(RelationId source) {
-      List<Long> start = starts.get(source);
-      return start == null
-          ? layoutVersion == 0 && isOfEarlierRelease() && ViewOptions.acceptMissingHistory(options)
-          : start.isEmpty();
+      return List.of().equals(starts.get(source));
     }
 
     /** Returns whether release 0.1.0 or 0.2.0 made its plan. */

@@ -128,7 +128,7 @@ class BackfillStartsTest {
             definition("late", source).plan(),
             Map.of("history", "available"),
             false);
-    RelationId unknown = publish(late.inheriting(late.plan(), 0, null));
+    RelationId unknown = publish(late.startingAt(Map.of(source, List.of())));
 
     assertThat(replace(view, false, unknown).refusal()).contains("did not record where \"late\"");
     assertThat(replace(view("over", unknown), false, unknown).refusal()).isNull();
