@@ -15,3 +15,14 @@ epoch's errors and its catalog's suspensions. `UntypedErrors` classifies what re
 An absent enum reads as its first constant. Making that "rows fail", and classifying those by text, would have kept the hazard for new rows. So the field is nullable in the stored form.
 
 Suspensions are still stored in the catalog, and slowed views are still known only to the leader, since neither is a count of an epoch's changes.
+
+## The other matches on text
+
+| What went by a message | What it goes by now |
+| --- | --- |
+| Tolerating a shortage of heap | `FailureCause`, in the worker's report |
+| Hiding a view's values from restricted users, and telling drivers to prepare again | `SqlException.Origin`, which a worker's `Outcome.Failed` carries too |
+| Refusing `RESUME` after compaction, and failing a build but not its source | `SourceFailure.Kind`. Three stored types have one string for a stopped source, so the kind's name is stored in front of the message. |
+| Letting a view start before its topic exists | A field of `SourceMonitor.Unreachable` |
+
+`RejectionReasons` still reads the reasons that release 0.1.0 stored with its rejected events. Failing rows are still grouped by their message, but only for display: their total is exact in any words.

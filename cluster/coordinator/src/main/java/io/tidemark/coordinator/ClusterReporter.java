@@ -240,7 +240,7 @@ final class ClusterReporter {
       return new SourceReport(source.name(), "stopped", null, stopped);
     }
     return switch (watch.finding(source.id())) {
-      case SourceMonitor.Unreachable(String reason) ->
+      case SourceMonitor.Unreachable(String reason, _) ->
           new SourceReport(source.name(), "unreachable", null, reason);
       case SourceMonitor.Found found -> {
         long lag = found.eventsAfter(progress == null ? found.starts() : progress.offsets());

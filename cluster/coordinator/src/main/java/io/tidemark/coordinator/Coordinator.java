@@ -478,7 +478,7 @@ public final class Coordinator {
                 .find(stop.source())
                 .map(Relation::name)
                 .orElse("(dropped)"),
-            stop.reason());
+            stop.failure().message());
       }
       announcer.tellAll();
     }

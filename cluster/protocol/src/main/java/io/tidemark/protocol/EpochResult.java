@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.ViewError;
@@ -49,7 +50,7 @@ public record EpochResult(
       @Nullable RelationId view,
       SortedMap<Integer, Long> offsets,
       SortedMap<Integer, Integer> marks,
-      @Nullable String failure,
+      @Nullable SourceFailure failure,
       @Nullable String obstacle,
       boolean cutOff,
       RejectedOffsets rejected,

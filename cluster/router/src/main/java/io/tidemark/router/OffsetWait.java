@@ -1,5 +1,6 @@
 package io.tidemark.router;
 
+import io.tidemark.plan.SourceFailure;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Relation;
@@ -84,7 +85,7 @@ final class OffsetWait {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "source \"%s\" has stopped, and may have read another event at that offset: %s"
-              .formatted(source, stopped));
+              .formatted(source, SourceFailure.fromStored(stopped).message()));
     }
     SourceProgress now = requireNonNull(epoch.sources().get(read.id()));
     long generation = epoch.committed().stamp().generation();

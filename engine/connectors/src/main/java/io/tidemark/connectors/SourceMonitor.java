@@ -25,13 +25,14 @@ public interface SourceMonitor extends AutoCloseable {
   /** What is known of the source. */
   sealed interface Finding {}
 
-  /** There is no answer yet, or the latest attempt failed. */
-  record Unreachable(String reason) implements Finding {
-    /** Ends the reason if the log's servers have answered that there is no such log. */
-    public static final String MISSING = " does not exist";
-
-    public boolean logIsMissing() {
-      return reason.startsWith("topic ") && reason.endsWith(MISSING);
+  /**
+   * There is no answer yet, or the latest attempt failed.
+   *
+   * @param logIsMissing whether the log's servers have answered that there is no such log
+   */
+  record Unreachable(String reason, boolean logIsMissing) implements Finding {
+    public Unreachable(String reason) {
+      this(reason, false);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.connectors;
 
+import io.tidemark.plan.SourceFailure;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.RejectedOffsets;
@@ -17,8 +19,7 @@ public interface SourceReader extends AutoCloseable {
 
   int NO_MARK = -1;
 
-  /** Part of the failure that {@link #needsAllBefore} asks for. */
-  String COMPACTED = "compaction has removed events";
+  
 
   /**
    * Starts to read a partition at an offset, or goes back to one.
@@ -104,6 +105,16 @@ public interface SourceReader extends AutoCloseable {
 
   /** Returns why reading has stopped for good: going on would skip or repeat events. */
   Optional<String> failure();
+
+  /** Returns what kind of failure that is, once there is one. */
+  default SourceFailure.Kind failureKind() {
+    return SourceFailure.Kind.OTHER;
+  }
+
+  /** Returns the failure with its kind, or null. */
+  default @Nullable SourceFailure typedFailure() {
+    return failure().map(message -> new SourceFailure(failureKind(), message)).orElse(null);
+  }
 
   /** Returns why some partition waits although it has events. It goes on once that has passed. */
   default Optional<String> obstacle() {

@@ -1,5 +1,6 @@
 package io.tidemark.connectors;
 
+import io.tidemark.plan.SourceFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -237,7 +238,7 @@ class KafkaRulesTest {
     topic.readTo(0, 5);
     topic.seek(0, 0);
     topic.readUntil(() -> topic.reader.failure().isPresent() || topic.reader.position(0) == 5);
-    assertThat(topic.reader.failure().orElse("")).contains(SourceReader.COMPACTED);
+    assertThat(topic.reader.failureKind()).isEqualTo(SourceFailure.Kind.HISTORY_GONE);
   }
 
   @Test
@@ -268,7 +269,8 @@ class KafkaRulesTest {
     topic.reader.needs(new NeededRecords(now, now, now + 1, new long[0], List.of()));
     topic.seek(0, 0);
     topic.readUntil(() -> topic.reader.failure().isPresent() || topic.reader.position(0) == 3);
-    assertThat(topic.reader.failure().orElse("")).contains(NeededRecords.MAY_BE_GONE, "raised");
+    assertThat(topic.reader.failure().orElse("")).contains("raised");
+ assertThat(topic.reader.failureKind()).isEqualTo(SourceFailure.Kind.RECORDS_GONE);
   }
 
   @Test
@@ -398,7 +400,7 @@ class KafkaRulesTest {
   @Test
   void aMissingTopicIsReportedAndNotCreated() throws Exception {
     TestTopic topic = open(broker.address().replace("127.0.0.1", "localhost"), "missing");
-    var missing = new Unreachable("topic \"missing\" does not exist");
+    var missing = new Unreachable("topic \"missing\" does not exist", true);
     TestTopic.await(() -> topic.monitor.latest().equals(missing));
     assertThat(admin.listTopics().names().get()).doesNotContain(topic.name);
 

@@ -25,8 +25,7 @@ public record NeededRecords(
   public static final NeededRecords NONE =
       new NeededRecords(0, Long.MAX_VALUE, 0, new long[0], List.of());
 
-  /** Part of the reason that a source gives if it stops for such a record. */
-  public static final String MAY_BE_GONE = ", and may have removed ";
+  
 
   /** Describes the deletes that are needed. */
   public NeededRecords(

@@ -162,7 +162,7 @@ final class BuildSources {
     return "source %s cannot be read, so the view would lack its events: %s"
         .formatted(
             source.name(),
-            watch.finding(source.id()) instanceof SourceMonitor.Unreachable(String reason)
+            watch.finding(source.id()) instanceof SourceMonitor.Unreachable(String reason, _)
                 ? reason
                 : watch.obstacle(source.id()));
   }

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.plan.SourceFailure;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
@@ -464,7 +465,7 @@ public final class EpochDriver {
   }
 
   private void reportFailure(Catalog catalog, EpochResult.Reading reading) {
-    String failure = reading.failure();
+    SourceFailure failure = reading.failure();
     if (failure == null) {
       return;
     }
@@ -474,8 +475,7 @@ public final class EpochDriver {
           "the history of source %s cannot be read for \"%s\": %s"
               .formatted(
                   catalog.get(reading.source()).name(),
-                  catalog.get(reading.view()).name(),
-                  failure));
+                  catalog.get(reading.view()).name(), failure.message()));
     } else if (state.whyStopped(reading.source()) == null) {
       commits.append(new CommitLogRecord.StopSource(reading.source(), failure));
     }

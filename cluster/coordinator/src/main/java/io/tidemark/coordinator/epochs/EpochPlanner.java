@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.plan.SourceFailure;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -322,7 +323,7 @@ final class EpochPlanner {
       // A partition that was added later is read from offset 0: what is gone from it was skipped.
       origins = Arrays.copyOf(origins, Math.max(origins.length, found.starts().length));
     } else if (found != null && state.whyStopped(source) == null) {
-      log.accept(new CommitLogRecord.StopSource(source, "its topic was deleted and created again"));
+      log.accept(new CommitLogRecord.StopSource(source, new SourceFailure(SourceFailure.Kind.OTHER, "its topic was deleted and created again")));
     }
     SourceProgress latest = committed == null ? known : committed;
     // While nobody watched, a compacted topic may have kept its deletes for no time at all.

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
@@ -129,7 +130,7 @@ public final class Resumptions {
 
   private Verdict decide(Statement.PauseSource resume, Relation.Source source, long sinceMillis) {
     SourceProgress progress = state.history().latest().sources().get(source.id());
-    if (!resume.skipsGaps() && missesRecords(state.whyStopped(source.id()))) {
+    if (!resume.skipsGaps() && missesRecords(state.failureOf(source.id()))) {
       // A longer retention would let the trial pass, but brings no delete back.
       return new Refuse(
           "source %s cannot go on: %s".formatted(source.name(), state.whyStopped(source.id())));
@@ -177,13 +178,13 @@ public final class Resumptions {
    */
   private Verdict skipGaps(
       Relation.Source source, SourceProgress progress, SourceMonitor.Found found) {
-    boolean compacted = missesRecords(state.whyStopped(source.id()));
+    boolean compacted = missesRecords(state.failureOf(source.id()));
     if (!compacted && found.cleanup().compacts()) {
       TrialRead trial = watch.trial(source, progress);
       if (!trial.isOver(found.ends())) {
         return new Wait();
       }
-      compacted = missesRecords(trial.failure().orElse(null));
+      compacted = missesRecords(trial.failure());
     }
     long[] offsets = source.gaps().past(progress.offsets());
     SourceGaps gaps =
@@ -197,8 +198,8 @@ public final class Resumptions {
     return new GoOn(gaps);
   }
 
-  private static boolean missesRecords(@Nullable String failure) {
-    return failure != null && failure.contains(NeededRecords.MAY_BE_GONE);
+  private static boolean missesRecords(@Nullable SourceFailure failure) {
+    return failure != null && failure.kind() == SourceFailure.Kind.RECORDS_GONE;
   }
 
   private Verdict tryReading(
@@ -207,10 +208,7 @@ public final class Resumptions {
     if (!trial.isOver(found.ends())) {
       return new Wait();
     }
-    return trial
-        .failure()
-        .<Verdict>map(
-            reason -> new Refuse("source %s cannot go on: %s".formatted(source.name(), reason)))
-        .orElse(GO_ON);
+    SourceFailure failure = trial.failure();
+ return failure == null ? GO_ON : new Refuse("source %s cannot go on: %s".formatted(source.name(), failure.message()));
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.plan.SourceFailure;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.Relation;
@@ -36,15 +38,15 @@ final class TrialRead implements SourceReader.Sink, AutoCloseable {
   boolean isOver(long[] ends) {
     boolean answered = reader.backlog().oldestMillis() != SourceReader.Backlog.UNKNOWN;
     var _ = reader.poll(starts.length, SourceReader.UNLIMITED, this);
-    return failure().isPresent()
+    return failure() != null
         || reader.obstacle().isPresent()
         || (answered
             && IntStream.range(0, Math.min(starts.length, ends.length))
                 .allMatch(p -> reader.position(p) >= Math.min(ends[p], starts[p] + 1)));
   }
 
-  Optional<String> failure() {
-    return reader.failure();
+  @Nullable SourceFailure failure() {
+ return reader.typedFailure();
   }
 
   @Override

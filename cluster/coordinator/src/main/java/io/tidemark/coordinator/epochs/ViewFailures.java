@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.BlockedInputs;
 import io.tidemark.plan.Catalog;
@@ -70,7 +71,7 @@ public final class ViewFailures {
     LOG.error("Setting {} aside, because it keeps failing: {}", relation.name(), report.reason());
     if (relation instanceof Relation.Source) {
       stoppedSources.add(id);
-      return Optional.of(new CommitLogRecord.StopSource(id, report.reason()));
+      return Optional.of(new CommitLogRecord.StopSource(id, new SourceFailure(SourceFailure.Kind.OTHER, report.reason())));
     }
     shortages.remove(id);
     boolean canHold =

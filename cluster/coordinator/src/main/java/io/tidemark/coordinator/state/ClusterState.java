@@ -3,6 +3,7 @@ package io.tidemark.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Defect;
 import io.tidemark.protocol.Command;
@@ -167,7 +168,13 @@ public final class ClusterState {
   }
 
   public @Nullable String whyStopped(RelationId source) {
-    return stoppedSources.get(source);
+    SourceFailure failure = failureOf(source);
+    return failure == null ? null : failure.message();
+  }
+
+  public @Nullable SourceFailure failureOf(RelationId source) {
+    String stored = stoppedSources.get(source);
+    return stored == null ? null : SourceFailure.fromStored(stored);
   }
 
   public Receipts receiptsOf(NodeId gateway, RequestId id) {

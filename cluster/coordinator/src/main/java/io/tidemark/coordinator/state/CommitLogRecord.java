@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tidemark.plan.SourceFailure;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.SourceGaps;
@@ -121,7 +122,15 @@ public sealed interface CommitLogRecord {
       implements CommitLogRecord {}
 
   /** Stops a source that cannot go on without skipping or repeating events. */
-  record StopSource(RelationId source, String reason) implements CommitLogRecord {}
+  record StopSource(RelationId source, String reason) implements CommitLogRecord {
+    public StopSource(RelationId source, SourceFailure failure) {
+      this(source, failure.toStored());
+    }
+
+    public SourceFailure failure() {
+      return SourceFailure.fromStored(reason);
+    }
+  }
 
   /**
    * Stops keeping a view up to date, and those over it, and fails the builds that they are in.

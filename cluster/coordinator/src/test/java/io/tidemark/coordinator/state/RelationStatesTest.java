@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.plan.SourceFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.Catalog;
@@ -57,6 +58,15 @@ class RelationStatesTest {
           """)
   void anEarlierReleasesErrorIsClassifiedAsItIsRead(RelationState state, String message) {
     assertThat(stored(message).kind()).isEqualTo(state);
+  }
+
+  @Test
+  void aSourcesFailureGoesByItsTextOnlyIfAnEarlierReleaseStoredIt() {
+    String words = "compaction has removed records after offset 3, and may have removed deletes";
+    SourceFailure other = new SourceFailure(SourceFailure.Kind.OTHER, words);
+
+    assertThat(SourceFailure.fromStored(words)).isEqualTo(new SourceFailure(SourceFailure.Kind.RECORDS_GONE, words));
+    assertThat(SourceFailure.fromStored(other.toStored())).isEqualTo(other);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.plan.SourceFailure;
 import static io.tidemark.coordinator.state.LoggedDdl.rename;
 import static io.tidemark.coordinator.state.LoggedDdl.source;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,7 +32,7 @@ class ResumptionsTest {
   ResumptionsTest() {
     log.define(source("orders"), source("next"));
     missingDeletes = log.id("next");
-    log.state.apply(new CommitLogRecord.StopSource(missingDeletes, NeededRecords.MAY_BE_GONE));
+    log.state.apply(new CommitLogRecord.StopSource(missingDeletes, new SourceFailure(SourceFailure.Kind.RECORDS_GONE, "in any words")));
   }
 
   @Test

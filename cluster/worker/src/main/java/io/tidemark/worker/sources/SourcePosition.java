@@ -1,5 +1,6 @@
 package io.tidemark.worker.sources;
 
+import io.tidemark.plan.SourceFailure;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -167,8 +168,8 @@ final class SourcePosition implements AutoCloseable {
 
   /** Returns whether it has failed for want of the events that it was told to need. */
   synchronized boolean lacksEvents() {
-    String failure = failure();
-    return failure != null && failure.contains(SourceReader.COMPACTED);
+    SourceFailure failure = failure();
+ return failure != null && failure.kind() == SourceFailure.Kind.HISTORY_GONE;
   }
 
   int poll(int maxEvents, long horizonMillis, SourceReader.Sink sink) {
@@ -204,8 +205,8 @@ final class SourcePosition implements AutoCloseable {
     return reader == null ? SourceReader.Backlog.UNKNOWN : reader.backlog().oldestMillis();
   }
 
-  synchronized @Nullable String failure() {
-    return reader == null ? null : reader.failure().orElse(null);
+  synchronized @Nullable SourceFailure failure() {
+    return reader == null ? null : reader.typedFailure();
   }
 
   synchronized @Nullable String obstacle() {

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
@@ -287,8 +288,8 @@ final class FetchAnswers {
     int index = asked.partition().index;
     if (index < ends.length && fetched.hasGapBetween(asked.offset(), ends[index])) {
       throw new UnreadableLog(
-          "%s after offset %d; to count only those that are left, create the view WITH (history = 'available') or replace it WITH (history = 'discard')"
-              .formatted(SourceReader.COMPACTED, asked.offset()));
+          SourceFailure.Kind.HISTORY_GONE, "compaction has removed events after offset %d; to count only those that are left, create the view WITH (history = 'available') or replace it WITH (history = 'discard')"
+              .formatted( asked.offset()));
     }
   }
 

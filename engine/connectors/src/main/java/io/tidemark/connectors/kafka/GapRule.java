@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.NeededRecords;
@@ -152,8 +153,8 @@ final class GapRule {
 
   private static UnreadableLog loss(FetchAnswers.Asked asked, String what) {
     return new UnreadableLog(
-        "compaction has removed records after offset %d%s%s; RESUME WITH (history = 'available') goes on without them"
-            .formatted(asked.offset(), NeededRecords.MAY_BE_GONE, what));
+        SourceFailure.Kind.RECORDS_GONE, "compaction has removed records after offset %d, and may have removed %s; RESUME WITH (history = 'available') goes on without them"
+            .formatted(asked.offset(),  what));
   }
 
   /** Asks a broker that is ready. */

@@ -123,7 +123,7 @@ final class KafkaMonitor implements SourceMonitor {
     Layout layout = link.layout();
     if (layout == null) {
       String problem = link.problem();
-      publish(problem == null ? latest : new Unreachable(problem));
+      publish(problem == null ? latest : new Unreachable(problem, link.isTopicMissing()));
     } else if (clock.nanos() - nextRoundNanos >= 0 && advance(layout)) {
       nextRoundNanos = clock.nanos() + PAUSE_NANOS;
     }
@@ -322,14 +322,14 @@ final class KafkaMonitor implements SourceMonitor {
   }
 
   /** The first problem is the cause, and later ones mostly follow from it. */
-  private static void settle(Round asking, Node broker, @Nullable String problem) {
+  private void settle(Round asking, Node broker, @Nullable String problem) {
     if (asking.awaited.remove(broker) && problem != null && asking.finding instanceof Found) {
-      asking.finding = new Unreachable(problem);
+      asking.finding = new Unreachable(problem, link.isTopicMissing());
     }
   }
 
   private void publish(Finding finding) {
-    if (finding instanceof Unreachable(String reason) && !finding.equals(latest)) {
+    if (finding instanceof Unreachable(String reason, _) && !finding.equals(latest)) {
       LOG.warn("Cannot read topic {}: {}", link.topic(), reason);
     }
     latest = finding;

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
@@ -174,7 +175,12 @@ final class KafkaReader implements SourceReader {
   }
 
   @Override
-  public Optional<String> obstacle() {
+ public SourceFailure.Kind failureKind() {
+ return partitions.failure().map(cause -> cause.kind).orElse(SourceFailure.Kind.OTHER);
+}
+
+@Override
+ public Optional<String> obstacle() {
     return partitions.obstacle();
   }
 

@@ -1,0 +1,37 @@
+package io.tidemark.plan;
+
+/**
+ * Why a source cannot be read any further.
+ *
+ * @param message only for display
+ */
+public record SourceFailure(Kind kind, String message) {
+  private static final String SEPARATOR = "\037";
+
+  /** How releases 0.2.0 and 0.3.0, which stored only the message, said {@link Kind#RECORDS_GONE}. */
+  private static final String UNTYPED_RECORDS_GONE = "may have removed deletes";
+
+  /** The failures that are treated in different ways. Their names are stored. */
+  public enum Kind {
+    OTHER,
+    /** Compaction has removed unread records, so the source goes on only if a user accepts that. */
+    RECORDS_GONE,
+    /** Compaction has removed events that only a new view needs. */
+    HISTORY_GONE
+  }
+
+  /** Reads what {@link #toStored} wrote, or a bare message. */
+  public static SourceFailure fromStored(String stored) {
+    if (!stored.startsWith(SEPARATOR)) {
+      return new SourceFailure(
+          stored.contains(UNTYPED_RECORDS_GONE) ? Kind.RECORDS_GONE : Kind.OTHER, stored);
+    }
+    String[] parts = stored.split(SEPARATOR, 3);
+    return new SourceFailure(Kind.valueOf(parts[1]), parts[2]);
+  }
+
+  /** Returns it as the one string that the log, its snapshots and backups have for it. */
+  public String toStored() {
+    return SEPARATOR + kind.name() + SEPARATOR + message;
+  }
+}
