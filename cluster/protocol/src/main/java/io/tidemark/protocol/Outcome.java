@@ -17,6 +17,11 @@ public sealed interface Outcome {
     }
 
     public static Failed of(SqlException cause) {
+      return new Failed(cause.state(), cause.getMessage());
+    }
+
+    /** Also keeps the error's origin, which decides how much of it a reader may see. */
+    public static Failed ofRead(SqlException cause) {
       return new Failed(cause.state(), cause.getMessage(), cause.origin());
     }
 

@@ -198,7 +198,7 @@ final class ReadServer {
                 request, manner.apply(reader), others, time -> new CpuBudget(clock, time)));
       }
     } catch (SqlException e) {
-      return Outcome.Failed.of(e);
+      return Outcome.Failed.ofRead(e);
     } catch (EpochGone e) {
       LOG.debug("A read of shard {} at {} came too late", shard, stamp);
     } catch (StorageFailure e) {
