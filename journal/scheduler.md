@@ -29,7 +29,10 @@ Both builds ran at the same time, on two CPUs each of a machine with a load near
 | A view over that view | 2.4, 2.8, 2.0 | 2.6, 2.5, 2.1 |
 | An index of it | 3.3, 3.6, 3.3 | 3.2, 3.8, 3.3 |
 
-`CostlyInputTest` with `-Dcostly=40000` passed seeds 1 to 3, and its bystander waited at most 4.0 s. The main job was not measured. Its operators make no bursts, and its events' path has gained no work.
+In seeds 1 to 3 of `CostlyInputTest` with `-Dcostly=40000`, on four shared CPUs, the bystander waited at most 3.9 s before and 4.0 s after. With both builds on those
+CPUs at once it waited 15.0 s before, which fails the test, and 7.8 s after. Each is one run.
+
+The main job was not measured. Its operators make no bursts, and its events' path has gained no work.
 
 ## Options
 

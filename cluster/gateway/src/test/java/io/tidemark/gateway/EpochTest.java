@@ -162,7 +162,7 @@ class EpochTest extends GatewayFixture {
     client.parse("s", "SELECT * FROM numbers").sync();
     replaceNumbers(2, List.of(available, label));
     assertThat(client.bind("", "s").execute("", 0).sync()).contains("ERROR 0A000");
- assertThat(client.lastRoutine()).isEqualTo("RevalidateCachedQuery");
+    assertThat(client.lastRoutine()).isEqualTo("RevalidateCachedQuery");
   }
 
   @Test

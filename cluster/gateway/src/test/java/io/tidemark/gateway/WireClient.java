@@ -22,7 +22,7 @@ final class WireClient implements AutoCloseable {
   private final DataInputStream in;
   private final ByteArrayOutputStream unsent = new ByteArrayOutputStream();
   private long cancelKey;
- private String lastRoutine = "";
+  private String lastRoutine = "";
 
   WireClient(InetSocketAddress address) throws IOException {
     socket = new Socket(address.getAddress(), address.getPort());
@@ -180,17 +180,17 @@ final class WireClient implements AutoCloseable {
   }
 
   /** Returns the routine that the last error named, or nothing. */
- String lastRoutine() {
- return lastRoutine;
-}
+  String lastRoutine() {
+    return lastRoutine;
+  }
 
-private String error(ByteBuffer body) {
+  private String error(ByteBuffer body) {
     Map<Character, String> fields = new HashMap<>();
     for (byte code = body.get(); code != 0; code = body.get()) {
       fields.put((char) code, string(body));
     }
     lastRoutine = fields.getOrDefault('R', "");
- return fields.get('S')
+    return fields.get('S')
         + " "
         + fields.get('C')
         + (fields.containsKey('D') ? " with detail" : "");

@@ -1,8 +1,8 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.RelationId;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.tidemark.router;
 
-import io.tidemark.plan.SourceFailure;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;

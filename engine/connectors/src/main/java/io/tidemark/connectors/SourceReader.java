@@ -1,13 +1,13 @@
 package io.tidemark.connectors;
 
-import io.tidemark.plan.SourceFailure;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.types.Batch;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads some partitions of one source, for all lanes of a worker. No call blocks. Any thread may
@@ -18,8 +18,6 @@ public interface SourceReader extends AutoCloseable {
   long UNLIMITED = Long.MAX_VALUE;
 
   int NO_MARK = -1;
-
-  
 
   /**
    * Starts to read a partition at an offset, or goes back to one.

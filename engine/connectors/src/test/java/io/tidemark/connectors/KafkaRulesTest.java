@@ -1,6 +1,5 @@
 package io.tidemark.connectors;
 
-import io.tidemark.plan.SourceFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceMonitor.Unreachable;
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.plan.NeededRecords;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.testkit.KafkaBroker;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -270,7 +270,7 @@ class KafkaRulesTest {
     topic.seek(0, 0);
     topic.readUntil(() -> topic.reader.failure().isPresent() || topic.reader.position(0) == 3);
     assertThat(topic.reader.failure().orElse("")).contains("raised");
- assertThat(topic.reader.failureKind()).isEqualTo(SourceFailure.Kind.RECORDS_GONE);
+    assertThat(topic.reader.failureKind()).isEqualTo(SourceFailure.Kind.RECORDS_GONE);
   }
 
   @Test

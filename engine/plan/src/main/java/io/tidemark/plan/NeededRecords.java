@@ -25,8 +25,6 @@ public record NeededRecords(
   public static final NeededRecords NONE =
       new NeededRecords(0, Long.MAX_VALUE, 0, new long[0], List.of());
 
-  
-
   /** Describes the deletes that are needed. */
   public NeededRecords(
       long nowMillis,

@@ -8,7 +8,9 @@ package io.tidemark.plan;
 public record SourceFailure(Kind kind, String message) {
   private static final String SEPARATOR = "\037";
 
-  /** How releases 0.2.0 and 0.3.0, which stored only the message, said {@link Kind#RECORDS_GONE}. */
+  /**
+   * How releases 0.2.0 and 0.3.0, which stored only the message, said {@link Kind#RECORDS_GONE}.
+   */
   private static final String UNTYPED_RECORDS_GONE = "may have removed deletes";
 
   /** The failures that are treated in different ways. Their names are stored. */

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.plan.SourceFailure;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
@@ -11,6 +10,7 @@ import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.CommittedEpoch;
@@ -475,7 +475,8 @@ public final class EpochDriver {
           "the history of source %s cannot be read for \"%s\": %s"
               .formatted(
                   catalog.get(reading.source()).name(),
-                  catalog.get(reading.view()).name(), failure.message()));
+                  catalog.get(reading.view()).name(),
+                  failure.message()));
     } else if (state.whyStopped(reading.source()) == null) {
       commits.append(new CommitLogRecord.StopSource(reading.source(), failure));
     }

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.plan.SourceFailure;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -15,6 +14,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.Upserts;
 import io.tidemark.protocol.Assignment;
@@ -323,7 +323,11 @@ final class EpochPlanner {
       // A partition that was added later is read from offset 0: what is gone from it was skipped.
       origins = Arrays.copyOf(origins, Math.max(origins.length, found.starts().length));
     } else if (found != null && state.whyStopped(source) == null) {
-      log.accept(new CommitLogRecord.StopSource(source, new SourceFailure(SourceFailure.Kind.OTHER, "its topic was deleted and created again")));
+      log.accept(
+          new CommitLogRecord.StopSource(
+              source,
+              new SourceFailure(
+                  SourceFailure.Kind.OTHER, "its topic was deleted and created again")));
     }
     SourceProgress latest = committed == null ? known : committed;
     // While nobody watched, a compacted topic may have kept its deletes for no time at all.

@@ -1,12 +1,11 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.plan.SourceFailure;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
@@ -209,6 +208,8 @@ public final class Resumptions {
       return new Wait();
     }
     SourceFailure failure = trial.failure();
- return failure == null ? GO_ON : new Refuse("source %s cannot go on: %s".formatted(source.name(), failure.message()));
+    return failure == null
+        ? GO_ON
+        : new Refuse("source %s cannot go on: %s".formatted(source.name(), failure.message()));
   }
 }

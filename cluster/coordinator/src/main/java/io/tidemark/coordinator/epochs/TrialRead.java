@@ -1,15 +1,14 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.plan.SourceFailure;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.Batch;
 import java.util.BitSet;
-import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a stopped source could go on, by opening a reader as a worker would. */
 final class TrialRead implements SourceReader.Sink, AutoCloseable {
@@ -46,7 +45,7 @@ final class TrialRead implements SourceReader.Sink, AutoCloseable {
   }
 
   @Nullable SourceFailure failure() {
- return reader.typedFailure();
+    return reader.typedFailure();
   }
 
   @Override

@@ -1,11 +1,11 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.plan.SourceFailure;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.BlockedInputs;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.FailureCause;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.ToCoordinator;
@@ -71,7 +71,9 @@ public final class ViewFailures {
     LOG.error("Setting {} aside, because it keeps failing: {}", relation.name(), report.reason());
     if (relation instanceof Relation.Source) {
       stoppedSources.add(id);
-      return Optional.of(new CommitLogRecord.StopSource(id, new SourceFailure(SourceFailure.Kind.OTHER, report.reason())));
+      return Optional.of(
+          new CommitLogRecord.StopSource(
+              id, new SourceFailure(SourceFailure.Kind.OTHER, report.reason())));
     }
     shortages.remove(id);
     boolean canHold =

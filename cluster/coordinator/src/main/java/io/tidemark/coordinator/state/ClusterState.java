@@ -3,9 +3,9 @@ package io.tidemark.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Defect;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Outcome;

@@ -1,9 +1,9 @@
 package io.tidemark.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.tidemark.plan.SourceFailure;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.Defect;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;

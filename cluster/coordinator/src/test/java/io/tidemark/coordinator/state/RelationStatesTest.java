@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.state;
 
-import io.tidemark.plan.SourceFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.Catalog;
@@ -8,6 +7,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.RelationState;
 import io.tidemark.plan.RelationStates;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewErrors;
 import io.tidemark.runtime.codec.Codec;
@@ -65,7 +65,8 @@ class RelationStatesTest {
     String words = "compaction has removed records after offset 3, and may have removed deletes";
     SourceFailure other = new SourceFailure(SourceFailure.Kind.OTHER, words);
 
-    assertThat(SourceFailure.fromStored(words)).isEqualTo(new SourceFailure(SourceFailure.Kind.RECORDS_GONE, words));
+    assertThat(SourceFailure.fromStored(words))
+        .isEqualTo(new SourceFailure(SourceFailure.Kind.RECORDS_GONE, words));
     assertThat(SourceFailure.fromStored(other.toStored())).isEqualTo(other);
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.state;
 
-import io.tidemark.plan.SourceFailure;
 import static io.tidemark.coordinator.state.LoggedDdl.rename;
 import static io.tidemark.coordinator.state.LoggedDdl.source;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.coordinator.epochs.Resumptions;
 import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.fakes.ManualClock;
-import io.tidemark.plan.NeededRecords;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.RequestId;
@@ -32,7 +31,9 @@ class ResumptionsTest {
   ResumptionsTest() {
     log.define(source("orders"), source("next"));
     missingDeletes = log.id("next");
-    log.state.apply(new CommitLogRecord.StopSource(missingDeletes, new SourceFailure(SourceFailure.Kind.RECORDS_GONE, "in any words")));
+    log.state.apply(
+        new CommitLogRecord.StopSource(
+            missingDeletes, new SourceFailure(SourceFailure.Kind.RECORDS_GONE, "in any words")));
   }
 
   @Test

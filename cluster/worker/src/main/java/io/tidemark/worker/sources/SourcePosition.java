@@ -1,6 +1,5 @@
 package io.tidemark.worker.sources;
 
-import io.tidemark.plan.SourceFailure;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -10,6 +9,7 @@ import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.WantedColumns;
 import java.util.BitSet;
 import java.util.SortedMap;
@@ -169,7 +169,7 @@ final class SourcePosition implements AutoCloseable {
   /** Returns whether it has failed for want of the events that it was told to need. */
   synchronized boolean lacksEvents() {
     SourceFailure failure = failure();
- return failure != null && failure.kind() == SourceFailure.Kind.HISTORY_GONE;
+    return failure != null && failure.kind() == SourceFailure.Kind.HISTORY_GONE;
   }
 
   int poll(int maxEvents, long horizonMillis, SourceReader.Sink sink) {

@@ -1,9 +1,9 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.plan.SourceFailure;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
+import io.tidemark.plan.SourceFailure;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.KafkaException;
@@ -288,8 +288,9 @@ final class FetchAnswers {
     int index = asked.partition().index;
     if (index < ends.length && fetched.hasGapBetween(asked.offset(), ends[index])) {
       throw new UnreadableLog(
-          SourceFailure.Kind.HISTORY_GONE, "compaction has removed events after offset %d; to count only those that are left, create the view WITH (history = 'available') or replace it WITH (history = 'discard')"
-              .formatted( asked.offset()));
+          SourceFailure.Kind.HISTORY_GONE,
+          "compaction has removed events after offset %d; to count only those that are left, create the view WITH (history = 'available') or replace it WITH (history = 'discard')"
+              .formatted(asked.offset()));
     }
   }
 

@@ -1,9 +1,9 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.plan.SourceFailure;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.NeededRecords;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.runtime.Clock;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.ClientResponse;
@@ -153,8 +153,9 @@ final class GapRule {
 
   private static UnreadableLog loss(FetchAnswers.Asked asked, String what) {
     return new UnreadableLog(
-        SourceFailure.Kind.RECORDS_GONE, "compaction has removed records after offset %d, and may have removed %s; RESUME WITH (history = 'available') goes on without them"
-            .formatted(asked.offset(),  what));
+        SourceFailure.Kind.RECORDS_GONE,
+        "compaction has removed records after offset %d, and may have removed %s; RESUME WITH (history = 'available') goes on without them"
+            .formatted(asked.offset(), what));
   }
 
   /** Asks a broker that is ready. */

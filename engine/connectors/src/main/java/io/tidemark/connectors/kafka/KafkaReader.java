@@ -1,11 +1,11 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.plan.SourceFailure;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.runtime.Clock;
 import java.util.Map;
 import java.util.Optional;
@@ -175,12 +175,12 @@ final class KafkaReader implements SourceReader {
   }
 
   @Override
- public SourceFailure.Kind failureKind() {
- return partitions.failure().map(cause -> cause.kind).orElse(SourceFailure.Kind.OTHER);
-}
+  public SourceFailure.Kind failureKind() {
+    return partitions.failure().map(cause -> cause.kind).orElse(SourceFailure.Kind.OTHER);
+  }
 
-@Override
- public Optional<String> obstacle() {
+  @Override
+  public Optional<String> obstacle() {
     return partitions.obstacle();
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceMonitor.Sighting;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.runtime.Clock;
@@ -65,7 +64,7 @@ final class TopicLink implements AutoCloseable {
   private long nextRefreshNanos;
   private @Nullable Layout layout;
   private @Nullable String problem;
- private boolean topicIsMissing;
+  private boolean topicIsMissing;
   private volatile @Nullable Sighting sighting;
 
   TopicLink(KafkaSource source, SourceType.Surroundings surroundings) {
@@ -101,12 +100,12 @@ final class TopicLink implements AutoCloseable {
   /** Returns why the latest attempt to refresh failed, or null if it did not. */
   @Nullable String problem() {
     return problem;
-}
+  }
 
-/** Returns whether the last broker that was asked has no such topic. */
- boolean isTopicMissing() {
- return topicIsMissing;
-}
+  /** Returns whether the last broker that was asked has no such topic. */
+  boolean isTopicMissing() {
+    return topicIsMissing;
+  }
 
   /** Asks for a new layout soon. Attempts go on until one succeeds. */
   void refresh() {
@@ -147,13 +146,13 @@ final class TopicLink implements AutoCloseable {
     Node contact = contacts.get(contactIndex % contacts.size());
     String trouble = brokers.lastingTrouble(contact);
     problem = trouble == null ? problem : trouble;
- topicIsMissing &= trouble == null;
+    topicIsMissing &= trouble == null;
     if (brokers.ready(contact)) {
       asking = true;
       refreshWanted = false;
       brokers.send(contact, question(), response -> onAnswer(contact, response));
     } else if (brokers.failed(contact)) {
- topicIsMissing = false;
+      topicIsMissing = false;
       tryNextContact(brokers.trouble(contact));
     }
   }
@@ -176,7 +175,7 @@ final class TopicLink implements AutoCloseable {
    * one that is known. Returns what is wrong with the answer, or null.
    */
   @Nullable String learn(Node contact, ClientResponse response) {
- topicIsMissing = false;
+    topicIsMissing = false;
     if (!(response.responseBody() instanceof MetadataResponse metadata)
         || metadata.topicMetadata().isEmpty()) {
       return brokers.trouble(contact);
@@ -188,7 +187,7 @@ final class TopicLink implements AutoCloseable {
             .map(node -> new Node(Integer.MIN_VALUE / 2 + node.id(), node.host(), node.port()));
     contacts = Stream.concat(source.seeds().stream(), named).toList();
     if (topic.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
- topicIsMissing = true;
+      topicIsMissing = true;
       return "topic \"" + topic() + "\" does not exist";
     } else if (topic.error() != Errors.NONE) {
       return "topic \"" + topic() + "\": " + topic.error().message();

@@ -1,6 +1,7 @@
 package io.tidemark.connectors.kafka;
 
 import io.tidemark.plan.SourceFailure;
+
 /** Says why reading cannot go on without skipping or repeating events. */
 final class UnreadableLog extends Exception {
   final SourceFailure.Kind kind;
@@ -16,7 +17,7 @@ final class UnreadableLog extends Exception {
 
   UnreadableLog(String reason, Throwable cause) {
     super(reason, cause);
- kind = cause instanceof UnreadableLog inner ? inner.kind : SourceFailure.Kind.OTHER;
+    kind = cause instanceof UnreadableLog inner ? inner.kind : SourceFailure.Kind.OTHER;
   }
 
   static UnreadableLog truncated(long toOffset, long readOffset) {
