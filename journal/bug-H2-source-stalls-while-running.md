@@ -15,3 +15,7 @@ others give up what they hold back.
 
 **What is left.** The reproduction's 2.5 MB at 100 kB/s once took 58 s. With the later fixes to first reads, which fetch a partition with gaps twice, they took 93 and 96 s,
 and missed the script's 100 s in two other runs. That this is the cause was not proven. It is a known issue.
+
+**Tried in vain, later.** A first read of 2.5 MB under a quota of 100 kB/s took 94 s. Falling back to 64 kB after each throttled fetch, and letting the survey
+begin with the fetch that met the gap, together gave 83 s (one run each, on a busy machine). Neither was kept. The survey fetches the partition twice, so 50 s is
+the least, and nothing is delivered while it runs.

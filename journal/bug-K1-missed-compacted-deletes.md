@@ -33,3 +33,5 @@ first read began under a clock that was ahead and ended in that outage.
 
 **Cost.** Without `DESCRIBE_CONFIGS`, an upsert source stops at each gap that is newer than its first read.
 [Older ones](bug-K13-outdated-large-value.md) hide no delete, and no longer stop it.
+
+**Since then,** the case that was left [stops or fails](gaps.md).

@@ -22,3 +22,5 @@ A new view of the new source still has the old row, since Kafka's log says nothi
 **What is left.** A tester of this fix found two ways round it, and no attempt was made on either. Both are a known issue with an expected failure, and their causes come from reading.
 `LackingKeys` compares the keys' kinds by position and not their names, so a key of `(item, shop)` passes for one of `(shop, item)`. And 0.2.0 did not
 record whether a source had met compaction, which is taken for a no. Comparing names, and comparing whenever the topic compacts, would be the things to try.
+
+**Since then,** [one rule for moves](moves-between-sources.md) has replaced the comparison of keys.

@@ -21,3 +21,5 @@ checked for further ones, except by those numbers.
 **What is left.** A tester of this fix created the second source before retention struck, and left it unread. Its origins then say 0, although its first read
 begins later, so no rows are compared and the total again falls to 10. The cause comes from reading, and no attempt was made. It is a known issue with an
 expected failure. Going by where the first read began would be the thing to try.
+
+**Since then,** [one rule for moves](moves-between-sources.md) has replaced the comparison of keys.

@@ -21,3 +21,5 @@ but then every such call hung through an outage of Kafka, where 0.2.0 answers an
 
 **Cost.** A wait takes about 0.3 s, and 3 s in an outage. The waits of one statement share that time; at first each took its own. A Kafka offset does not name its topic's id, so the old topic's event still
 counts while the brokers are out of reach. Nothing can tell the two cases apart then.
+
+**Since then,** the case that was left [stops or fails](gaps.md).

@@ -32,3 +32,5 @@ know only offsets, not keys, and a rejected record of a key without a row leaves
 otherwise be missing in silence. To lift it, a source would have to store such keys until their next record. The
 [comparison of rows](bug-K39-move-loses-keys-after-retention.md) cannot take the check's place. A record whose key the new source cannot read leaves the key's
 earlier row whole, and rows do not store their offsets.
+
+**Since then,** [one rule for moves](moves-between-sources.md) has replaced the comparison of keys.
