@@ -26,8 +26,9 @@ The look-ahead plans each remaining statement against the pending catalog, and r
 commits nothing either. An error that depends on rows can only come after the commit, and says so with `40003`. A pipeline that waits
 for rows before its Sync is refused, since anything may follow. So is a transaction with an earlier query, which would see two epochs.
 
-**Wrong guess.** Exactly the rules of a block looked right, but they refuse `SET read_epoch = N; SELECT …; RESET read_epoch`. So
-outside a block the refusal comes at the next statement that reads, and not at the `SET`. A `SELECT` that is only a command, such as
+**Wrong guess.** Exactly the rules of a block looked right, but they refuse `SET read_epoch = N; SELECT …; RESET read_epoch`. Refusing
+only the next query still broke a script that compared a pin with the present. So outside a block a transaction that has only read
+may change its epoch by asking, and can then change nothing. A `SELECT` that is only a command, such as
 `set_config` or `release_epoch`, fixes no epoch.
 
 **Cost.** `ADD COLUMN; UPDATE` in one string needs a `COMMIT` between the two. A string that reads and then writes can get `40001`.

@@ -24,12 +24,16 @@ class EpochTest extends GatewayFixture {
   }
 
   @Test
-  void aStringMayResetItsReadEpochButReadsNoOther() throws IOException {
+  void aStringMayAskForAnotherEpochButThenChangesNothing() throws IOException {
     String pin = client.value("SELECT pin_epoch()");
     String read =
         "SELECT set_config('read_epoch', '%s', false); SELECT current_epoch(); RESET read_epoch; "
             .formatted(pin);
-    assertThat(client.query(read + "SELECT current_epoch()")).contains("ERROR 25001");
+    assertThat(client.query(read + "SELECT current_epoch()"))
+        .containsSequence("row " + pin, "SELECT 1", "RESET")
+        .endsWith("row " + cluster.epoch.get(), "SELECT 1", "ready I");
+    assertThat(client.query(read + "DELETE FROM notes")).contains("ERROR 0A000");
+    assertThat(cluster.writes).isEmpty();
     assertThat(client.query(read + "SELECT release_epoch(" + pin + ")"))
         .endsWith("row t", "SELECT 1", "ready I");
   }

@@ -184,9 +184,10 @@ public final class Executions {
           SqlState.ACTIVE_SQL_TRANSACTION,
           "transaction read-write mode must be set before any query");
     }
-    // A query string may end by setting it for later ones.
-    if (hasRead && session.inBlock()) {
+    if (session.inBlock()) {
       session.transaction().requireSameReadEpoch();
+    } else {
+      session.transaction().followReadEpoch();
     }
     variables.requireIsolation();
   }

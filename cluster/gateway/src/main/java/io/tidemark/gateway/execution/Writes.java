@@ -72,6 +72,7 @@ final class Writes {
       throw new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION, "cannot change anything while read_epoch is set");
     }
+    session.transaction().requireOneEpoch();
     if (session.variables().isReadOnly()) {
       throw new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION, "cannot change anything in a read-only transaction");

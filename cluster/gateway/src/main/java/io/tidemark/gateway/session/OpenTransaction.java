@@ -37,6 +37,7 @@ public final class OpenTransaction implements AutoCloseable {
   private OptionalLong readEpoch = OptionalLong.empty();
 
   private boolean queried;
+  private boolean changedEpoch;
   private @Nullable Transaction writes;
   private TablesRead reads = new TablesRead();
   private @Nullable Upload loneUpload;
@@ -78,6 +79,28 @@ public final class OpenTransaction implements AutoCloseable {
 
   public boolean hasQueried() {
     return queried;
+  }
+
+  /**
+   * Lets an implicit transaction that has only read go on at the epoch that its client has just
+   * asked for, as in {@code SET read_epoch = 7; SELECT …; RESET read_epoch; SELECT …}.
+   */
+  public void followReadEpoch() {
+    if (snapshot != null
+        && writes == null
+        && ddl == null
+        && !variables.current().readEpoch().equals(readEpoch)) {
+      giveUpEpoch();
+      snapshot = null;
+      changedEpoch = true;
+    }
+  }
+
+  /** Throws if it has left an epoch that it had read, since a change might rest on those rows. */
+  public void requireOneEpoch() {
+    if (changedEpoch) {
+      throw needsCommit("a change after a query at another read_epoch");
+    }
   }
 
   /** Throws if {@code read_epoch} has changed since the transaction got its epoch. */
@@ -217,6 +240,7 @@ public final class OpenTransaction implements AutoCloseable {
     }
     loneUpload = null;
     queried = false;
+    changedEpoch = false;
     memory = null;
     snapshot = null;
     hold = null;
