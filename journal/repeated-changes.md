@@ -24,6 +24,15 @@ Positions of different connectors, databases, tables or servers are never compar
 - A snapshot's rows are always applied. Their LSN says nothing about transactions that were open, so they keep the key's earlier position.
 - A repeat of a rejected record must not make the row unknown again, so rejected records have positions too.
 
+**Wrong guesses.** The first two left a wrong row for good, as `debezium-changes-that-look-repeated.case` shows.
+
+- *A snapshot that is dated after a change has it.* It is dated when its table is read, or by Debezium's clock. A batch of a snapshot's row, a new large value and a
+  placeholder was sent twice. The second snapshot was applied, the new value passed over, and the placeholder took the old one. Now a snapshot keeps the key's position only if
+  it has the values that the latest change left out. To forget the position at each snapshot would be simpler, but would let more repeats show.
+- *Any two of the three numbers will do.* MariaDB and MySQL before 8 date a change by its statement's start, and another replica's files have other numbers.
+  Together they outvoted a later GTID. Now only PostgreSQL's changes may disagree with their commits.
+- *A hole in the log is soon passed.* One from retention never ends, so every repeated tombstone deleted its row. Now only a hole after the row counts.
+
 **What is left.** Flattened events have no `source`, and rows of earlier releases have no position until their next change. The positions of MySQL, MariaDB, SQL Server and Oracle
 follow Debezium's source code, and were not tried against those databases. There, repeats within a key's latest transaction are mostly applied. Other connectors' positions
 are not read. MongoDB's events have a wall time in place of the cluster's, so they prove nothing.

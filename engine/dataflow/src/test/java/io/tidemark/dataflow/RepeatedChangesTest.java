@@ -16,12 +16,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Neither Debezium's repeats nor its placeholders turn a row back. */
 class RepeatedChangesTest {
   private static final long NO_HOLE = Long.MIN_VALUE;
 
-  private enum Kind {
+  enum Kind {
     WHOLE,
     WITHOUT_BODY,
     REJECTED,
@@ -124,6 +126,38 @@ class RepeatedChangesTest {
     send(event(Kind.WHOLE, "1,4,b", at(20)), event(Kind.DELETE, "1,NULL,NULL", at(10)));
     assertThat(send(event(new Change(Kind.DELETE, "1,NULL,NULL", null), 0, 5)).read("copy"))
         .isEmpty();
+  }
+
+  @Test
+  void aHoleBeforeTheRowHidesNoDelete() {
+    send(event(Kind.WHOLE, "1,4,b", at(20)), event(Kind.DELETE, "1,NULL,NULL", at(10)));
+    assertThat(send(event(new Change(Kind.DELETE, "1,NULL,NULL", null), 0, -5)).read("copy"))
+        .containsExactly("1,4,b");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WHOLE", "REJECTED"})
+  void aRepeatedSnapshotLendsNoValueAcrossAChange(Kind kind) {
+    for (int round = 0; round < 2; round++) {
+      // A snapshot is dated when its table is read, which can be after changes that it lacks.
+      send(event(kind, "1,9,old", ChangePosition.ofSnapshot(0, 100)));
+      send(event(Kind.WHOLE, "1,5,new", at(10)));
+      assertThat(send(event(Kind.WITHOUT_BODY, "1,4,NULL", at(20))).read("copy"))
+          .containsExactly("1,4,new");
+    }
+    send(event(Kind.WHOLE, "1,4,new", ChangePosition.ofSnapshot(0, 200)));
+    assertThat(send(event(Kind.WHOLE, "1,5,new", at(10))).read("copy")).containsExactly("1,4,new");
+  }
+
+  @Test
+  void norDoesItStandInForARejectedChange() {
+    for (int round = 0; round < 2; round++) {
+      send(
+          event(Kind.WHOLE, "1,9,old", ChangePosition.ofSnapshot(0, 100)),
+          event(Kind.REJECTED, "1,NULL,NULL", at(10)),
+          event(Kind.WITHOUT_BODY, "1,4,NULL", at(20)));
+      assertThatThrownBy(() -> engine.read("copy")).hasMessageContaining("\"body\"");
+    }
   }
 
   @Test

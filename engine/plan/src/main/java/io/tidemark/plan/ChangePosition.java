@@ -38,6 +38,8 @@ public record ChangePosition(int log, long micros, long transaction, long commit
     } else if (commit == UNKNOWN || other.commit == UNKNOWN || commit == other.commit) {
       return byTime && byChange;
     }
-    return commit < other.commit && (byTime || byChange);
+    // Without transactions' ids, a later change in an earlier commit means another server's log.
+    return commit < other.commit
+        && (byChange || (byTime && (transaction != UNKNOWN || change == other.change)));
   }
 }

@@ -59,6 +59,8 @@ class ChangePositionsTest {
     "a log that was reset, 2000, 1, 100, , , false",
     "an earlier GTID, 1000, 7, 400, u:4, u:5, true",
     "a later GTID in another server's log, 1000, 2, 400, u:6, u:5, false",
+    "the same from a statement that began earlier, 500, 2, 400, u:6, u:5, false",
+    "a lower GTID later in the log, 500, 7, 600, u:4, u:5, false",
     "a GTID of another server, 1000, 2, 400, v:1, u:5, false"
   })
   void ofMySql(

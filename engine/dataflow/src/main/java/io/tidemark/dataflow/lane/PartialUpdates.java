@@ -174,11 +174,11 @@ final class PartialUpdates {
       }
       RecordNote note = RecordNote.of((BytesVector) columns[width + Upserts.NOTE], step.row);
       boolean deletes = field(columns, Upserts.TOMBSTONE, step.row) != 0;
-      long wholeSince = field(columns, Upserts.WHOLE_SINCE_MILLIS, step.row);
-      if (repeats.passOver(note, deletes, wholeSince > LogHoles.Hole.BEFORE_READING)) {
+      if (repeats.passOver(note, deletes, mayPrecedeHole(millis, step.row))) {
         changed = true;
         return;
       }
+      boolean keepsLentValues = keepsLentValues(step.row, given);
       leftOut.stream().filter(column -> !isKnown(column, step.row)).forEach(doubts.outdated::set);
       if (mayHaveMissed(step, note)) {
         // The key's last record may have been in the hole, so no other partition can stand in.
@@ -191,7 +191,7 @@ final class PartialUpdates {
       }
       doubts.borrowed.keySet().removeIf(given::get);
       give(step.row, given);
-      repeats.applied(note, deletes && !hasRow);
+      repeats.applied(note, deletes && !hasRow, keepsLentValues);
       owner = step.partition;
       millis = Math.max(millis, step.millis);
       mayBeDeleted = field(columns, Upserts.UNREAD, step.row) != 0;
@@ -307,12 +307,23 @@ final class PartialUpdates {
     /** Returns whether the row has what ADD COLUMN gave it, which may never have been read. */
     private boolean mayBeFilledIn(int column) {
       int added = column - (width - earlierValues.size());
-      if (added < 0) {
-        return false;
-      }
+      return added >= 0 && hasValue(column, earlierValues.get(added), 0);
+    }
+
+    /**
+     * Returns whether all that the last record left out is known, and this one leaves it as it is.
+     */
+    private boolean keepsLentValues(int row, BitSet given) {
+      return doubts.outdated.isEmpty()
+          && doubts.borrowed.keySet().stream()
+              .filter(given::get)
+              .allMatch(column -> hasValue(column, columns[column], row));
+    }
+
+    private boolean hasValue(int column, Vector values, int row) {
       SqlType type = storedTypes.get(column);
       return Objects.equals(
-          TextFormat.format(type, earlierValues.get(added), 0),
+          TextFormat.format(type, values, row),
           TextFormat.format(type, vectorOf(column), rowOf(column)));
     }
 

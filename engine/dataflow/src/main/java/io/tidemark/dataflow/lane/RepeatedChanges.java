@@ -55,14 +55,21 @@ final class RepeatedChanges {
   /**
    * Takes a record that is applied. A delete's tombstone and a snapshot's row are no changes, so
    * they leave the key's position as it is.
+   *
+   * @param keepsLentValues whether the record has the values that the key's latest change left out.
+   *     A snapshot's row with others may be a repeat itself, whatever its time says. Only the
+   *     changes before the latest would then bring those values back, so none may be passed over.
    */
-  void applied(@Nullable RecordNote next, boolean deletesAgain) {
+  void applied(@Nullable RecordNote next, boolean deletesAgain, boolean keepsLentValues) {
     ChangePosition known = positionOf(latest);
     ChangePosition position = positionOf(next);
     boolean isNoChange =
         position == null
             ? deletesAgain
-            : position.isOfSnapshot() && known != null && position.micros() >= known.micros();
+            : position.isOfSnapshot()
+                && keepsLentValues
+                && known != null
+                && position.micros() >= known.micros();
     latest = next != null && isNoChange ? next.at(known, false) : next;
   }
 
