@@ -24,4 +24,4 @@ compiles. All were the same.
 
 **What failed.** The first migration applied each catalog's difference to the newest catalog before the migration. The later catalogs
 so lost their graphs, the workers compiled those views as new ones, and a group of 0.1.0 came out as two rows. `StoredStateTest` found it.
-Compiling in silence was the greater mistake, so a worker now refuses a catalog in which a running view has no graph.
+Compiling in silence was the greater mistake, so a worker now refuses to run a view that has no graph.

@@ -46,12 +46,8 @@ final class CompiledCatalog {
       if (relation instanceof Relation.View view
           && view.graph() == null
           && catalog.runsOperatorsOf(view.id())) {
-        RuntimeException missing =
-            new InvariantViolation("view %s has no stored graph".formatted(view.id()));
-        // Failing a build loses nothing, but suspending a published view would cost its state.
-        throw view.building()
-            ? ViewFailure.blaming(new ViewFailure.Culprit(view.id(), 0), missing)
-            : missing;
+        throw ViewFailure.uncompiled(
+            view.id(), new InvariantViolation("view %s has no stored graph".formatted(view.id())));
       }
     }
   }
