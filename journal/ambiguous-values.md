@@ -15,8 +15,9 @@ names the option that chooses one. `DecodingRules` holds those options for both 
 | New rules only for new sources | Plain bugs stay until a source is created again, which can cost its views' history. |
 | **Corrected values for all; keys as before; rejections of ambiguous values only from `key_version = '4'`** | An older source needs an option to get the rejections. |
 
-An upsert source retracts the row that it has stored, so a changed value is safe. An event that was counted once stays counted in a backfill,
-even with an implausible time.
+An upsert source retracts the row that it has stored, so a changed value is safe. An event that an older source has counted stays counted in a backfill,
+even with an implausible time. **At first that held for new sources too.** After a change from milliseconds to microseconds, a second view then had the
+earlier events in 1970. A new source counts no implausible time, so its backfill now fails on one.
 
 ## What real Debezium showed
 
@@ -47,6 +48,12 @@ taken PostgreSQL's text, so there only padding or length counts as a sign.
 
 **Aliases.** Avro applies the reader's aliases, and a source has no reader's schema. The writer's aliases fill a column of the old name. Those of the
 subject's latest schema fill a column of the new name from older events. Avro's library calls schemas equal that differ only in aliases, so they are cached by identity.
+
+Two mistakes showed later. A field that filled a column by its alias was not noted under its own name, so `ADD COLUMN` of that name gave stored rows a
+false NULL. And an alias in a key's schema matched the value's columns, which changed the text in a `key_column`.
+
+**Headers of oversized records.** They lie behind the value, so the record is streamed past, and only its key and that key's header are kept. If the
+key's schema is not at hand, the batch is unpacked again, as it is for any large record that waits.
 
 **Contexts.** Asking with the topic's subject is not enough, since the registry falls back on the default context by itself. If its answer names
 another subject, the other contexts are asked too, and the source waits if one has another schema for the id.

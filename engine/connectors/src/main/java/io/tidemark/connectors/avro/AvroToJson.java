@@ -117,6 +117,11 @@ public final class AvroToJson {
     text.reset();
   }
 
+  /** Takes back all text beyond this size. */
+  public void keepFirst(int size) {
+    var _ = text.takeBack(size);
+  }
+
   public void addAsItIs(byte[] bytes, int start, int length) {
     text.write(bytes, start, length);
   }
@@ -128,11 +133,23 @@ public final class AvroToJson {
    */
   public void add(Schema schema, byte[] bytes, int start, int end, @Nullable SqlType whole)
       throws UnreadableAvro {
+    addAs(Role.ROW, schema, bytes, start, end, whole);
+  }
+
+  /** Like {@link #add}, for a record's key. */
+  public void addKey(Schema schema, byte[] bytes, int start, int end, @Nullable SqlType whole)
+      throws UnreadableAvro {
+    addAs(Role.KEY, schema, bytes, start, end, whole);
+  }
+
+  private void addAs(
+      Role role, Schema schema, byte[] bytes, int start, int end, @Nullable SqlType whole)
+      throws UnreadableAvro {
     ambiguity = null;
     limit = Math.min(MAX_BYTES, FREE_BYTES + (long) MAX_GROWTH * (end - start)) + text.size();
     ByteBuffer in = ByteBuffer.wrap(bytes, start, end - start).order(ByteOrder.LITTLE_ENDIAN);
     try {
-      write(schema, in, 0, whole == null ? Kind.UNKNOWN : RecordFields.kindOf(whole), Role.ROW);
+      write(schema, in, 0, whole == null ? Kind.UNKNOWN : RecordFields.kindOf(whole), role);
       check(!in.hasRemaining(), "bytes follow its end");
       json.flush();
     } catch (BufferUnderflowException

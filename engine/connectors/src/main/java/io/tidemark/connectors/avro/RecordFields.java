@@ -13,8 +13,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.JsonProperties;
 import org.apache.avro.Schema;
@@ -28,7 +30,9 @@ import tools.jackson.core.io.SerializedString;
 final class RecordFields {
   /** What a record is to the source. */
   enum Role {
-    /** A key, a row, or Debezium's envelope. */
+    /** A record's key, which feeds only the key's columns. */
+    KEY,
+    /** A row, or Debezium's envelope. */
     ROW,
     /** A "before" or "after" in a source of plain rows. Its values are spelled as a row's are. */
     LIKE_ROW,
@@ -51,6 +55,10 @@ final class RecordFields {
       Role inner,
       boolean repeats,
       @Nullable ByteBuffer ambiguous) {}
+
+  /** Takes no bytes, and is not null. */
+  private static final Schema PRESENT =
+      Schema.createRecord("Present", null, null, false, List.of());
 
   private final List<Column> columns;
   private final DecodingRules rules;
@@ -80,11 +88,11 @@ final class RecordFields {
   }
 
   private List<Field> bind(Schema record, Role role) {
-    Map<Column, Schema.Field> byAlias = role == Role.ROW ? fieldsByAlias(record) : Map.of();
+    Map<Column, Schema.Field> byAlias = fieldsByAlias(record, role);
     List<Field> fields = new ArrayList<>();
     for (Schema.Field field : record.getFields()) {
       int first = fields.size();
-      Column own = role == Role.NESTED ? null : columnOf(field.name());
+      Column own = columnOf(field.name(), role);
       if (own != null || !byAlias.containsValue(field)) {
         fields.add(feeding(own, field.name(), field, role, false));
       }
@@ -94,18 +102,44 @@ final class RecordFields {
         }
       }
     }
+    if (role == Role.ROW && !rules.keyColumns().isEmpty()) {
+      addUnusedNames(record, fields);
+    }
     return fields;
   }
 
+  /** An upsert notes its fields that have no column yet, and one may be added under any name. */
+  private void addUnusedNames(Schema record, List<Field> fields) {
+    Set<String> unused = new LinkedHashSet<>();
+    for (Schema.Field field : record.getFields()) {
+      unused.add(field.name());
+      unused.addAll(field.aliases());
+    }
+    fields.forEach(field -> unused.remove(field.name().getValue()));
+    for (String name : unused) {
+      if (matcher.find(name) == null) {
+        fields.add(
+            new Field(new SerializedString(name), PRESENT, Kind.UNKNOWN, Role.NESTED, false, null));
+      }
+    }
+  }
+
+  private boolean feeds(Role role, Column column) {
+    return role == Role.ROW || (role == Role.KEY && rules.keyColumns().contains(column.name()));
+  }
+
   /** Returns the field of each column that only an alias names. */
-  private Map<Column, Schema.Field> fieldsByAlias(Schema record) {
+  private Map<Column, Schema.Field> fieldsByAlias(Schema record, Role role) {
     List<Column> unnamed = new ArrayList<>(columns);
-    record.getFields().forEach(field -> unnamed.remove(columnOf(field.name())));
+    record.getFields().forEach(field -> unnamed.remove(columnOf(field.name(), role)));
     Map<Column, Schema.Field> fields = new HashMap<>();
     for (Schema.Field field : record.getFields()) {
       for (String alias : field.aliases()) {
-        Column column = columnOf(alias);
-        if (column != null && unnamed.contains(column) && !rules.isOldKey(column.name())) {
+        Column column = columnOf(alias, role);
+        if (column != null
+            && unnamed.contains(column)
+            && !rules.isOldKey(column.name())
+            && feeds(role, column)) {
           Schema.Field other = fields.put(column, field);
           if (other != null && !other.equals(field)) {
             throw new IllegalArgumentException(
@@ -117,8 +151,8 @@ final class RecordFields {
     return fields;
   }
 
-  private @Nullable Column columnOf(String name) {
-    FieldMatcher.Found found = matcher.find(name);
+  private @Nullable Column columnOf(String name, Role role) {
+    FieldMatcher.Found found = role == Role.NESTED ? null : matcher.find(name);
     return found == null ? null : columns.get(found.column());
   }
 
@@ -130,7 +164,7 @@ final class RecordFields {
     ByteBuffer ambiguous = null;
     if (column != null) {
       boolean isArray = branches.stream().anyMatch(each -> each.getType() == Schema.Type.ARRAY);
-      kind = kindOf(rules.spellingFor(column, role == Role.ROW, isArray));
+      kind = kindOf(rules.spellingFor(column, feeds(role, column), isArray));
       if (role == Role.ROW && field.schema().isNullable() && rules.distrustsDefaultOf(column)) {
         ambiguous = connectsDefault(field, branches);
       }

@@ -51,8 +51,7 @@ final class SchemaSearch {
 
   /** With {@code checksContexts}, fails if nothing tells which of several schemas has the id. */
   Texts run(boolean checksContexts) {
-    JsonNode entry =
-        id.guid() == null ? byNumber(checksContexts) : found(get("/schemas/guids/" + id));
+    JsonNode entry = id.guid() == null ? byNumber(checksContexts) : byGuid();
     String format = entry.path("schemaType").asString("AVRO");
     if (!format.equals("AVRO")) {
       return new Texts(format, texts, Map.of());
@@ -64,6 +63,16 @@ final class SchemaSearch {
     }
     collect(entry, contextOf(owner));
     return new Texts(format, texts, newNames(owner));
+  }
+
+  private JsonNode byGuid() {
+    HttpResponse<String> answer = get("/schemas/guids/" + id);
+    if (answer.statusCode() == HTTP_NOT_FOUND) {
+      // A registry from before GUIDs lacks the whole path. So does a wrong URL, which fails here.
+      var _ = registry.probe().join();
+      throw new NotFound();
+    }
+    return entry(answer);
   }
 
   /** The topic's subject lets the registry find the context. Other naming strategies have none. */

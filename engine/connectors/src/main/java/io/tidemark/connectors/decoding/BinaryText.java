@@ -31,6 +31,11 @@ public enum BinaryText {
   private static final Pattern HEX_DIGITS = Pattern.compile("[0-9a-f]+|[0-9A-F]+");
   private static final Pattern BASE64_DIGITS =
       Pattern.compile("([A-Za-z0-9+/]+|[A-Za-z0-9_-]+)={0,2}");
+  private static final Pattern PREFIXED_HEX = Pattern.compile("0x\\p{XDigit}+");
+
+  /** As many libraries write bytes, alone or in the object of a Node.js buffer. */
+  private static final Pattern NUMBERS =
+      Pattern.compile("(\\{\"type\":\"Buffer\",\"data\":)?\\[[-\\d,\\s]*+]}?");
 
   // Shorter strings are too often words that only happen to be valid in these encodings.
   private static final int TELLING_HEX_CHARS = 8;
@@ -46,22 +51,38 @@ public enum BinaryText {
 
   /** Returns whether a string is ambiguous, given that its schema could have said "bytes". */
   public boolean isAmbiguous(String text) {
-    return this == UNKNOWN && (isHex(text) || isBase64(text)) && !text.equals(PLACEHOLDER);
+    return this == UNKNOWN
+        && (isHex(text) || isPrefixedHex(text) || isBase64(text))
+        && !text.equals(PLACEHOLDER);
   }
 
   public static boolean isHex(String text) {
     return text.length() % 2 == 0 && HEX_DIGITS.matcher(text).matches();
   }
 
-  private static boolean isBase64(String text) {
-    return text.length() % 4 == 0 && BASE64_DIGITS.matcher(text).matches();
+  private static boolean isPrefixedHex(String text) {
+    return PREFIXED_HEX.matcher(text).matches();
   }
 
-  /** Returns whether a string with no schema is ambiguous, and more likely encoded than not. */
-  public boolean looksEncoded(String text) {
-    return isAmbiguous(text)
+  private static boolean isBase64(String text) {
+    int rest = text.length() % 4;
+    boolean mayLackPadding = rest > 1 && text.length() >= TELLING_BASE64_CHARS;
+    return (rest == 0 || mayLackPadding) && BASE64_DIGITS.matcher(text).matches();
+  }
+
+  /** Throws if a value with no schema is ambiguous, and more likely encoded than not. */
+  public void checkIsNotEncoded(String text) {
+    if (this == UNKNOWN && NUMBERS.matcher(text).matches()) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "a bytea does not read a list of numbers: declare the column as jsonb, or keep the"
+              + " list's text with binary_handling_mode = 'text'");
+    } else if (isAmbiguous(text)
         && (text.endsWith("=")
-            || text.length() >= (isHex(text) ? TELLING_HEX_CHARS : TELLING_BASE64_CHARS));
+            || isPrefixedHex(text)
+            || text.length() >= (isHex(text) ? TELLING_HEX_CHARS : TELLING_BASE64_CHARS))) {
+      throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, WHY_AMBIGUOUS);
+    }
   }
 
   /** Returns a string's bytes, or null if it is to be read as PostgreSQL would. */
@@ -69,7 +90,7 @@ public enum BinaryText {
     try {
       return switch (this) {
         case UNKNOWN, TEXT -> null;
-        case HEX -> HexFormat.of().parseHex(text);
+        case HEX -> HexFormat.of().parseHex(text, text.startsWith("0x") ? 2 : 0, text.length());
         case BYTES, BASE64 -> Base64.getDecoder().decode(text.replace('-', '+').replace('_', '/'));
       };
     } catch (IllegalArgumentException _) {

@@ -92,10 +92,10 @@ final class ColumnNames {
   }
 
   /**
-   * Returns the column of a field deeper in an event, or a negative number. Such a field can get
-   * the event rejected, so an older source goes by the spellings that it has always known.
+   * Returns the column of a field that can get its event rejected, or a negative number. For that,
+   * an older source goes by the spellings that it has always known.
    */
-  int findNested(String fieldName) {
+  int findAlwaysKnown(String fieldName) {
     Match match = find(fieldName);
     return rejectsAmbiguous || match.likeness != Likeness.RESPELLED ? match.column : -1;
   }

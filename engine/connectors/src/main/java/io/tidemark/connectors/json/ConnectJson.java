@@ -78,6 +78,12 @@ final class ConnectJson {
           .requiredBytes("value")
           .endRecord();
 
+  /**
+   * A string that is no number, time or bytea. An older source passes over a field of another
+   * spelling that has such a value.
+   */
+  private static final byte[] UNFIT = "\"\\\\x?\"".getBytes(UTF_8);
+
   private final List<Column> columns;
   private final ColumnNames names;
   private final DecodingRules rules;
@@ -257,6 +263,7 @@ final class ConnectJson {
       });
     } else {
       value.forEachField((name, field) -> {
+        int written = out.size();
         try {
           Plan inner =
               switch (plan) {
@@ -267,7 +274,13 @@ final class ConnectJson {
               };
           copied[0] = inner == null ? copied[0] : writePart(copied[0], field, inner);
         } catch (UnreadableEvent e) {
-          throw new UnreadableEvent("field " + Wrappers.quoted(name) + ": " + e.reason());
+          if (!(plan instanceof Untyped) || names.findAlwaysKnown(name) >= 0) {
+            throw new UnreadableEvent("field " + Wrappers.quoted(name) + ": " + e.reason());
+          }
+          out.keepFirst(written);
+          out.addAsItIs(value.bytes, copied[0], field.from - copied[0]);
+          out.addAsItIs(UNFIT, 0, UNFIT.length);
+          copied[0] = field.end;
         }
       });
     }

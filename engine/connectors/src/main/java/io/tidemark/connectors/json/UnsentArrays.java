@@ -38,13 +38,20 @@ final class UnsentArrays {
   }
 
   void checkUpdate(JsonValue before, JsonValue after) throws UnreadableEvent {
-    // An update has its old row under REPLICA IDENTITY FULL, and then no value is left out.
-    if (atRisk.isEmpty() || before.startsWith('{')) {
+    if (atRisk.isEmpty()) {
       return;
     }
+    // Under REPLICA IDENTITY FULL the old row has every column, and then no value is left out.
+    BitSet doubted = (BitSet) atRisk.clone();
+    before.forEachField((name, _) -> {
+      int column = names.find(name).column();
+      if (column >= 0) {
+        doubted.clear(column);
+      }
+    });
     after.forEachField((name, value) -> {
       int column = names.find(name).column();
-      if (column >= 0 && atRisk.get(column) && value.isNull()) {
+      if (column >= 0 && doubted.get(column) && value.isNull()) {
         throw new UnreadableEvent(
             ("column \"%s\": Debezium also sends null for a large value of this type that has not"
                     + " changed: set the table's REPLICA IDENTITY to FULL, or if its rows stay under"

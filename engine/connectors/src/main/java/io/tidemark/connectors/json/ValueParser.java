@@ -3,7 +3,6 @@ package io.tidemark.connectors.json;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tidemark.connectors.avro.AvroToJson;
-import io.tidemark.connectors.decoding.BinaryText;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.TimestampCounts;
 import io.tidemark.connectors.decoding.TimestampUnits;
@@ -75,7 +74,11 @@ public record ValueParser(
     this(rules, defaults, added, decimalsAreText, knowsAnyEnvelope, null, false);
   }
 
-  /** Returns the parser of one column. An event that {@code wasCounted} must stay counted. */
+  /**
+   * Returns the parser of one column. An event that {@code wasCounted} by an older source stays
+   * counted. A newer source has counted only plausible values, so any other means that its options
+   * have changed, and do not fit the event.
+   */
   ValueParser of(String column, boolean wasCounted) {
     return new ValueParser(
         rules,
@@ -84,7 +87,7 @@ public record ValueParser(
         decimalsAreText,
         knowsAnyEnvelope,
         rules.timestampUnits().countsOf(column),
-        wasCounted || rules.isOldKey(column));
+        (wasCounted && !rules.rejectsAmbiguous()) || rules.isOldKey(column));
   }
 
   /** Returns whether {@link #parse} takes a value's JSON for this type, with a string's quotes. */
@@ -153,8 +156,8 @@ public record ValueParser(
     byte[] bytes = rules.binaryText().decode(written);
     if (bytes != null) {
       ((BytesVector) into).add(bytes);
-    } else if (!isLenient && rules.rejectsAmbiguous() && rules.binaryText().looksEncoded(written)) {
-      throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, BinaryText.WHY_AMBIGUOUS);
+    } else if (!isLenient && rules.rejectsAmbiguous()) {
+      rules.binaryText().checkIsNotEncoded(written);
     }
     return bytes != null;
   }

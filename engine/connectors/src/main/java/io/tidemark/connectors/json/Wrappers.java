@@ -94,7 +94,7 @@ final class Wrappers {
     });
     Predicate<String> missing =
         name -> {
-          int column = names.findNested(name);
+          int column = names.findAlwaysKnown(name);
           return column >= 0 && !found.get(column) && !names.isAdded(column);
         };
     boolean change =
@@ -159,7 +159,7 @@ final class Wrappers {
           case START_OBJECT -> objects.push(new BitSet());
           case END_OBJECT -> most = Math.max(most, objects.pop().cardinality());
           case PROPERTY_NAME -> {
-            int column = names.findNested(parser.currentName());
+            int column = names.findAlwaysKnown(parser.currentName());
             if (column >= 0 && !names.isAdded(column)) {
               objects.element().set(column);
             }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AvroDecoder implements RecordDecoder {
   private static final int SETTLE_AT_BYTES = 256 << 10;
-  private static final ByteBuffer KEY_HEADER = US_ASCII.encode("__key_schema_id");
+  static final ByteBuffer KEY_HEADER = US_ASCII.encode("__key_schema_id");
   private static final ByteBuffer VALUE_HEADER = US_ASCII.encode("__value_schema_id");
 
   private final Schemas schemas;
@@ -212,7 +212,7 @@ final class AvroDecoder implements RecordDecoder {
         && !(keysHaveLengths && AvroToJson.startsWithLength(record.bytes, key.from, key.end))) {
       text.addBareBytes(schema, record.bytes, key.from, key.end, keyType);
     } else {
-      text.add(schema, record.bytes, key.from, key.end, keyType);
+      text.addKey(schema, record.bytes, key.from, key.end, keyType);
     }
     String ambiguity = text.ambiguity();
     if (ambiguity != null) {

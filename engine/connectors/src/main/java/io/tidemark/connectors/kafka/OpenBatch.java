@@ -2,6 +2,7 @@ package io.tidemark.connectors.kafka;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -61,6 +62,13 @@ final class OpenBatch implements AutoCloseable {
   /** Makes the next {@link #fill} begin with these bytes. */
   void putBack(byte[] bytes, int from, int end) {
     unread = Arrays.copyOfRange(bytes, from, end);
+  }
+
+  /**
+   * Returns a stream of some unpacked bytes, and then of all that follow the last {@link #fill}.
+   */
+  InputStream restAfter(InputStream unpacked) {
+    return new SequenceInputStream(unpacked, in);
   }
 
   void skip(long count) throws IOException {

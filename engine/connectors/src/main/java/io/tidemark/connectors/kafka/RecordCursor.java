@@ -93,25 +93,6 @@ final class RecordCursor {
     return true;
   }
 
-  /** Returns the next record without its value, or null if the piece does not have its key. */
-  @Nullable RecordCursor peekKey() throws UnreadableLog {
-    int start = at;
-    var _ = varint();
-    readHead();
-    long length = varint();
-    RecordCursor head = null;
-    if (length >= 0 && length <= end - at) {
-      head = new RecordCursor();
-      head.bytes = Arrays.copyOfRange(bytes, at, at + (int) length);
-      head.keyLength = (int) length;
-      head.valueLength = -1;
-      head.offset = offset;
-      head.timeMillis = timeMillis;
-    }
-    at = start;
-    return head;
-  }
-
   /** Returns the times of a few records after the next one, which has this size. */
   long[] timesAfter(int size) throws UnreadableLog {
     int start = at;

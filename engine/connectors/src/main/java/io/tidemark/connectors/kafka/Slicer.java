@@ -115,9 +115,10 @@ final class Slicer {
       }
       record.begin(order.batch(), window, open.fill(window, 0));
       end = cut(order, open, maxEvents);
-      if (end == End.WAIT && record.bytes.length > WINDOW_BYTES) {
+      if (end == End.WAIT && (oversizedBytes > 0 || record.bytes.length > WINDOW_BYTES)) {
         // The record is not kept while it waits, so its batch is unpacked again.
         record.bytes = window;
+        oversizedBytes = 0;
       } else if (end != End.BATCH) {
         open.putBack(record.bytes, record.at, record.end);
         budget.rest(open);
@@ -196,13 +197,12 @@ final class Slicer {
         }
       }
       if (size > LARGEST_RECORD_BYTES) {
-        oversizedKey = record.peekKey();
+        oversizedBytes = size;
+        oversizedKey = OversizedRecord.pass(record, open);
         if (oversizedKey != null && !decoder.isReadyFor(oversizedKey)) {
           return End.WAIT;
         }
         note(size);
-        oversizedBytes = size;
-        pass(open, size);
       } else if ((size > WINDOW_BYTES && !widen(open, size)) || !take(order, open, maxEvents)) {
         return End.WAIT;
       }

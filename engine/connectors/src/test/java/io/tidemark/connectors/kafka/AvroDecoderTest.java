@@ -7,12 +7,14 @@ import com.sun.net.httpserver.HttpServer;
 import io.tidemark.connectors.Received;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.Sources;
+import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.types.Column;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.MemoryPool;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.text.TextFormat;
 import java.io.ByteArrayOutputStream;
@@ -25,9 +27,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.DefaultRecord;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +70,7 @@ class AvroDecoderTest {
   private HttpServer registry;
   private String context = "";
   private int keyVersion = 4;
+  private int errorCode = 40403;
 
   @BeforeEach
   void start() throws IOException {
@@ -148,6 +155,69 @@ class AvroDecoderTest {
     assertThat(read(KEY, VALUE)).isEqualTo("(7, 50, 2)");
   }
 
+  @Test
+  void aStrayRecordThatLooksLikeAGuidCanBeRejectedThoughTheRegistryKnowsNoGuids() throws Exception {
+    errorCode = 404;
+    String stray = "01" + "ff".repeat(20);
+    assertThat(read(KEY, stray)).contains("cannot ask");
+    answers.put("/schemas/types", List.of("AVRO"));
+    assertThat(read(KEY, stray)).contains("unknown_schema = 'reject'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+  void anOversizedRecordOutdatesTheKeyThatItsHeaderGives(String codec) throws Exception {
+    answers.put(GUIDS + "01", Map.of("schema", "\"long\""));
+    answers.put("/schemas/ids/1", Map.of("schema", ORDER));
+    byte[] huge = new byte[17 << 20];
+    Header named = guid("key", "01");
+    Header[] around = {
+      guid("key", "09"), new RecordHeader("trace", huge), named, guid("value", "09")
+    };
+    SimpleRecord small = new SimpleRecord(0, bytes(KEY), bytes(VALUE));
+    MemoryRecords log =
+        MemoryRecords.withRecords(
+            Compression.of(codec).build(),
+            small,
+            new SimpleRecord(0, bytes("32"), huge, new Header[] {named}),
+            new SimpleRecord(0, bytes("34"), null, around),
+            new SimpleRecord(0, bytes("32"), huge),
+            new SimpleRecord(0, huge, null, new Header[] {named}),
+            new SimpleRecord(0, null, huge),
+            small);
+    assertThat(slices((DefaultRecordBatch) log.firstBatch()))
+        .containsExactly(
+            "(7, 50, 2)",
+            "rejected (25, null, null)",
+            "rejected (26, null, null)",
+            "rejected (2, null, null)",
+            "rejected",
+            "rejected",
+            "(7, 50, 2)");
+  }
+
+  /** Returns what a new reader makes of each slice of a batch. */
+  private List<String> slices(DefaultRecordBatch batch) throws Exception {
+    FetchBudget budget = new FetchBudget(new MemoryPool(2 << 20));
+    PartitionBuffer partition = new PartitionBuffer(this, budget, "log", 0, 0);
+    Slicer slicer = new Slicer(budget, decoder());
+    List<String> results = new ArrayList<>();
+    for (long position = 0; position <= batch.lastOffset(); position += slicer.count) {
+      Slicer.Order order =
+          new Slicer.Order(
+              partition, batch, slicer.resting, position, Long.MAX_VALUE, Long.MAX_VALUE, 0);
+      Received sink = new Received(TYPES);
+      slicer.positions.begin(sink);
+      slicer.cut(order, 1, Integer.MAX_VALUE);
+      if (slicer.count > 0) {
+        slicer.decode(order, LogHoles.NONE, sink);
+        results.add(resultOf(slicer.decoder(), sink));
+      }
+      Thread.sleep(1);
+    }
+    return results;
+  }
+
   /** Returns what a new reader makes of a record in hexadecimal, or why it waits. */
   private String read(String key, String value, Header... headers) throws Exception {
     RecordDecoder decoder = decoder();
@@ -172,6 +242,10 @@ class AvroDecoderTest {
     Received sink = new Received(TYPES);
     decoder.add(0, record, sink);
     decoder.settle(0, record, sink);
+    return resultOf(decoder, sink);
+  }
+
+  private static String resultOf(RecordDecoder decoder, Received sink) {
     List<String> results = new ArrayList<>();
     sink.rejections.forEach(_ -> results.add("rejected"));
     decoder.flush(batch -> {
@@ -200,7 +274,7 @@ class AvroDecoderTest {
       Object answer = answers.get(exchange.getRequestURI().getSchemeSpecificPart());
       byte[] json =
           JsonMapper.shared()
-              .writeValueAsBytes(answer == null ? Map.of("error_code", 40403) : answer);
+              .writeValueAsBytes(answer == null ? Map.of("error_code", errorCode) : answer);
       exchange.sendResponseHeaders(answer == null ? 404 : 200, json.length);
       exchange.getResponseBody().write(json);
     }

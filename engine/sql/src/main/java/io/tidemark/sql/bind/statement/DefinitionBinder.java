@@ -32,9 +32,11 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -176,7 +178,11 @@ final class DefinitionBinder {
           }
           Set<SqlType.Kind> kinds = KINDS_READ_BY_OPTION.getOrDefault(option, Set.of());
           if (source.primaryKey().stream()
-              .anyMatch(key -> kinds.contains(source.columns().get(key).type().kind()))) {
+                  .map(key -> source.columns().get(key).type())
+                  .anyMatch(type ->
+                      kinds.contains(Objects.requireNonNullElse(type.element(), type).kind()))
+              && !entriesForKey(value, source)
+                  .equals(entriesForKey(source.options().getOrDefault(option, ""), source))) {
             // New records would no longer find the stored rows.
             throw SqlException.unsupported(
                 "changing the option " + option + " of a source whose primary key is read by it");
@@ -184,6 +190,22 @@ final class DefinitionBinder {
           options.compute(option, (_, _) -> value.isEmpty() ? null : value);
         });
     return new Statement.ReconnectSource(source.with(options, source.paused()), source);
+  }
+
+  /**
+   * Returns an option's entries, except those like "seen = seconds" for a column outside the key.
+   */
+  private static List<String> entriesForKey(String value, Relation.Source source) {
+    List<String> key =
+        source.primaryKey().stream().map(column -> source.columns().get(column).name()).toList();
+    return Arrays.stream(value.split(",", -1))
+        .map(String::strip)
+        .filter(entry ->
+            entry.contains("=")
+                ? key.contains(entry.substring(0, entry.lastIndexOf('=')).strip())
+                : !entry.isEmpty())
+        .sorted()
+        .toList();
   }
 
   private static Relation table(CreateTableContext create, Binding binding) {
