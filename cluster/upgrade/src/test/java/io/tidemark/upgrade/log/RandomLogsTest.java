@@ -7,6 +7,7 @@ import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.runtime.codec.Codec;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -38,10 +39,11 @@ class RandomLogsTest {
     assertThat(logs).isEqualTo(60);
   }
 
-  /** A refusal must keep its code, but may be reworded. */
+  /** A refusal must keep its code, but may be reworded. Release 0.3.0 did not store its origin. */
   private static JsonNode withoutMessages(ClusterState state) {
     JsonNode tree = CBORMapper.shared().readTree(state.snapshot());
-    tree.findParents("message").forEach(refusal -> ((ObjectNode) refusal).remove("message"));
+    tree.findParents("message")
+        .forEach(refusal -> ((ObjectNode) refusal).remove(List.of("message", "origin")));
     return tree;
   }
 }
