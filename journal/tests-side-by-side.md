@@ -29,3 +29,12 @@ parameters, and all were among them. The runner fails a run in which a method th
 - With `-q`, Maven hides the very warnings that `-Werror` fails on.
 - We expected many chance failures. The first run shared its machine with eight other builds, at a load of 150, and took 21 minutes with
   `ClusterSimulationTest` stopped halfway. Only `FaultsUnderLoadTest` failed, on a cluster that fell behind. It now has 16 CPUs instead of 12.
+
+## The second run
+
+It also shared its machine, at a load of 130. It took 2:26 to build and 17:05 for the tests, which used 310 CPU-minutes. `costs.txt` is from this run,
+except that `ClusterSimulationTest` is entered with 239 s instead of its 950. That keeps it in one JVM, which starts first.
+
+One test failed by chance. `MembershipTest` claimed the ports of one node and then grew to more, into ports that anyone could take. A cluster now claims
+room to grow. Reading `FreePorts` showed two more hazards, neither seen in a run. It tried to bind ports before it had claimed them, and short ranges
+could leave no gap for a long one.

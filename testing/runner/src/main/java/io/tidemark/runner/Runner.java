@@ -27,6 +27,9 @@ public final class Runner implements Callable<Integer> {
   /** A job is taken to hang after this long, plus three times what it should take. */
   private static final double PATIENCE_SECONDS = 480;
 
+  /** On a busy machine, a job that could use more CPUs may get no more than these. */
+  private static final int SURE_CPUS = 8;
+
   @Parameters(paramLabel = "NAME", description = "Runs only these: Class or Class#method.")
   List<String> names = new ArrayList<>();
 
@@ -135,7 +138,9 @@ public final class Runner implements Callable<Integer> {
   private boolean hangs(RunningJob running) {
     Cost expected = running.job().expected();
     double seconds =
-        Math.max(expected.wallSeconds(), expected.cpuSeconds() / machine.cpus().size());
+        Math.max(
+            expected.wallSeconds(),
+            expected.cpuSeconds() / Math.min(SURE_CPUS, machine.cpus().size()));
     return properties.isEmpty() && running.seconds() > PATIENCE_SECONDS + 3 * seconds;
   }
 }

@@ -25,6 +25,10 @@ public final class FreePorts {
   private static final int LOWEST = 24_000;
   private static final int HIGHEST = 32_000;
 
+  // Short ranges that were scattered over all ports could leave no gap for a long one.
+  private static final int LONG_RANGE = 100;
+  private static final int HIGHEST_OF_SHORT_RANGES = 30_500;
+
   /** A lock on byte N of this file is a claim on port N. */
   private static final FileChannel CLAIMS = openClaims();
 
@@ -34,9 +38,9 @@ public final class FreePorts {
 
   /** Returns the first of this many consecutive free ports. */
   public static synchronized int range(int count) {
+    boolean isLong = count >= LONG_RANGE;
     return ThreadLocalRandom.current()
-        .ints(1000, LOWEST, HIGHEST - count)
-        .filter(first -> IntStream.range(first, first + count).allMatch(FreePorts::isFree))
+        .ints(1000, LOWEST, (isLong ? HIGHEST : HIGHEST_OF_SHORT_RANGES) - count)
         .filter(first -> claim(first, count))
         .findFirst()
         .orElseThrow(() -> new IllegalStateException("found no " + count + " free ports in a row"));
@@ -57,7 +61,15 @@ public final class FreePorts {
     }
     try {
       FileLock lock = CLAIMS.tryLock(first, count, false);
-      return lock != null && HELD.add(lock);
+      if (lock == null) {
+        return false;
+      }
+      // The check binds each port for a moment, so it must not touch another process's claim.
+      if (IntStream.range(first, first + count).allMatch(FreePorts::isFree)) {
+        return HELD.add(lock);
+      }
+      lock.release();
+      return false;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

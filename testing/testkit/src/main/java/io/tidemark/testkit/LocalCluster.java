@@ -18,6 +18,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Real node processes, driven through {@code bin/tidemark cluster}. Nodes count from 0. */
 public final class LocalCluster implements AutoCloseable {
+  /** A cluster on free ports claims those of so many nodes, so that it can grow. */
+  private static final int ROOM_FOR_NODES = 5;
+
   private final Path dir;
   private final Options options;
   private final Launcher launcher;
@@ -81,7 +84,9 @@ public final class LocalCluster implements AutoCloseable {
       String... arguments) {
     LocalCluster cluster = new LocalCluster(dir, options, launcher, environment);
     int basePort =
-        options.basePort() > 0 ? options.basePort() : FreePorts.range(10 * options.nodes());
+        options.basePort() > 0
+            ? options.basePort()
+            : FreePorts.range(10 * Math.max(options.nodes(), ROOM_FOR_NODES));
     Runtime.getRuntime().addShutdownHook(cluster.stopAtExit);
     cluster.up(
         Stream.concat(
@@ -102,6 +107,10 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Grows or shrinks the cluster while it runs. */
   public void resize(int nodes) {
+    if (options.basePort() == 0 && nodes > Math.max(options.nodes(), ROOM_FOR_NODES)) {
+      throw new IllegalArgumentException(
+          "claim the ports of " + nodes + " nodes, and pass the first");
+    }
     up("--nodes=" + nodes);
   }
 
