@@ -8,6 +8,8 @@ import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Utf8;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.text.DateSpellings;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.text.Zone;
@@ -275,6 +277,21 @@ public final class CopyReader {
     return new String(line, 0, length, StandardCharsets.UTF_8);
   }
 
+  private void parse(SqlType type, byte[] data, int start, int size, Vector into) {
+    try {
+      TextFormat.parse(type, data, start, size, zone, into);
+    } catch (SqlException e) {
+      if (e.state() != SqlState.INVALID_DATETIME_FORMAT || type.kind() == SqlType.Kind.INTERVAL) {
+        throw e;
+      }
+      byte[] usual =
+          DateSpellings.onlyReading(new String(data, start, size, StandardCharsets.UTF_8))
+              .orElseThrow(() -> e)
+              .getBytes(StandardCharsets.UTF_8);
+      TextFormat.parse(type, usual, 0, usual.length, zone, into);
+    }
+  }
+
   private void addRow(BytesVector fields) {
     int i = 0;
     try {
@@ -283,8 +300,7 @@ public final class CopyReader {
         if (fields.isNull(i)) {
           into.addNull();
         } else {
-          TextFormat.parse(
-              column(i).type(), fields.data, fields.starts[i], fields.lengths[i], zone, into);
+          parse(column(i).type(), fields.data, fields.starts[i], fields.lengths[i], into);
         }
         countLast(into);
       }
