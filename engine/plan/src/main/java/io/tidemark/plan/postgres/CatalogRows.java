@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -29,8 +30,12 @@ import java.util.stream.Collectors;
  * secrets, so of those only the connector's name is read.
  */
 public final class CatalogRows {
-  /** The id of the function that reads arrays, by which drivers recognise them. */
-  public static final int ARRAY_IN = 750;
+  private static final int ARRAY_IN = 750;
+  private static final int ARRAY_RECEIVE = 2400;
+
+  /** The ids of the functions that read arrays, by which drivers recognise those. */
+  public static final Map<String, Integer> FUNCTIONS =
+      Map.of("array_in", ARRAY_IN, "array_recv", ARRAY_RECEIVE);
 
   private static final int BUILT_IN_ROLE = 10;
   private static final int FIRST_ROLE = 14000;
@@ -100,6 +105,8 @@ public final class CatalogRows {
         // No column has this type, but drivers take the longest name from its length.
         add(Map.of("oid", 19, "typname", "name", "typlen", 64, "typcategory", "S", "typinput", 0));
       }
+      case "pg_proc" ->
+          new TreeMap<>(FUNCTIONS).forEach((name, oid) -> add(Map.of("oid", oid, "proname", name)));
       case "pg_foreign_server" ->
           sources.forEach(source -> add(Map.of("oid", source.oid(), "srvname", connector(source))));
       case "pg_foreign_table" ->
@@ -226,6 +233,8 @@ public final class CatalogRows {
             element == null ? WireType.oidOf(SqlType.arrayOf(type)) : 0,
             "typinput",
             element == null ? 0 : ARRAY_IN,
+            "typreceive",
+            element == null ? 0 : ARRAY_RECEIVE,
             "typcollation",
             collation(type)));
   }

@@ -57,8 +57,8 @@ final class Descriptions {
                       .forEach(spelling -> ids.put(spelling, WireType.oidOf(known))));
       case REGNAMESPACE -> ids.putAll(ClassEntry.SCHEMAS);
       case REGPROC ->
-          Stream.of("array_in", "pg_catalog.array_in")
-              .forEach(name -> ids.put(name, CatalogRows.ARRAY_IN));
+          CatalogRows.FUNCTIONS.forEach((name, oid) ->
+              Stream.of(name, "pg_catalog." + name).forEach(spelling -> ids.put(spelling, oid)));
       case OID, INT2VECTOR -> {}
     }
     return ids;

@@ -44,8 +44,10 @@ final class PlaceBounds {
     if (call.function().equals(Exprs.OR)) {
       return anyOf(arguments.stream().map(each -> allOf(rank, each)).toList());
     }
-    if (arguments.size() != 2 || !arguments.getFirst().equals(rank.place())
- || !(arguments.getLast() instanceof Expr.Literal literal) || literal.text() == null) {
+    if (arguments.size() != 2
+        || !arguments.getFirst().equals(rank.place())
+        || !(arguments.getLast() instanceof Expr.Literal literal)
+        || literal.text() == null) {
       return Optional.empty();
     }
     String constant = literal.text();
