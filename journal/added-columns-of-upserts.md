@@ -21,6 +21,8 @@ The figures are computed, and only the last option was built.
 
 - An index stores whole rows as its keys, and has no notes. It must take a row back as it got it, so it keeps the default in columns that are newer than
   itself, and no query reads those columns from it. An index that is created later stores what is unknown, as for any flaw.
+- Debezium sends null for some large arrays that have not changed, and a column that was added for one had NULL. So three bits of the note say for which
+  types the record's nulls are in doubt. They are stored, because the options that decide this can change, and a view must take a row back as it got it.
 - A rejected record may have had any field. So may the row of an earlier release, which has no note.
 - Records that wait in a slowed source's queue are stored with their number of columns. One of 0.3.0 would have passed for one from before an `ADD COLUMN`,
   so new ones store that number negated.

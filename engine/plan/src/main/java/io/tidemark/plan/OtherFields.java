@@ -2,8 +2,10 @@ package io.tidemark.plan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.types.SqlType;
 import io.tidemark.types.codec.Hashing;
 import java.util.Arrays;
+import java.util.function.Supplier;
 
 /**
  * The fields of an upsert for which its source had no column. They tell whether a column that is
@@ -23,8 +25,31 @@ public final class OtherFields {
 
   final char[] entries;
 
+  /** The types for which a null among these fields may stand for a value. */
+  final UnsentValues unsent;
+
   OtherFields(char[] entries) {
+    this(entries, UnsentValues.NONE);
+  }
+
+  OtherFields(char[] entries, UnsentValues unsent) {
     this.entries = entries;
+    this.unsent = unsent;
+  }
+
+  /** Returns these as the fields of a change event, which is asked only if one of them is null. */
+  public OtherFields ofChange(Supplier<UnsentValues> unsentByChange) {
+    for (char entry : entries) {
+      if ((entry & IS_NULL) != 0) {
+        return new OtherFields(entries, unsentByChange.get());
+      }
+    }
+    return this;
+  }
+
+  /** Returns whether a null among these fields is sure to be one, in a column of some type. */
+  public boolean nullsAreReal(SqlType type) {
+    return !unsent.include(type);
   }
 
   /** Collects the fields of one record. */

@@ -23,6 +23,7 @@ public record RecordNote(
     boolean expectsTombstone) {
   private static final int HAS_POSITION = 1;
   private static final int EXPECTS_TOMBSTONE = 2;
+  private static final int UNSENT_SHIFT = 2;
   private static final int ANY_FIELDS = OtherFields.MOST + 1;
   private static final int MOST_BYTES_BESIDES_FIELDS =
       2 + 2 * Integer.BYTES + 5 * Varints.MAX_BYTES;
@@ -48,7 +49,10 @@ public record RecordNote(
     int keyHash = in.getInt();
     int addedColumns = (int) readNumber(in);
     int count = Byte.toUnsignedInt(in.get());
-    OtherFields fields = count == ANY_FIELDS ? OtherFields.ANY : new OtherFields(new char[count]);
+    OtherFields fields =
+        count == ANY_FIELDS
+            ? OtherFields.ANY
+            : new OtherFields(new char[count], UnsentValues.ofBits(flags >> UNSENT_SHIFT));
     for (int i = 0; i < fields.entries.length; i++) {
       fields.entries[i] = in.getChar();
     }
@@ -63,7 +67,10 @@ public record RecordNote(
 
   public byte[] toBytes() {
     char[] fields = otherFields.entries;
-    int flags = (position == null ? 0 : HAS_POSITION) | (expectsTombstone ? EXPECTS_TOMBSTONE : 0);
+    int flags =
+        (position == null ? 0 : HAS_POSITION)
+            | (expectsTombstone ? EXPECTS_TOMBSTONE : 0)
+            | (otherFields.unsent.bits() << UNSENT_SHIFT);
     ByteBuffer out =
         ByteBuffer.allocate(MOST_BYTES_BESIDES_FIELDS + Character.BYTES * fields.length);
     writeNumber(out.put((byte) flags).putInt(keyHash), addedColumns);

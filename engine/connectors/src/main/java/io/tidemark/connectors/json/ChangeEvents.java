@@ -2,6 +2,7 @@ package io.tidemark.connectors.json;
 
 import io.tidemark.connectors.json.JsonValue.Envelope;
 import io.tidemark.plan.ChangePosition;
+import io.tidemark.plan.UnsentValues;
 import io.tidemark.types.Column;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +122,11 @@ public final class ChangeEvents {
   /** Returns where the change lies in its database's log, if the event says so. */
   public @Nullable ChangePosition position() {
     return position;
+  }
+
+  /** Returns the types for which a null in the new row may stand for a value. */
+  public UnsentValues unsentValues() {
+    return updates && !isDocument ? arrays.inUpdate(before, after) : UnsentValues.NONE;
   }
 
   public boolean isUpdate() {

@@ -2,8 +2,8 @@ package io.tidemark.connectors.json;
 
 import io.tidemark.connectors.decoding.BinaryText;
 import io.tidemark.connectors.decoding.DecodingRules;
+import io.tidemark.plan.UnsentValues;
 import io.tidemark.types.Column;
-import io.tidemark.types.SqlType;
 import java.util.BitSet;
 import java.util.List;
 
@@ -15,26 +15,34 @@ import java.util.List;
 final class UnsentArrays {
   private final List<Column> columns;
   private final ColumnNames names;
+  private final UnsentValues unsent;
   private final BitSet atRisk = new BitSet();
 
   UnsentArrays(List<Column> columns, DecodingRules rules) {
     this.columns = columns;
     names = new ColumnNames(columns, rules);
-    for (int column = 0; rules.rejectsNullArrays() && column < columns.size(); column++) {
-      atRisk.set(column, lacksPlaceholder(columns.get(column).type(), rules.binaryText()));
+    BinaryText binary = rules.binaryText();
+    unsent =
+        rules.rejectsNullArrays()
+            ? new UnsentValues(
+                true,
+                binary != BinaryText.UNKNOWN && binary != BinaryText.BYTES,
+                binary == BinaryText.BASE64)
+            : UnsentValues.NONE;
+    for (int column = 0; column < columns.size(); column++) {
+      atRisk.set(column, unsent.include(columns.get(column).type()));
     }
   }
 
-  private static boolean lacksPlaceholder(SqlType type, BinaryText binary) {
-    SqlType element = type.element();
-    if (element == null) {
-      return type.kind() == SqlType.Kind.BYTEA && binary == BinaryText.BASE64;
-    }
-    return switch (element.kind()) {
-      case TEXT, VARCHAR, JSON, JSONB, INTEGER, BIGINT, DATE, UUID -> false;
-      case BYTEA -> binary != BinaryText.UNKNOWN && binary != BinaryText.BYTES;
-      default -> true;
-    };
+  /** Returns what an update may have left out of the fields that have no column yet. */
+  UnsentValues inUpdate(JsonValue before, JsonValue after) {
+    return before.isNull() || countFields(before) < countFields(after) ? unsent : UnsentValues.NONE;
+  }
+
+  private static int countFields(JsonValue row) {
+    int[] count = {0};
+    row.forEachField((_, _) -> count[0]++);
+    return count[0];
   }
 
   void checkUpdate(JsonValue before, JsonValue after) throws UnreadableEvent {

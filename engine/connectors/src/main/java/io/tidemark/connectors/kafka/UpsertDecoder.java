@@ -168,10 +168,15 @@ final class UpsertDecoder implements RecordDecoder {
         new RecordNote(
             record.keyHash(),
             addedColumns,
-            unread ? OtherFields.ANY : deletes ? OtherFields.NONE : values.otherFields(),
+            unread ? OtherFields.ANY : deletes ? OtherFields.NONE : otherFields(),
             positionOf(record, unread),
             false);
     ((BytesVector) positions[Upserts.NOTE]).add(note.toBytes());
+  }
+
+  private OtherFields otherFields() {
+    OtherFields fields = values.otherFields();
+    return changes == null ? fields : fields.ofChange(changes::unsentValues);
   }
 
   private @Nullable ChangePosition positionOf(RecordCursor record, boolean unread) {

@@ -7,6 +7,7 @@ import io.tidemark.plan.OtherFields;
 import io.tidemark.plan.RecordNote;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,12 @@ final class UnreadColumns {
    *
    * @param hasNamesake whether an earlier column may have taken its field
    */
-  private record Added(int column, char hash, boolean defaultsToNull, boolean hasNamesake) {}
+  private record Added(
+      int column, SqlType type, char hash, boolean defaultsToNull, boolean hasNamesake) {
+    boolean mayBeAmong(OtherFields fields) {
+      return hasNamesake || fields.mayInclude(hash, defaultsToNull && fields.nullsAreReal(type));
+    }
+  }
 
   private final int firstAdded;
   private final List<Added> added;
@@ -39,6 +45,7 @@ final class UnreadColumns {
     char hash = OtherFields.hashOf(columns.get(each.column()).name());
     return new Added(
         each.column(),
+        columns.get(each.column()).type(),
         hash,
         requireNonNull(each.earlier()).text() == null,
         columns.stream()
@@ -58,8 +65,7 @@ final class UnreadColumns {
           each.column,
           note == null
               || (each.column >= firstAdded + note.addedColumns()
-                  && (each.hasNamesake
-                      || note.otherFields().mayInclude(each.hash, each.defaultsToNull))));
+                  && each.mayBeAmong(note.otherFields())));
     }
     return unread;
   }
