@@ -22,3 +22,6 @@ version.
 **Later.** A transaction whose own write spoilt the state got "try again", in every try. The gateway now tries once more by itself,
 and keeps no state that a failing row could spoil. Planning so from the start was simpler, but every migration that replaces a view and
 writes one of its tables would then have read its source's history again. A large write cannot be sent twice, and gets `55000`.
+
+At first it tried again only if the build had left the catalog. An abandoned build stays there for one more epoch, so on a busy machine 2
+of 12 such transactions still got "try again". It now asks whether the build awaits writes, and waits until it has gone.

@@ -134,17 +134,17 @@ final class DefinitionChanges {
                   writes
                       .write(bytes, build.id(), cancel, lockTimeout)
                       .thenApply(_ -> true)
-                      .exceptionally(failure -> {
+                      .exceptionallyCompose(failure -> {
                         if (!atRisk
                             || cancel.isDone()
                             || stateOf(failure) != SqlState.CANNOT_CONNECT_NOW
-                            || buildOf(ddl, cluster.newest()).isPresent()) {
+                            || buildOf(ddl, cluster.newest()).filter(Build::awaitsWrites).isPresent()) {
                           throw new CompletionException(failure.getCause());
                         }
                         if (!Transaction.carriesItsRows(bytes)) {
                           throw cannotKeepState("the rows of a large write cannot be sent twice");
                         }
-                        return false;
+                        return awaitGone(ddl).thenApply(_ -> false);
                       }));
         })
         .exceptionallyCompose(failure -> {
@@ -154,13 +154,18 @@ final class DefinitionChanges {
               stateOf(failure) == SqlState.CANNOT_CONNECT_NOW
                       || stateOf(failure) == SqlState.STATEMENT_COMPLETION_UNKNOWN
                   ? CompletableFuture.completedFuture(null)
-                  : visibility.await(snapshot -> buildOf(ddl, snapshot).isEmpty(), GIVEN_UP);
+                  : awaitGone(ddl);
           Throwable reported =
               cancel.isDone() && stateOf(failure) == SqlState.CANNOT_CONNECT_NOW
                   ? Outcomes.CANCELLED.toException()
                   : failure;
           return gone.handle((_, _) -> reported).thenCompose(CompletableFuture::failedFuture);
         });
+  }
+
+  /** An abandoned build stays in the catalog until an epoch has committed without its writes. */
+  private CompletableFuture<Void> awaitGone(Statement.Steps ddl) {
+    return visibility.await(snapshot -> buildOf(ddl, snapshot).isEmpty(), GIVEN_UP);
   }
 
   private static boolean canBeSpoilt(Build build, Catalog catalog) {

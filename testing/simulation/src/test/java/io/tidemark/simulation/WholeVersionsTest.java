@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.Simulation;
+import io.tidemark.protocol.ToWorker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -164,6 +165,13 @@ class WholeVersionsTest {
     assertThat(query("SELECT count(*) FROM rates")).isOne();
     assertThat(query("SELECT count(*) FROM versions")).isOne();
     assertThat(seen()).isZero();
+  }
+
+  /** The write is then refused in the first epoch after the rollback, which still has the build. */
+  @Test
+  void suchATransactionAlsoBackfillsWhileEpochsAreSlow() {
+    simulation.network().delay(sent -> Duration.ofMillis(sent.message() instanceof ToWorker.Barrier ? 150 : 0));
+    aTransactionWhoseOwnWriteSpoilsTheKeptStateBackfillsInstead();
   }
 
   @Test
