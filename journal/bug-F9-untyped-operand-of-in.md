@@ -12,6 +12,7 @@ each other item with a fresh copy of the operand.
 | Case | PostgreSQL | Before |
 | --- | --- | --- |
 | `d IN (ts, '…')` | A lone literal is read as the operand's type. | As the common type |
+| `'1' IN (i, '01')` | The two literals are compared as text. The matrix missed this, and random statements found it. | As integers |
 | `'1' IN (2, true)` | Items without a common type are compared one by one. | `42804` |
 | `NULLIF(d, ts)` | A date | A timestamp |
 | `$1 BETWEEN i AND big` | The first bound types the parameter. | `42P08` |

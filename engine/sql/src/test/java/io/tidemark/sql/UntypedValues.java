@@ -6,13 +6,15 @@ import java.util.stream.Stream;
 
 /** Writes queries in which an untyped value meets columns of two types, in every construct. */
 final class UntypedValues {
-  /** In these, X is the untyped value, and A and B are columns of the table {@code mixed}. */
+  /** In these, X is the untyped value, Y is another literal, and A and B are columns of the table {@code mixed}. */
   private static final List<String> FORMS =
       List.of(
           "X in (A, B)",
           "X not in (A, B, null)",
           "X in (A, X, B)",
           "X in (A, X, X)",
+          "X in (A, Y)",
+          "X not in (Y, A, B, Y)",
           "A in (B, X)",
           "A in (X, B, null)",
           "A in (B, A)",
@@ -43,34 +45,35 @@ final class UntypedValues {
           "(X, 1) in ((A, 2), (B, 1))",
           "(A, 1) in ((X, 1), (B, 2))");
 
-  private record Family(List<String> columns, List<String> literals) {}
+  /** The first literal and {@code respelled} differ only as text. */
+  private record Family(List<String> columns, List<String> literals, String respelled) {}
 
   private static final List<Family> FAMILIES =
       List.of(
           new Family(
-              List.of("d", "ts", "tz", "tx"), List.of("'2024-03-01 12:00'", "'2024-03-01 06:00'")),
-          new Family(List.of("i", "big", "n", "r", "f", "vc"), List.of("'16777217'", "'0.1'")));
+              List.of("d", "ts", "tz", "tx"), List.of("'2024-03-01 12:00'", "'2024-03-01 06:00'"), "'2024-03-01 12:00:00'"),
+          new Family(List.of("i", "big", "n", "r", "f", "vc"), List.of("'16777217'", "'0.1'"), "'016777217'"));
 
   private UntypedValues() {}
 
   static Stream<String> withLiterals() {
-    return FAMILIES.stream().flatMap(family -> queries(family.columns, family.literals));
+    return FAMILIES.stream().flatMap(family -> queries(family, family.literals));
   }
 
   static Stream<String> withParameters() {
     return FAMILIES.stream()
-        .flatMap(family -> queries(family.columns, List.of("$1")))
+        .flatMap(family -> queries(family, List.of("$1")))
         .filter(query -> query.contains("$1"));
   }
 
-  private static Stream<String> queries(List<String> columns, List<String> values) {
-    return Lists.cartesianProduct(FORMS, columns, columns, values).stream()
+  private static Stream<String> queries(Family family, List<String> values) {
+    return Lists.cartesianProduct(FORMS, family.columns, family.columns, values).stream()
         .map(parts ->
             parts
                 .get(0)
                 .replace("A", parts.get(1))
                 .replace("B", parts.get(2))
-                .replace("X", parts.get(3)))
+                .replace("Y", family.respelled).replace("X", parts.get(3)))
         .distinct()
         .map("select %s as x from mixed"::formatted);
   }

@@ -91,7 +91,10 @@ final class InLists {
         untyped.add(value);
       }
     }
-    if (kinds.size() == 1 || STRINGS.containsAll(kinds)) {
+    // Two untyped literals are compared as text, whatever stands beside them.
+    boolean comparesText =
+        Typing.isOpen(operand) && !(operand instanceof Expr.Parameter) && untyped.size() > 1;
+    if ((kinds.size() == 1 && !comparesText) || STRINGS.containsAll(kinds)) {
       return true;
     }
     if (!untyped.isEmpty()) {
