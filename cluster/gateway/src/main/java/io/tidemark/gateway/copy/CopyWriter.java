@@ -9,8 +9,6 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.text.Zone;
-import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -72,15 +70,16 @@ public final class CopyWriter {
       return;
     }
     String line = out.toString(start, out.writerIndex() - start, StandardCharsets.UTF_8);
-    try {
-      out.writerIndex(start)
-          .writeBytes(options.encoding().newEncoder().encode(CharBuffer.wrap(line)));
-    } catch (CharacterCodingException _) {
+    byte[] encoded = line.getBytes(options.encoding());
+    // Some encoders write a look-alike without an error, such as a backslash for the yen sign.
+    int lost = Arrays.mismatch(line.toCharArray(), new String(encoded, options.encoding()).toCharArray());
+    if (lost >= 0) {
       throw new SqlException(
           SqlState.UNTRANSLATABLE_CHARACTER,
-          "a row has a character with no equivalent in encoding \"%s\""
-              .formatted(options.encoding()));
+          "the character \"%c\" has no equivalent in encoding \"%s\"; replace it, or leave ENCODING out"
+              .formatted(line.codePointAt(lost), options.encoding()));
     }
+    out.writerIndex(start).writeBytes(encoded);
   }
 
   private void writeUtf8Line(ByteBuf out) {

@@ -5,11 +5,13 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Compares lines of COPY data with the columns' names, to find files that would load wrongly. */
 final class Headings {
   private static final String USUAL_DELIMITERS = ",;\t|";
+  private static final Pattern JSON_START = Pattern.compile("\\[?\\s*\\{[^}:]*:");
 
   private final List<String> names;
   private final List<String> nameLetters;
@@ -22,6 +24,12 @@ final class Headings {
   /** A header may use any names, unless it must match, but not one column's name for another. */
   void checkHeader(BytesVector fields, boolean mustMatch) {
     List<String> found = texts(fields);
+    // A record has as many commas as its table, and an API's error may have as many.
+    if (names.size() > 1 && JSON_START.matcher(found.getFirst()).lookingAt()) {
+      throw new SqlException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "the data is JSON, whose first line would be taken for its header; check the file's format");
+    }
     boolean reordered =
         found.size() == names.size()
             && (isReordered(found, names)
