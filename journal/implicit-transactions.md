@@ -25,6 +25,7 @@ hold. Unlike a write it does not wait for that message: if its Sync is late, it 
 The look-ahead plans each remaining statement against the pending catalog, and runs those that read nothing. So a misspelled column
 commits nothing either. An error that depends on rows can only come after the commit, and says so with `40003`. A pipeline that waits
 for rows before its Sync is refused, since anything may follow. So is a transaction with an earlier query, which would see two epochs.
+At first that also refused `CREATE VIEW v …; SELECT 'made'; SELECT * FROM v`. A query that is the same at every epoch no longer counts.
 
 **Wrong guess.** Exactly the rules of a block looked right, but they refuse `SET read_epoch = N; SELECT …; RESET read_epoch`. Refusing
 only the next query still broke a script that compared a pin with the present. So outside a block a transaction that has only read

@@ -199,6 +199,16 @@ class TransactionTest extends GatewayFixture {
   }
 
   @Test
+  void anEarlierQueryOnlyStandsInTheWayIfItHasShownItsEpoch() throws IOException {
+    for (String earlier : List.of("SELECT current_epoch()", "SELECT now()", "SELECT pin_epoch()")) {
+      assertThat(client.query(String.join(";", earlier, CREATE, READ))).contains("ERROR 0A000");
+    }
+    assertThat(client.query(String.join(";", "SELECT current_user", CREATE, "SELECT 'made'", READ)))
+        .endsWith("SELECT 1", "ready I");
+    assertThat(cluster.ddl).hasSize(1);
+  }
+
+  @Test
   void aWriteAfterAddColumnCommitsNothing() throws IOException {
     assertThat(client.query("ALTER TABLE notes ADD COLUMN extra int; UPDATE notes SET extra = 1"))
         .contains("ERROR 0A000");

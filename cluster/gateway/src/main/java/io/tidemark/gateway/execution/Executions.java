@@ -41,7 +41,11 @@ public final class Executions {
     // A query that is a whole transaction has no use for a hold on its epoch.
     boolean alone = last && !session.inBlock() && session.transaction().snapshot() == null;
     if (!alone && isQuery(plan)) {
-      session.transaction().keepForQuery(planning.snapshot());
+      if (plan.ignoresEpoch()) {
+        session.transaction().keep(planning.snapshot());
+      } else {
+        session.transaction().keepForQuery(planning.snapshot());
+      }
     }
     return switch (plan.statement()) {
       case Statement.Query _ when plan.calls().isEmpty() ->

@@ -158,10 +158,12 @@ public record Plan(
   }
 
   private static boolean usesEpoch(Expr value) {
-    return (value instanceof Expr.Call call
-            && Set.of("current_epoch", "pin_epoch", "backup_origin", "backup_page")
-                .contains(call.function()))
-        || value.children().stream().anyMatch(Plan::usesEpoch);
+    return callsAny(value, Set.of("current_epoch", "pin_epoch", "backup_origin", "backup_page"));
+  }
+
+  private static boolean callsAny(Expr value, Set<String> functions) {
+    return (value instanceof Expr.Call call && functions.contains(call.function()))
+        || value.children().stream().anyMatch(child -> callsAny(child, functions));
   }
 
   private static boolean readsShards(PreparedQuery query, Catalog catalog) {
@@ -241,6 +243,16 @@ public record Plan(
     return statement instanceof Statement.Query select
         && calls.stream().anyMatch(call -> call.kind().isCommand())
         && Rels.expressions(select.plan()).stream().noneMatch(Plan::usesEpoch);
+  }
+
+  /** Returns whether it is a SELECT whose result is the same at every epoch. */
+  public boolean ignoresEpoch() {
+    return statement instanceof Statement.Query select
+        && query != null
+        && query.reads().isEmpty()
+        && calls.stream().allMatch(call -> call.kind().staysInSession())
+        && Rels.expressions(select.plan()).stream()
+            .noneMatch(value -> usesEpoch(value) || callsAny(value, Set.of("now")));
   }
 
   public boolean endsTransaction() {
