@@ -138,7 +138,9 @@ final class DefinitionChanges {
                         if (!atRisk
                             || cancel.isDone()
                             || stateOf(failure) != SqlState.CANNOT_CONNECT_NOW
-                            || buildOf(ddl, cluster.newest()).filter(Build::awaitsWrites).isPresent()) {
+                            || buildOf(ddl, cluster.newest())
+                                .filter(Build::awaitsWrites)
+                                .isPresent()) {
                           throw new CompletionException(failure.getCause());
                         }
                         if (!Transaction.carriesItsRows(bytes)) {

@@ -6,7 +6,10 @@ import java.util.stream.Stream;
 
 /** Writes queries in which an untyped value meets columns of two types, in every construct. */
 final class UntypedValues {
-  /** In these, X is the untyped value, Y is another literal, and A and B are columns of the table {@code mixed}. */
+  /**
+   * In these, X is the untyped value, Y is another literal, and A and B are columns of the table
+   * {@code mixed}.
+   */
   private static final List<String> FORMS =
       List.of(
           "X in (A, B)",
@@ -51,8 +54,13 @@ final class UntypedValues {
   private static final List<Family> FAMILIES =
       List.of(
           new Family(
-              List.of("d", "ts", "tz", "tx"), List.of("'2024-03-01 12:00'", "'2024-03-01 06:00'"), "'2024-03-01 12:00:00'"),
-          new Family(List.of("i", "big", "n", "r", "f", "vc"), List.of("'16777217'", "'0.1'"), "'016777217'"));
+              List.of("d", "ts", "tz", "tx"),
+              List.of("'2024-03-01 12:00'", "'2024-03-01 06:00'"),
+              "'2024-03-01 12:00:00'"),
+          new Family(
+              List.of("i", "big", "n", "r", "f", "vc"),
+              List.of("'16777217'", "'0.1'"),
+              "'016777217'"));
 
   private UntypedValues() {}
 
@@ -73,7 +81,8 @@ final class UntypedValues {
                 .get(0)
                 .replace("A", parts.get(1))
                 .replace("B", parts.get(2))
-                .replace("Y", family.respelled).replace("X", parts.get(3)))
+                .replace("Y", family.respelled)
+                .replace("X", parts.get(3)))
         .distinct()
         .map("select %s as x from mixed"::formatted);
   }

@@ -170,7 +170,9 @@ class WholeVersionsTest {
   /** The write is then refused in the first epoch after the rollback, which still has the build. */
   @Test
   void suchATransactionAlsoBackfillsWhileEpochsAreSlow() {
-    simulation.network().delay(sent -> Duration.ofMillis(sent.message() instanceof ToWorker.Barrier ? 150 : 0));
+    simulation
+        .network()
+        .delay(sent -> Duration.ofMillis(sent.message() instanceof ToWorker.Barrier ? 150 : 0));
     aTransactionWhoseOwnWriteSpoilsTheKeptStateBackfillsInstead();
   }
 

@@ -72,7 +72,8 @@ public final class CopyWriter {
     String line = out.toString(start, out.writerIndex() - start, StandardCharsets.UTF_8);
     byte[] encoded = line.getBytes(options.encoding());
     // Some encoders write a look-alike without an error, such as a backslash for the yen sign.
-    int lost = Arrays.mismatch(line.toCharArray(), new String(encoded, options.encoding()).toCharArray());
+    int lost =
+        Arrays.mismatch(line.toCharArray(), new String(encoded, options.encoding()).toCharArray());
     if (lost >= 0) {
       throw new SqlException(
           SqlState.UNTRANSLATABLE_CHARACTER,

@@ -164,14 +164,17 @@ class CopyFormatTest {
   void noCharacterIsWrittenAsAnother() {
     // In SJIS the yen sign would become a backslash, and this value a NULL.
     Vector value = TextFormat.parse(SqlType.TEXT, "¥N");
-    assertThatThrownBy(() -> write(Map.of("encoding", "sjis"), new Batch(new Vector[] {value, value}, 1)))
+    assertThatThrownBy(
+            () -> write(Map.of("encoding", "sjis"), new Batch(new Vector[] {value, value}, 1)))
         .hasMessageContaining("no equivalent");
   }
 
   @Test
   void aLineOfJsonIsNoHeaderEvenIfItsCommasFit() {
-    for (String data : List.of("{\"error\": \"denied\", \"code\": 403}\n", "[{\"a\":1,\"b\":2}]\n")) {
-      assertThatThrownBy(() -> read(withHeader("true"), data)).hasMessageContaining("taken for its header");
+    for (String data :
+        List.of("{\"error\": \"denied\", \"code\": 403}\n", "[{\"a\":1,\"b\":2}]\n")) {
+      assertThatThrownBy(() -> read(withHeader("true"), data))
+          .hasMessageContaining("taken for its header");
     }
     assertThat(read(withHeader("true"), "[first],[second]\n")).isEmpty();
   }
