@@ -146,6 +146,10 @@ class WholeVersionsTest {
 
   @Test
   void aTransactionWhoseOwnWriteSpoilsTheKeptStateBackfillsInstead() {
+    replaceBesideAFailingWrite();
+  }
+
+  private void replaceBesideAFailingWrite() {
     String query = " AS SELECT count(*), max(amount / n) FROM wires JOIN rates ON payer = id";
     define("CREATE TABLE rates (id BIGINT, n BIGINT)");
     define("CREATE MATERIALIZED VIEW seen" + query);
@@ -173,7 +177,7 @@ class WholeVersionsTest {
     simulation
         .network()
         .delay(sent -> Duration.ofMillis(sent.message() instanceof ToWorker.Barrier ? 150 : 0));
-    aTransactionWhoseOwnWriteSpoilsTheKeptStateBackfillsInstead();
+    replaceBesideAFailingWrite();
   }
 
   @Test
