@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A SQL type.
  *
- * @param precision the declared digits of a numeric or length of a varchar, or {@link #ANY}
+ * @param precision the declared digits of a numeric or of a timestamp's fraction, the length of a
+ *     varchar, or {@link #ANY}
  * @param scale the declared scale of a numeric, or {@link #ANY}
  * @param element an array's element type
  */
@@ -75,5 +76,16 @@ public record SqlType(Kind kind, int precision, int scale, @Nullable SqlType ele
 
   public static SqlType arrayOf(SqlType element) {
     return new SqlType(Kind.ARRAY, ANY, ANY, element);
+  }
+
+  public SqlType withPrecision(int declared) {
+    return new SqlType(kind, declared, scale, element);
+  }
+
+  /**
+   * Returns whether this is a timestamp, with or without a zone, that keeps fewer than 6 digits.
+   */
+  public boolean isRoundedTimestamp() {
+    return precision != ANY && (kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ);
   }
 }

@@ -23,7 +23,25 @@ public final class Timestamps {
   private static final long LAST_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
   private static final long LAST_TIMESTAMP_DAY = LocalDate.of(294_246, 12, 31).toEpochDay();
 
+  /** The digits of a second's fraction in a timestamp that declares no fewer. */
+  public static final int FRACTION_DIGITS = 6;
+
+  private static final long YEAR_2000 = LocalDate.of(2000, 1, 1).toEpochDay() * MICROS_PER_DAY;
+
   private Timestamps() {}
+
+  /**
+   * Rounds a timestamp to its type's precision. A half goes away from the start of the year 2000,
+   * because PostgreSQL counts from there.
+   */
+  public static long round(SqlType type, long timestamp) {
+    if (type.precision() == SqlType.ANY || !isFinite(timestamp)) {
+      return timestamp;
+    }
+    long unit = Decimals.powerOfTen(FRACTION_DIGITS - type.precision());
+    long distance = timestamp - YEAR_2000;
+    return timestamp(0, YEAR_2000 + (distance + Long.signum(distance) * (unit / 2)) / unit * unit);
+  }
 
   public static boolean isFinite(long dateOrTimestamp) {
     return Math.abs(dateOrTimestamp) != INFINITY;

@@ -30,6 +30,9 @@ public final class TypeNames {
     if (type.precision() == SqlType.ANY || CatalogType.occursIn(type)) {
       return of(type);
     }
+    if (type.isRoundedTimestamp()) {
+      return of(type).replace("timestamp", "timestamp(" + type.precision() + ")");
+    }
     return of(type)
         + "("
         + type.precision()

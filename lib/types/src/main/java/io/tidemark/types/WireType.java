@@ -90,6 +90,7 @@ public enum WireType {
     return switch (type.kind()) {
       case NUMERIC -> ((type.precision() << 16) | (type.scale() & 0x7ff)) + MODIFIER_HEADER;
       case VARCHAR -> type.precision() + MODIFIER_HEADER;
+      case TIMESTAMP, TIMESTAMPTZ -> type.precision();
       default -> -1;
     };
   }
@@ -107,19 +108,21 @@ public enum WireType {
   public static Optional<SqlType> typeOf(int oid, int modifier) {
     for (WireType type : values()) {
       if (type.oid == oid) {
-        return Optional.of(type.modified(modifier - MODIFIER_HEADER));
+        return Optional.of(type.modified(modifier));
       }
       if (type.arrayOid == oid) {
-        return Optional.of(SqlType.arrayOf(type.modified(modifier - MODIFIER_HEADER)));
+        return Optional.of(SqlType.arrayOf(type.modified(modifier)));
       }
     }
     return Optional.empty();
   }
 
-  private SqlType modified(int packed) {
+  private SqlType modified(int modifier) {
+    int packed = modifier - MODIFIER_HEADER;
     return switch (this) {
       case NUMERIC -> packed < 0 ? type() : SqlType.numeric(packed >> 16, packed & 0x7ff);
-      case VARCHAR -> packed < 0 ? type() : new SqlType(kind, packed, SqlType.ANY, null);
+      case VARCHAR -> packed < 0 ? type() : type().withPrecision(packed);
+      case TIMESTAMP, TIMESTAMPTZ -> modifier < 0 ? type() : type().withPrecision(modifier);
       default -> type();
     };
   }

@@ -19,6 +19,9 @@ final class TimestampReader extends FieldReader {
 
   private final LongVector column;
 
+  /** A longer fraction needs rounding, and is left to {@link #readAny}. */
+  private final int maxDigits;
+
   /** The last minute's text and time. Until there is one, no text has both of these words. */
   private long dateWord;
 
@@ -37,6 +40,7 @@ final class TimestampReader extends FieldReader {
   TimestampReader(Lead lead, SqlType type, Vector column, ValueParser parser) {
     super(lead, type, column, parser);
     this.column = (LongVector) column;
+    maxDigits = type.isRoundedTimestamp() ? type.precision() : MICRO_DIGITS;
   }
 
   @Override
@@ -75,7 +79,7 @@ final class TimestampReader extends FieldReader {
     long fraction = ByteTests.at(bytes, from + FRACTION_AT);
     int digits = ByteTests.first(ByteTests.notDigit(fraction));
     zoneAt = from + FRACTION_AT + digits;
-    return digits == 0 || digits > MICRO_DIGITS
+    return digits == 0 || digits > maxDigits
         ? UNUSUAL
         : micros + ByteTests.number(fraction, digits) * Decimals.powerOfTen(MICRO_DIGITS - digits);
   }

@@ -16,6 +16,7 @@ import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.Timestamps;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
 import java.math.BigDecimal;
@@ -145,7 +146,7 @@ public record ValueParser(
     if (!isLenient) {
       counts.checkPlausible(count, micros, rules.rejectsAmbiguous());
     }
-    ((LongVector) into).add(micros);
+    ((LongVector) into).add(Timestamps.round(type, micros));
   }
 
   private boolean addedEncodedBytes(byte[] text, int from, int length, Vector into) {

@@ -155,6 +155,7 @@ final class ClockInverse {
 
   private static boolean onlyShifts(Expr expr) {
     return expr.type().kind() != SqlType.Kind.DATE
+        && !expr.type().isRoundedTimestamp()
         && !(expr instanceof Expr.Call call && !List.of("+", "-").contains(call.function()))
         && expr.children().stream().allMatch(ClockInverse::onlyShifts);
   }

@@ -85,7 +85,9 @@ public record TimeCondition(Expr clock, String comparison, Expr value) {
         "%d days %d microseconds"
             .formatted(Timestamps.spanDays(span), Timestamps.microsOfDay(span.micros()));
     return new Expr.Call(
-        sign, List.of(time, new Expr.Literal(days, SqlType.INTERVAL)), time.type());
+        sign,
+        List.of(time, new Expr.Literal(days, SqlType.INTERVAL)),
+        SqlType.of(time.type().kind()));
   }
 
   private static Expr clock(Expr expr) {

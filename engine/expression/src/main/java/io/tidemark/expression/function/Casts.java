@@ -66,6 +66,12 @@ public final class Casts {
     if (from.kind() == Kind.JSONB) {
       return JsonValues.castTo(to);
     }
+    if (to.isRoundedTimestamp()) {
+      return Arguments.longKernel(a -> {
+        long local = localTime(from, a.integer(0), zone);
+        return Timestamps.round(to, to.kind() == Kind.TIMESTAMP ? local : zone.toInstant(local));
+      });
+    }
     return switch (to.kind()) {
       case BOOLEAN -> Arguments.kernel(a -> a.integer(0) != 0);
       case SMALLINT, INTEGER, BIGINT -> toInteger(from, to);

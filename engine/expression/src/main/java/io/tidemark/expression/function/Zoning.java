@@ -54,7 +54,7 @@ public final class Zoning {
     if (zone.isUtc() || hasInstants(from) == hasInstants(to) || from.kind() == Kind.UNKNOWN) {
       return value;
     }
-    if (isLocalTime(to) && from.equals(TIMESTAMPTZ)) {
+    if (isLocalTime(to) && from.kind() == Kind.TIMESTAMPTZ) {
       return call("timezone", argument(zone), value);
     }
     if (isLocalTime(from)) {
@@ -99,7 +99,7 @@ public final class Zoning {
   }
 
   private static Expr.Call shift(Expr.Call call, Zone zone) {
-    int timeAt = call.arguments().getFirst().type().equals(TIMESTAMPTZ) ? 0 : 1;
+    int timeAt = call.arguments().getFirst().type().kind() == Kind.TIMESTAMPTZ ? 0 : 1;
     Expr by = call.arguments().get(1 - timeAt);
     if (by instanceof Expr.Literal(String text, _)
         && text != null

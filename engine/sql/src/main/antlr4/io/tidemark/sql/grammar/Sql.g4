@@ -254,7 +254,8 @@ primary
       (characters=expression? 'from')? expressions ')'                        # trim
   | functionName '(' (star='*' | ('all' | distinct='distinct')? expressions orderBy?)? ')'
       withinGroup? ('filter' '(' 'where' filter=expression ')')? window?                   # call
-  | keyword=('current_date' | 'current_timestamp' | 'localtimestamp' | 'current_user' | 'user'
+  | keyword=('current_timestamp' | 'localtimestamp') modifiers?               # sessionValue
+  | keyword=('current_date' | 'current_user' | 'user'
       | 'current_role' | 'session_user' | 'current_catalog' | 'current_schema') # sessionValue
   | qualifiedName '.' '*'                                                     # wholeRow
   | qualifiedName                                                             # column

@@ -9,6 +9,7 @@ import io.tidemark.sql.grammar.SqlParser.TypeNameContext;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.Timestamps;
 import io.tidemark.types.TypeNames;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +21,6 @@ public final class TypeBinder {
   private static final int MAX_VARCHAR_LENGTH = 10_485_760;
   private static final int REAL_BITS = 24;
   private static final int DOUBLE_BITS = 53;
-  private static final int TIMESTAMP_DIGITS = 6;
 
   private static final Set<String> OTHER_POSTGRES_TYPES =
       Set.copyOf(
@@ -56,7 +56,7 @@ public final class TypeBinder {
     return bind(name, type.modifiers());
   }
 
-  private static SqlType bind(String name, @Nullable ModifiersContext written) {
+  public static SqlType bind(String name, @Nullable ModifiersContext written) {
     SqlType type =
         TypeNames.find(name)
             .orElseThrow(() ->
@@ -79,13 +79,17 @@ public final class TypeBinder {
     return switch (type.kind()) {
       case NUMERIC -> numeric(first, modifiers.size() == 2 ? modifiers.getLast() : 0);
       case VARCHAR ->
-          new SqlType(
-              type.kind(),
-              within(first, MAX_VARCHAR_LENGTH, "length for type varchar"),
-              SqlType.ANY,
-              null);
-      case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> {
-        if (first < TIMESTAMP_DIGITS) {
+          type.withPrecision(within(first, MAX_VARCHAR_LENGTH, "length for type varchar"));
+      case TIMESTAMP, TIMESTAMPTZ -> {
+        if (first < 0) {
+          throw Errors.of(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "the precision of a timestamp must not be negative");
+        }
+        yield first < Timestamps.FRACTION_DIGITS ? type.withPrecision(first) : type;
+      }
+      case INTERVAL -> {
+        if (first < Timestamps.FRACTION_DIGITS) {
           throw SqlException.unsupported(name + " with a precision below 6");
         }
         yield type;

@@ -112,7 +112,7 @@ public final class Failures {
   }
 
   private static boolean isSafe(Expr.Cast cast) {
-    return cast.type().precision() == SqlType.ANY
+    return (cast.type().precision() == SqlType.ANY || cast.type().isRoundedTimestamp())
         && (cast.type().kind() == SqlType.Kind.TEXT
             || (ROOMY.contains(cast.type().kind()) && ROOMY.contains(cast.operand().type().kind()))
             || Functions.canCast(cast.operand().type(), cast.type(), CastContext.IMPLICIT));

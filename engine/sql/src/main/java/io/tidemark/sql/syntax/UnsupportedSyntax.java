@@ -60,7 +60,6 @@ final class UnsupportedSyntax {
           by ( ) = an empty grouping set,
           year to = an interval with fields, day to = an interval with fields,
           hour to = an interval with fields, minute to = an interval with fields,
-          current_timestamp ( = a timestamp precision, localtimestamp ( = a timestamp precision,
           as ( insert = a write in WITH, as ( update = a write in WITH,
           as ( delete = a write in WITH,
           ) update = WITH before UPDATE, ) delete = WITH before DELETE,

@@ -13,6 +13,7 @@ import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.Timestamps;
 import io.tidemark.types.TypeNames;
 import io.tidemark.types.Utf8;
 import io.tidemark.types.Vector;
@@ -57,7 +58,10 @@ public final class TextFormat {
       case TEXT, VARCHAR, UNKNOWN ->
           ((BytesVector) into).add(utf8, offset, Utf8.checkedLength(type, utf8, offset, end));
       case TIMESTAMP, TIMESTAMPTZ ->
-          ((LongVector) into).add(DateTimeText.parseTimestamp(type, utf8, offset, end, zone));
+          ((LongVector) into)
+              .add(
+                  Timestamps.round(
+                      type, DateTimeText.parseTimestamp(type, utf8, offset, end, zone)));
       case UUID -> BinaryText.parseUuid(utf8, offset, end, (BytesVector) into);
       case BYTEA -> BinaryText.parseBytea(utf8, offset, end, (BytesVector) into);
       case JSONB -> ((ObjectVector) into).add(JsonParser.normalize(utf8, offset, end));

@@ -44,7 +44,11 @@ class TimeZonesTest {
       insert into moments select x, x at time zone 'UTC' from (
         select d + g * interval '30 minutes' x from generate_series(-24, 50) g,
         (values (timestamptz '2024-03-10'), ('2024-03-31'), ('2024-04-07'), ('2024-09-08'),
-          ('2024-10-06'), ('2024-10-27'), ('2024-11-03'), ('2024-01-01 00:00:01.5')) v(d)) s
+          ('2024-10-06'), ('2024-10-27'), ('2024-11-03'), ('2024-01-01 00:00:01.5')) v(d)) s;
+      create table rounded (x timestamptz(3) primary key, l timestamp(0), a timestamptz(1)[]);
+      insert into rounded select t, t, array[t, null] from (values
+        (timestamptz '2024-03-09 12:00:00.1235'), ('2024-11-03 05:59:59.9996'), ('2024-06-01 01:02:03'),
+        ('1999-12-31 23:59:59.5'), ('1969-07-20 20:17:40.0005'), ('2000-01-01 00:00:00.5')) v(t)
       """;
 
   private static Servers servers;

@@ -8,6 +8,7 @@ import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Terms;
+import io.tidemark.sql.bind.TypeBinder;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.grammar.SqlParser.CallContext;
 import io.tidemark.sql.grammar.SqlParser.ExtractContext;
@@ -48,7 +49,7 @@ final class CallBinder {
   Expr bind(PrimaryContext primary) {
     return switch (primary) {
       case CallContext call -> call(call);
-      case SessionValueContext value -> sessionValue(value.keyword.getText());
+      case SessionValueContext value -> sessionValue(value);
       case ExtractContext extract ->
           typing.call(
               "extract",
@@ -149,8 +150,16 @@ final class CallBinder {
 
   private static boolean areWideningTimes(List<Expr> values) {
     List<SqlType> widening = List.of(SqlType.DATE, SqlType.TIMESTAMP, SqlType.TIMESTAMPTZ);
-    List<Integer> widths = values.stream().map(value -> widening.indexOf(value.type())).toList();
+    List<Integer> widths =
+        values.stream().map(value -> widening.indexOf(SqlType.of(value.type().kind()))).toList();
     return widths.size() == 2 && widths.getFirst() >= 0 && widths.getFirst() < widths.getLast();
+  }
+
+  private Expr sessionValue(SessionValueContext written) {
+    Expr value = sessionValue(written.keyword.getText());
+    return written.modifiers() == null
+        ? value
+        : typing.cast(value, TypeBinder.bind(TypeNames.of(value.type()), written.modifiers()));
   }
 
   private Expr sessionValue(String keyword) {
@@ -169,7 +178,7 @@ final class CallBinder {
     if (!(zone instanceof Expr.Literal name && "utc".equalsIgnoreCase(name.text()))) {
       return function("timezone", List.of(zone, time));
     }
-    if (time.type().equals(SqlType.TIMESTAMP)) {
+    if (time.type().kind() == SqlType.Kind.TIMESTAMP) {
       return Functions.cast(time, SqlType.TIMESTAMPTZ, CastContext.EXPLICIT);
     }
     return Functions.cast(
