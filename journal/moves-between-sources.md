@@ -19,6 +19,8 @@ The price is that no view moves between upsert sources once compaction has remov
 
 - A topic was known by its name and the text of `brokers`, so `localhost` for `127.0.0.1` hid that it had been created again. Only the id counts now.
   Exchanging a topic for an unrelated one is therefore a move too.
+- The same id and offsets were taken for the same events. A truncated log keeps its id and grows back, and a move lost 20 of 25 counted events that way.
+  Each move now makes one fetch at the old source's offsets and leader epochs (`TruncationChecks`), since a paused source has not noticed.
 - A topic under `compact` was taken to have every key, wherever it starts. The cleaner keeps a log's first offset, so a later start is the work
   of retention or of `DeleteRecords`. A first view had 40 of 100 keys that way.
 - The check for unknown values seemed to follow from the rule. It does not: a source that got a column by `ADD COLUMN` has read every

@@ -38,12 +38,19 @@ public record LogHoles(
    * @param cleanBefore the gaps before this offset hide no successor of a record that was read. It
    *     is {@link #UNSURVEYED} until the first gap is met.
    * @param deletesBefore no survey has seen a delete at or after this offset
+   * @param deletes those that the first survey saw, or null
    */
-  public record FirstRead(int partition, long from, long to, long cleanBefore, long deletesBefore) {
+  public record FirstRead(
+      int partition,
+      long from,
+      long to,
+      long cleanBefore,
+      long deletesBefore,
+      @Nullable Deletes deletes) {
     public static final long UNSURVEYED = Long.MAX_VALUE;
 
     public FirstRead(int partition, long from, long to, long cleanBefore) {
-      this(partition, from, to, cleanBefore, 0);
+      this(partition, from, to, cleanBefore, 0, null);
     }
 
     private FirstRead plus(FirstRead other) {
@@ -52,9 +59,16 @@ public record LogHoles(
           Math.min(from, other.from),
           Math.max(to, other.to),
           Math.min(cleanBefore, other.cleanBefore),
-          Math.max(deletesBefore, other.deletesBefore));
+          Math.max(deletesBefore, other.deletesBefore),
+          deletes == null ? other.deletes : deletes);
     }
   }
+
+  /**
+   * A digest of the deletes between two offsets, by which another reader can tell that all of them
+   * are still there.
+   */
+  public record Deletes(long from, long to, long checksum) {}
 
   /**
    * The offsets from the first removed record up to where the log then ended. After retention there

@@ -14,6 +14,8 @@ import java.util.List;
  *     that is gone before then has taken its key's earlier values with it.
  * @param waived the offsets whose records an operator has chosen to go on without
  * @param allEvents whether every event is needed, so that no time excuses a gap
+ * @param unwatchedMillis when the latest time ended in which nobody saw the log's settings, or 0.
+ *     The log may have been compacted then, even if it has yet to be seen so.
  */
 public record NeededRecords(
     long nowMillis,
@@ -21,7 +23,8 @@ public record NeededRecords(
     long goneBeforeMillis,
     long[] firstOffsets,
     List<SourceGaps.Gap> waived,
-    boolean allEvents) {
+    boolean allEvents,
+    long unwatchedMillis) {
   public static final NeededRecords NONE =
       new NeededRecords(0, Long.MAX_VALUE, 0, new long[0], List.of());
 
@@ -32,18 +35,30 @@ public record NeededRecords(
       long goneBeforeMillis,
       long[] firstOffsets,
       List<SourceGaps.Gap> waived) {
-    this(nowMillis, sinceMillis, goneBeforeMillis, firstOffsets, waived, false);
+    this(nowMillis, sinceMillis, goneBeforeMillis, firstOffsets, waived, false, 0);
   }
 
   /** Describes the needs of a source that only appends, which has none until it has a view. */
   public static NeededRecords events(
       boolean needed, long goneBeforeMillis, List<SourceGaps.Gap> waived) {
-    return new NeededRecords(0, NONE.sinceMillis, goneBeforeMillis, new long[0], waived, needed);
+    return new NeededRecords(0, NONE.sinceMillis, goneBeforeMillis, new long[0], waived, needed, 0);
   }
 
   /** Returns what holds for a replay, which is told its needs by other means. */
   public NeededRecords forReplay() {
     return events(false, goneBeforeMillis, List.of());
+  }
+
+  /** Returns the same needs, of a log whose settings went unseen until a wall time. */
+  public NeededRecords unwatchedUntil(long millis) {
+    return new NeededRecords(
+        nowMillis,
+        sinceMillis,
+        goneBeforeMillis,
+        firstOffsets,
+        waived,
+        allEvents,
+        Math.min(millis, nowMillis));
   }
 
   public boolean isAnyNeeded() {

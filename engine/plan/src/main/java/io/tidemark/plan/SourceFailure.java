@@ -19,7 +19,9 @@ public record SourceFailure(Kind kind, String message) {
     /** Compaction has removed unread records, so the source goes on only if a user accepts that. */
     RECORDS_GONE,
     /** Compaction has removed events that only a new view needs. */
-    HISTORY_GONE
+    HISTORY_GONE,
+    /** The log has lost records that were read, and others may have taken their offsets. */
+    TRUNCATED
   }
 
   /** Reads what {@link #toStored} wrote, or a bare message. */

@@ -206,12 +206,13 @@ final class EpochPlanner {
         reading,
         horizonMillis,
         neededRecords(
-            (Relation.Source) catalog.get(source),
-            live,
-            progress,
-            starts,
-            completeMillis(progress, state.history().latest(), stamp, clock.wallMillis()),
-            clock.wallMillis()),
+                (Relation.Source) catalog.get(source),
+                live,
+                progress,
+                starts,
+                completeMillis(progress, state.history().latest(), stamp, clock.wallMillis()),
+                clock.wallMillis())
+            .unwatchedUntil(unwatchedMillis(source)),
         knownHoles((Relation.Source) catalog.get(source), committed),
         RejectionLists.isMissing(committed),
         replays);
@@ -331,9 +332,8 @@ final class EpochPlanner {
     }
     SourceProgress latest = committed == null ? known : committed;
     // While nobody watched, a compacted topic may have kept its deletes for no time at all.
-    long unwatchedMillis = watch.unwatchedMillis(source, latest.sightedMillis());
-    long goneMillis =
-        known.deletesGoneMillis() == 0 ? 0 : Math.max(known.deletesGoneMillis(), unwatchedMillis);
+    long unwatchedMillis = unwatchedMillis(source);
+    long goneMillis = deletesGoneMillis(known.deletesGoneMillis(), found, clock.wallMillis());
     sources.put(
         source,
         new SourceProgress(
@@ -350,7 +350,14 @@ final class EpochPlanner {
                     relation.gaps().acceptedMillis(),
                     latest.completeMillis(),
                     clock.wallMillis()),
-            deletesGoneMillis(goneMillis, found, clock.wallMillis())));
+            goneMillis == 0 ? 0 : Math.max(goneMillis, unwatchedMillis)));
+  }
+
+  /** See {@link NeededRecords#unwatchedMillis}. */
+  private long unwatchedMillis(RelationId source) {
+    SourceProgress committed = state.history().latest().sources().get(source);
+    long millis = watch.unwatchedMillis(source, committed == null ? 0 : committed.sightedMillis());
+    return Math.min(millis, clock.wallMillis());
   }
 
   /**

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.epochs.Coverage.Move;
+import io.tidemark.coordinator.epochs.TruncationChecks.Verdict;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.SourceProgress;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
@@ -47,6 +50,7 @@ final class Handovers {
   /** Forgets all other builds. */
   void retain(List<RelationId> builds) {
     byBuild.keySet().retainAll(builds);
+    watch.truncations.retain(builds);
   }
 
   /** See {@link Handover#holds}. */
@@ -82,7 +86,7 @@ final class Handovers {
   boolean losesNothing(Catalog catalog, Build build, CommittedEpoch epoch) {
     Coverage coverage = new Coverage(catalog, epoch.sources(), UnaryOperator.identity());
     Set<Move> moves = new LinkedHashSet<>();
-
+    boolean awaitsLog = false;
     Set<RelationId> knowingLess = new LinkedHashSet<>();
     Map<RelationId, RelationId> predecessors = new LinkedHashMap<>();
     for (Relation.View view : BackfillStarts.viewsOf(catalog, build)) {
@@ -94,6 +98,13 @@ final class Handovers {
           moves.add(move);
           standstill(catalog, move, epoch).ifPresent(losses::add);
           holes(catalog, move, epoch).ifPresent(losses::add);
+          Verdict verdict = truncation(catalog, build, move, epoch);
+          awaitsLog |= verdict == Verdict.PENDING;
+          if (verdict == Verdict.TRUNCATED) {
+            losses.add(
+                "the log was truncated, and has lost events that source %s had read"
+                    .formatted(catalog.get(move.from()).name()));
+          }
           if (hasUnknownRows(catalog, view.id(), move.to(), epoch)) {
             knowingLess.add(view.id());
           }
@@ -105,7 +116,7 @@ final class Handovers {
       }
     }
     Handover handover = byBuild.computeIfAbsent(build.id(), _ -> new Handover(clock, moves));
-    if (!handover.isDue(epoch)) {
+    if (awaitsLog || !handover.isDue(epoch)) {
       return false;
     }
     // Until the new sources have caught up, a later record may still bring what they lack.
@@ -145,6 +156,17 @@ final class Handovers {
                 && reader.reads().contains(source))
         .filter(error -> catalog.withDependents(error.view()).contains(catalog.get(view)))
         .anyMatch(error -> error.rows() > 0);
+  }
+
+  /** Asks by the new source's address and login, since the old one's may no longer work. */
+  private Verdict truncation(Catalog catalog, Build build, Move move, CommittedEpoch epoch) {
+    SourceFailure known = state.failureOf(move.from());
+    if (known != null && known.kind() == SourceFailure.Kind.TRUNCATED) {
+      return Verdict.TRUNCATED;
+    }
+    Relation.Source fresh = (Relation.Source) catalog.get(move.to());
+    SourceProgress read = requireNonNull(epoch.sources().get(move.from()));
+    return watch.truncations.check(build.id(), move, () -> watch.newTrial(fresh, read));
   }
 
   /** Says why a new source may not have read every record. Kafka does not tell what one held. */

@@ -39,6 +39,8 @@ public final class SourceWatch implements AutoCloseable {
   /** A monitor's finding outlives the log by more than a reader takes to give up. */
   private static final long RECENT_MILLIS = 1000;
 
+  final TruncationChecks truncations = new TruncationChecks();
+
   private final Clock clock;
   private final Connectors connectors;
   private final SortedMap<RelationId, Watched> watched = new TreeMap<>();
@@ -159,8 +161,12 @@ public final class SourceWatch implements AutoCloseable {
 
   /** Returns the source's trial, and begins one if none is under way. */
   TrialRead trial(Relation.Source source, SourceProgress progress) {
-    return trials.computeIfAbsent(
-        source.id(), _ -> new TrialRead(connectors, source, progress, clock.wallMillis()));
+    return trials.computeIfAbsent(source.id(), _ -> newTrial(source, progress));
+  }
+
+  /** Begins a trial that the caller has to close. */
+  TrialRead newTrial(Relation.Source source, SourceProgress progress) {
+    return new TrialRead(connectors, source, progress, clock.wallMillis());
   }
 
   void endTrial(RelationId source) {
@@ -244,5 +250,6 @@ public final class SourceWatch implements AutoCloseable {
   @Override
   public void close() {
     follow(Catalog.EMPTY);
+    truncations.retain(List.of());
   }
 }

@@ -124,7 +124,10 @@ final class GapRule {
     }
     boolean trails = behindMillis >= settings.deleteRetentionMillis();
     boolean compacted = settings.compacts() || deletes.wasEverCompacted();
-    if (compacted && !trails && sinceMillis > deletes.goneBeforeMillis()) {
+    if (compacted
+        && !trails
+        && sinceMillis > deletes.goneBeforeMillis()
+        && sinceMillis >= deletes.unwatchedMillis()) {
       awaited = false;
       rechecked = false;
       return true;

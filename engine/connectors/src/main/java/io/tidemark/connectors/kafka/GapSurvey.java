@@ -21,12 +21,15 @@ final class GapSurvey {
   private long cleanBefore;
   private boolean looksBack;
 
-  /** Makes the survey of a broker's replica, for a reader that is at an offset. */
+  /**
+   * Makes the survey of a broker's replica, for a reader that is at an offset. If the read has the
+   * deletes of an earlier survey, it goes over those as well.
+   */
   GapSurvey(int broker, FirstRead read, long readTo) {
     this.broker = broker;
     this.read = read;
     this.readTo = readTo;
-    offset = readTo;
+    offset = read.deletes() == null ? readTo : Math.min(readTo, read.deletes().from());
   }
 
   /** Returns where to fetch next. */
@@ -40,7 +43,9 @@ final class GapSurvey {
       if (offset >= end()) {
         break;
       }
-      if (any instanceof DefaultRecordBatch batch && FetchedBatches.hasGap(batch, offset)) {
+      if (any instanceof DefaultRecordBatch batch
+          && offset < read.to()
+          && FetchedBatches.hasGap(batch, Math.max(offset, read.from()))) {
         if (looksBack) {
           giveUp();
           return;
@@ -72,10 +77,27 @@ final class GapSurvey {
   }
 
   FirstRead result() {
-    return new FirstRead(read.partition(), read.from(), read.to(), cleanBefore, deletes.end());
+    return new FirstRead(
+        read.partition(),
+        read.from(),
+        read.to(),
+        cleanBefore,
+        deletes.end(),
+        isFirst() ? deletes.digest() : null);
+  }
+
+  /** Returns whether it has seen every delete that the first survey saw. */
+  boolean hasAllDeletes() {
+    return isFirst() || (read.deletes() != null && read.deletes().equals(deletes.digest()));
+  }
+
+  private boolean isFirst() {
+    return read.cleanBefore() == FirstRead.UNSURVEYED;
   }
 
   private long end() {
-    return looksBack ? readTo : read.to();
+    return looksBack
+        ? readTo
+        : Math.max(read.to(), read.deletes() == null ? 0 : read.deletes().to());
   }
 }

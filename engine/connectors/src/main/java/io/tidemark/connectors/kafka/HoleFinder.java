@@ -22,7 +22,7 @@ final class HoleFinder {
   /** By partition, the broker whose replica this reader has surveyed. */
   private final Map<Integer, Integer> surveyedAt = new HashMap<>();
 
-  /** By partition, the deletes that its first survey saw, if this reader made that. */
+  /** By partition, the deletes that its first survey saw, if this reader has seen them all. */
   private final Map<Integer, SeenDeletes> seenDeletes = new HashMap<>();
 
   private long knownMillis;
@@ -59,7 +59,10 @@ final class HoleFinder {
     }
     // Each replica is cleaned by itself, so another one may have fewer gaps.
     return offset < read.cleanBefore() && !Objects.equals(surveyedAt.get(partition), broker)
-        ? new GapSurvey(broker, new FirstRead(partition, offset, read.cleanBefore(), 0), offset)
+        ? new GapSurvey(
+            broker,
+            new FirstRead(partition, offset, read.cleanBefore(), 0, 0, read.deletes()),
+            offset)
         : null;
   }
 
@@ -86,8 +89,7 @@ final class HoleFinder {
   /** Takes a survey that is over. */
   synchronized void note(GapSurvey survey) {
     int partition = survey.result().partition();
-    FirstRead read = all.firstReadOf(partition);
-    if (read != null && read.cleanBefore() == FirstRead.UNSURVEYED) {
+    if (survey.hasAllDeletes()) {
       seenDeletes.put(partition, survey.deletes);
     }
     surveyedAt.put(partition, survey.broker);

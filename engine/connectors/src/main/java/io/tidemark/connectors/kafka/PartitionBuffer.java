@@ -2,6 +2,7 @@ package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
+import io.tidemark.plan.SourceFailure;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -191,7 +192,9 @@ final class PartitionBuffer {
   }
 
   private UnreadableLog truncation() {
-    return new UnreadableLog("the log was truncated after it had been read up to " + fetchOffset);
+    return new UnreadableLog(
+        SourceFailure.Kind.TRUNCATED,
+        "the log was truncated after it had been read up to " + fetchOffset);
   }
 
   boolean isHeldBack(long horizonMillis) {

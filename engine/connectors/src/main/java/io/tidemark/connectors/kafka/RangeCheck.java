@@ -2,6 +2,7 @@ package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.kafka.FetchAnswers.Asked;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
+import io.tidemark.plan.SourceFailure;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -75,6 +76,7 @@ final class RangeCheck {
     if (isEnd ? offset > bound.offset() : offset < bound.offset()) {
       partitions.fail(
           new UnreadableLog(
+                  isEnd ? SourceFailure.Kind.TRUNCATED : SourceFailure.Kind.OTHER,
                   "offset %d is not in the log: %s"
                       .formatted(
                           offset,

@@ -1,8 +1,12 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.plan.LogHoles;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deletes that a {@link GapSurvey} has seen, so that a reader notices one that has expired
@@ -16,7 +20,9 @@ final class SeenDeletes {
   private long[] batches = {};
   private int[] deletes = {};
   private int size;
+  private long start;
   private long end;
+  private final CRC32C checksum = new CRC32C();
 
   /** Notes the deletes of the next batch. */
   void add(DefaultRecordBatch batch) {
@@ -24,7 +30,10 @@ final class SeenDeletes {
     if (count == 0 || batch.nextOffset() <= end) {
       return;
     }
+    start = end == 0 ? batch.baseOffset() : start;
     end = batch.nextOffset();
+    checksum.update(
+        ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(end).putInt(count).flip());
     if (size < MOST_LISTED) {
       if (size == batches.length) {
         batches = Arrays.copyOf(batches, Math.max(1, 2 * size));
@@ -40,12 +49,21 @@ final class SeenDeletes {
     return end;
   }
 
+  /** Returns the digest of all, listed or not, or null if there are none. */
+  LogHoles.@Nullable Deletes digest() {
+    return end == 0 ? null : new LogHoles.Deletes(start, end, checksum.getValue());
+  }
+
   /** Returns whether a fetch from an offset is known to have all that were seen in its range. */
   boolean areAllIn(long offset, FetchedBatches fetched) {
     int first = listedBefore(offset);
     int last = listedBefore(fetched.all().getLast().nextOffset());
+    // A delete that was written since must not make up for one that has expired.
     return last < MOST_LISTED
-        && fetched.all().stream().mapToInt(SeenDeletes::deletesOf).sum()
+        && fetched.all().stream()
+                .filter(batch -> batch.baseOffset() < end)
+                .mapToInt(SeenDeletes::deletesOf)
+                .sum()
             == Arrays.stream(deletes, first, last).sum();
   }
 

@@ -22,6 +22,7 @@ final class UnreadableLog extends Exception {
 
   static UnreadableLog truncated(long toOffset, long readOffset) {
     return new UnreadableLog(
+        SourceFailure.Kind.TRUNCATED,
         "the log was truncated to offset %d after it had been read up to %d"
             .formatted(toOffset, readOffset));
   }

@@ -108,6 +108,19 @@ class GapRuleTest {
   }
 
   @Test
+  void soMayOneInATopicThatWasFirstCompactedWhileNobodyWatched() throws UnreadableLog {
+    clock.advance(Duration.ofSeconds(20));
+    long now = clock.wallMillis();
+    NeededRecords needs = new NeededRecords(now, now - 10_000, 0, new long[0], List.of());
+    answer(60_000);
+
+    gapRule.needs(needs.unwatchedUntil(now - 15_000));
+    assertThat(passesGap(null)).isTrue();
+    gapRule.needs(needs.unwatchedUntil(now));
+    assertThatThrownBy(() -> passesGap(null)).hasMessageContaining("nobody could watch");
+  }
+
+  @Test
   void aSourceThatOnlyAppendsPassesOnlyTheGapsThatWereWaived() throws UnreadableLog {
     gapRule.needs(NeededRecords.events(true, 1, List.of(new SourceGaps.Gap(0, 0, 5))));
     assertThat(passesGap(null)).isTrue();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.LogHoles;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
@@ -173,5 +174,53 @@ class HoleFinderTest {
     next.watch(finder.all(), new long[] {2});
     assertThat(next.hasOnlyOldGaps(0, 2, fetched(7, 8, 9))).isFalse();
     assertThat(next.hasOnlyOldGaps(0, 5, fetched(7, 8, 9))).isTrue();
+  }
+
+  @Test
+  void aNewDeleteNeitherMakesUpForAnExpiredOneNorCountsAsALoss() {
+    beginFirstRead();
+    surveyAll(finder, 2, withDeletes(List.of(4L), 0, 1, 7, 8, 9));
+
+    assertThat(finder.hasOnlyOldGaps(0, 2, withDeletes(List.of(10L), 7, 8, 9))).isFalse();
+    assertThat(finder.hasOnlyOldGaps(0, 2, withDeletes(List.of(4L, 10L), 7, 8, 9))).isTrue();
+  }
+
+  @Test
+  void anotherReaderGoesOnWithAFirstReadIfAllDeletesAreStillThere() {
+    beginFirstRead();
+    surveyAll(finder, 2, withDeletes(List.of(3L, 6L, 9L), 0, 1, 8));
+
+    HoleFinder next = new HoleFinder();
+    next.watch(finder.all(), new long[] {4});
+    surveyAll(next, 4, withDeletes(List.of(3L, 6L, 9L), 0, 1, 8));
+    assertThat(next.hasOnlyOldGaps(0, 4, withDeletes(List.of(6L, 9L), 8))).isTrue();
+
+    HoleFinder late = new HoleFinder();
+    late.watch(next.all(), new long[] {4});
+    surveyAll(late, 4, withDeletes(List.of(3L, 9L), 0, 1, 8));
+    assertThat(late.hasOnlyOldGaps(0, 4, withDeletes(List.of(9L), 8))).isFalse();
+  }
+
+  /** Makes the survey that a reader needs which is at an offset before a gap. */
+  private static void surveyAll(HoleFinder finder, long offset, FetchedBatches log) {
+    GapSurvey survey = requireNonNull(finder.surveyFor(BROKER, 0, offset, fetched(8), 10, false));
+    while (!survey.isOver()) {
+      survey.take(
+          log.all().stream().filter(batch -> batch.baseOffset() >= survey.offset()).toList(), 10);
+    }
+    finder.note(survey);
+  }
+
+  private static FetchedBatches withDeletes(List<Long> deletes, long... values) {
+    List<DefaultRecordBatch> log = new ArrayList<>(fetched(values).all());
+    for (long offset : deletes) {
+      log.add(
+          (DefaultRecordBatch)
+              MemoryRecords.withRecords(
+                      offset, Compression.NONE, new SimpleRecord(new byte[1], null))
+                  .firstBatch());
+    }
+    log.sort(Comparator.comparingLong(DefaultRecordBatch::baseOffset));
+    return new FetchedBatches(log, log, 0);
   }
 }

@@ -9,6 +9,7 @@ import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
 import io.tidemark.testkit.TcpProxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
@@ -434,6 +435,34 @@ class KafkaLogTest {
     assertThatThrownBy(() ->
             site.run("CREATE OR REPLACE MATERIALIZED VIEW spread_rows AS SELECT k, n FROM anew"))
         .hasMessageContaining("compaction has removed records before source anew could read them");
+  }
+
+  @Test
+  void aViewDoesNotMoveToASourceThatHasReadOtherEventsAtTheSameOffsets() throws Exception {
+    create(new NewTopic("regrown", Map.of(0, List.of(2))));
+    put("regrown", "", 1);
+    site.createSource("regrown", "n INT", site.kafka.address(), "");
+    site.run("CREATE MATERIALIZED VIEW regrown_sum AS SELECT sum(n) FROM regrown");
+    pause("regrown");
+    second.kill();
+    Files.write(second.logDir().resolve("regrown-0/00000000000000000000.log"), new byte[0]);
+    second.restart();
+    put("regrown", "", 10);
+    put("regrown", "", 100);
+    site.run(
+        "CREATE SOURCE regrown_anew (n INT) WITH (connector = 'kafka', brokers = '%s', topic = 'regrown', format = 'json')"
+            .formatted(site.kafka.address()));
+    String move =
+        "CREATE OR REPLACE MATERIALIZED VIEW regrown_sum %s AS SELECT sum(n) FROM regrown_anew";
+
+    assertThatThrownBy(() -> site.run(move.formatted(""))).hasMessageContaining("truncated");
+    site.run("ALTER SOURCE regrown RESUME");
+    await(() -> site.source("state", "regrown"), "stopped");
+    assertThatThrownBy(() -> site.run(move.formatted(""))).hasMessageContaining("truncated");
+    assertThat(site.query("TABLE regrown_sum")).isEqualTo("1");
+
+    site.run(move.formatted("WITH (history = 'discard')"));
+    assertThat(site.query("TABLE regrown_sum")).isEqualTo("110");
   }
 
   /**
