@@ -5,7 +5,7 @@ wrong value and rejected nothing. In one, deleting key 25 deleted key 2. In the 
 that default.
 
 **Today.** A decoder reads whatever the event, its headers or its schema settle. It rejects a value that has two readings, and the reason
-names the option that chooses one. `DecodingRules` holds those options for both formats.
+names the option that chooses one. Where the doubt is about a connector's settings, the source stops instead. `DecodingRules` holds those options for both formats.
 
 ## Sources of earlier releases
 
@@ -33,10 +33,18 @@ Confluent's registry and Avro converter, and Debezium's connector for MongoDB, w
 
 ## The single choices
 
-**Defaults.** The schema is the same whether or not the converter replaces NULLs. Rejecting every event with such a schema would also reject
-those that are certainly right, so only a value that equals the default is rejected.
+**Defaults.** The schema is the same whether or not the converter replaces NULLs, so only a value that equals the default is in doubt. The converter
+replaces all NULLs or none, so a null in any other optional field with a default settles the event. That proof is not carried over to later events:
+a connector can be set up anew, and a replay that starts elsewhere would judge differently.
+
+**Stopping.** **At first such events were rejected.** Under Debezium's default settings that dropped ordinary inserts, and only a new snapshot brought them back.
+Accepting them serves false defaults. A stop loses nothing and asks its question once, so it is the default. A record that the source has counted never stops a backfill.
+A stop must be found while a slice is cut, before decoding, so events that may cause one are read twice until the option is `'accept'`. Those are
+events in Kafka Connect's wrapper, Avro with such a default or array, and change events for such an array column. Plain JSON pays a comparison of its first name. Neither cost was timed.
 
 **Null arrays.** If the stored array is NULL, the null is certainly real. Using that needs the operator that holds the row, and was not built.
+A schema's element type counts before the column's, except for strings and bytes, which stand for several types. The insert that ends a change of the
+primary key is known by its header `__debezium.oldkey`. It never has an old row, so it is in doubt even under `REPLICA IDENTITY FULL`.
 
 **Units.** The unit could be guessed from a number's size, but a birthday in 1970 would then turn into a recent time. So size only rejects: past
 the year 9999, or where a larger unit gives a time from 1980 to 2100. A midnight passes, and a column's own unit is never doubted.

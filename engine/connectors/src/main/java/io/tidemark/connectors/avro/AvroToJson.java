@@ -76,6 +76,8 @@ public final class AvroToJson {
   private final RecordFields fields;
   private final DecodingRules rules;
   private @Nullable String ambiguity;
+  private @Nullable String fieldWithDefault;
+  private boolean keepsNulls;
   private final Map<Schema, LogicalType> logicalTypes = new WeakHashMap<>();
   private final Map<Schema, Integer> namesBytes = new WeakHashMap<>();
 
@@ -98,6 +100,15 @@ public final class AvroToJson {
   /** Returns why the value that was added last may not mean what its text says, or else null. */
   public @Nullable String ambiguity() {
     return ambiguity;
+  }
+
+  /** Returns why a default in the value that was added last may stand for a NULL, or else null. */
+  public @Nullable String doubtedDefault() {
+    return fieldWithDefault == null || keepsNulls ? null : DecodingRules.whyDefaultIsAmbiguous(fieldWithDefault);
+  }
+
+  public SchemaDoubts doubtsAbout(Schema value) {
+    return fields.doubtsAbout(value);
   }
 
   public int size() {
@@ -146,6 +157,8 @@ public final class AvroToJson {
       Role role, Schema schema, byte[] bytes, int start, int end, @Nullable SqlType whole)
       throws UnreadableAvro {
     ambiguity = null;
+    fieldWithDefault = null;
+    keepsNulls = false;
     limit = Math.min(MAX_BYTES, FREE_BYTES + (long) MAX_GROWTH * (end - start)) + text.size();
     ByteBuffer in = ByteBuffer.wrap(bytes, start, end - start).order(ByteOrder.LITTLE_ENDIAN);
     try {
@@ -293,15 +306,18 @@ public final class AvroToJson {
       start = field.repeats() ? start : in.position();
       json.writeName(field.name());
       String earlier = ambiguity;
+      String earlierDefault = fieldWithDefault;
+      keepsNulls |= field.isWitness() && pick(field.schema().getTypes(), in.position(start)).getType() == Schema.Type.NULL;
       write(field.schema(), in.position(start), depth + 1, field.column(), field.inner());
       ByteBuffer ambiguous = field.ambiguous();
       if (field.inner() != Role.NESTED && field.name().getValue().equals("before")) {
         // Of the old row, at most the key is used.
         ambiguity = earlier;
+        fieldWithDefault = earlierDefault;
       } else if (ambiguous != null
           && ambiguous.remaining() <= in.position() - start
           && ambiguous.equals(in.slice(start, ambiguous.remaining()))) {
-        ambiguity = DecodingRules.whyDefaultIsAmbiguous(field.name().getValue());
+        fieldWithDefault = field.name().getValue();
       }
     }
     json.writeEndObject();

@@ -2,6 +2,8 @@ package io.tidemark.connectors.avro;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidemark.connectors.decoding.OnDoubt;
+import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.FieldMatcher;
 import io.tidemark.types.Column;
@@ -47,6 +49,7 @@ final class RecordFields {
    * @param inner the role of a record that it holds
    * @param repeats whether it is the field before once more, under another name
    * @param ambiguous how a value starts that may stand for a NULL, if any may
+   * @param isWitness whether a null in it shows that the event's defaults are real
    */
   record Field(
       SerializedString name,
@@ -54,7 +57,8 @@ final class RecordFields {
       Kind column,
       Role inner,
       boolean repeats,
-      @Nullable ByteBuffer ambiguous) {}
+      @Nullable ByteBuffer ambiguous,
+ boolean isWitness) {}
 
   /** Takes no bytes, and is not null. */
   private static final Schema PRESENT =
@@ -66,6 +70,8 @@ final class RecordFields {
 
   /** By identity, since schemas that differ only in their aliases are equal. */
   private final IdentityHashMap<Schema, Map<Role, List<Field>>> known = new IdentityHashMap<>();
+
+  private final IdentityHashMap<Schema, SchemaDoubts> doubts = new IdentityHashMap<>();
 
   RecordFields(List<Column> columns, DecodingRules rules) {
     this.columns = columns;
@@ -119,7 +125,7 @@ final class RecordFields {
     for (String name : unused) {
       if (matcher.find(name) == null) {
         fields.add(
-            new Field(new SerializedString(name), PRESENT, Kind.UNKNOWN, Role.NESTED, false, null));
+            new Field(new SerializedString(name), PRESENT, Kind.UNKNOWN, Role.NESTED, false, null, false));
       }
     }
   }
@@ -158,8 +164,7 @@ final class RecordFields {
 
   private Field feeding(
       @Nullable Column column, String name, Schema.Field field, Role role, boolean repeats) {
-    List<Schema> branches =
-        field.schema().isUnion() ? field.schema().getTypes() : List.of(field.schema());
+    List<Schema> branches = branchesOf(field.schema());
     Kind kind = Kind.UNKNOWN;
     ByteBuffer ambiguous = null;
     if (column != null) {
@@ -176,7 +181,53 @@ final class RecordFields {
         kind,
         !holdsRow ? Role.NESTED : rules.debezium() ? Role.ROW : Role.LIKE_ROW,
         repeats,
-        ambiguous);
+        ambiguous,
+        rules.onDefault() != OnDoubt.ACCEPT
+            && rules.provesNullsAreKept(name, role == Role.ROW)
+            && field.schema().isUnion()
+            && connectsDefault(field, branches) != null);
+  }
+
+  private static List<Schema> branchesOf(Schema schema) {
+    return schema.isUnion() ? schema.getTypes() : List.of(schema);
+  }
+
+  SchemaDoubts doubtsAbout(Schema value) {
+    if (doubts.size() > SchemaLookups.MAX_SCHEMAS) {
+      doubts.clear();
+    }
+    return doubts.computeIfAbsent(value, this::findDoubts);
+  }
+
+  private SchemaDoubts findDoubts(Schema value) {
+    List<Field> row = fieldsOfRow(value);
+    if (rules.debezium()) {
+      row = row.stream().filter(part -> part.name().getValue().equals("after")).flatMap(after -> fieldsOfRow(after.schema()).stream()).toList();
+    }
+    ArrayFields arrays = new ArrayFields();
+    for (Field field : row) {
+      branchesOf(field.schema()).stream()
+          .filter(branch -> branch.getType() == Schema.Type.ARRAY)
+          .flatMap(array -> branchesOf(array.getElementType()).stream())
+          .filter(element -> element.getType() != Schema.Type.NULL)
+          .forEach(element -> arrays.add(field.name().getValue(), connectsType(element), requireNonNullElse(element.getProp("connect.name"), "")));
+    }
+    return new SchemaDoubts(row.stream().anyMatch(field -> field.ambiguous() != null), arrays);
+  }
+
+  private List<Field> fieldsOfRow(Schema schema) {
+    return branchesOf(schema).stream()
+        .filter(branch -> branch.getType() == Schema.Type.RECORD)
+        .flatMap(record -> of(record, Role.ROW).stream())
+        .toList();
+  }
+
+  private static String connectsType(Schema schema) {
+    return switch (schema.getType()) {
+      case INT -> requireNonNullElse(schema.getProp("connect.type"), "int32");
+      case LONG -> "int64";
+      default -> schema.getType().getName();
+    };
   }
 
   /** Returns the bytes of an optional field's default, if it has one from Kafka Connect. */

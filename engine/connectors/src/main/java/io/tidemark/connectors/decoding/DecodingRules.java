@@ -15,8 +15,8 @@ import java.util.Set;
  *
  * @param debezium whether the events are Debezium's change events
  * @param rejectsAmbiguous false for a source from before {@code key_version = '4'}
- * @param rejectsDefaults whether to reject a default that Kafka Connect may have put for a NULL
- * @param rejectsNullArrays whether to reject a null that Debezium may have put for an array
+ * @param onDefault what to do at a default that Kafka Connect may have put for a NULL
+ * @param onNullArray what to do at a null that Debezium may have put for an array
  * @param keyColumns the names of the columns that come from a record's key
  */
 public record DecodingRules(
@@ -24,14 +24,14 @@ public record DecodingRules(
     BinaryText binaryText,
     boolean debezium,
     boolean rejectsAmbiguous,
-    boolean rejectsDefaults,
-    boolean rejectsNullArrays,
+    OnDoubt onDefault,
+    OnDoubt onNullArray,
     Set<String> keyColumns) {
   public static final DecodingRules DEFAULT = new DecodingRules(TimestampUnits.NONE);
 
   /** Makes the rules of a new source that has no other option. */
   public DecodingRules(TimestampUnits timestampUnits) {
-    this(timestampUnits, BinaryText.UNKNOWN, false, true, true, false, Set.of());
+    this(timestampUnits, BinaryText.UNKNOWN, false, true, OnDoubt.STOP, OnDoubt.ACCEPT, Set.of());
   }
 
   public static DecodingRules of(
@@ -41,25 +41,15 @@ public record DecodingRules(
       boolean debezium,
       int keyVersion) {
     boolean rejectsAmbiguous = keyVersion >= 4;
-    // Accepting keeps events that are right; no other gain was measured. It is off because a value
-    // that the connector has lost then passes for data. Turn it on once the connector is set up as
-    // the manual says. See journal/ambiguous-values.md.
-    boolean rejectsDefaults = rejects("on_default_value", options, rejectsAmbiguous);
-    boolean rejectsNullArrays = debezium && rejects("on_null_array", options, rejectsAmbiguous);
+    OnDoubt byDefault = rejectsAmbiguous ? OnDoubt.STOP : OnDoubt.ACCEPT;
     return new DecodingRules(
         TimestampUnits.of(options, columns),
         BinaryText.of(options),
         debezium,
         rejectsAmbiguous,
-        rejectsDefaults,
-        rejectsNullArrays,
+        OnDoubt.of("on_default_value", options, byDefault),
+ debezium ? OnDoubt.of("on_null_array", options, byDefault) : OnDoubt.ACCEPT,
         keyColumns);
-  }
-
-  private static boolean rejects(String option, SourceOptions options, boolean byDefault) {
-    return options.optionalText(option).isEmpty()
-        ? byDefault
-        : options.choice(option, "reject", "accept").equals("reject");
   }
 
   /** Returns whether a column is part of a key that must be read as an earlier release did. */
@@ -84,14 +74,23 @@ public record DecodingRules(
 
   /** Returns whether a column's value is ambiguous if it equals the default of its field. */
   public boolean distrustsDefaultOf(Column column) {
-    return rejectsDefaults && !keyColumns.contains(column.name());
+    return onDefault != OnDoubt.ACCEPT && !keyColumns.contains(column.name());
   }
 
-  /** Returns the reason for rejecting such a value. */
+  /**
+   * Returns whether a null in an optional field with a default proves that the event's NULLs were
+   * kept. Flattening may replace those of the row, but leaves alone nested fields and its own.
+   */
+  public boolean provesNullsAreKept(String field, boolean isFieldOfRow) {
+    return debezium || (isFieldOfRow && !field.startsWith("__"));
+  }
+
+  /** Returns the reason for stopping at a default, or for rejecting it. */
   public static String whyDefaultIsAmbiguous(String field) {
     return ("field \"%s\" has its default, which Kafka Connect also writes for a NULL: give the"
             + " converter replace.null.with.default = false (for Avro,"
-            + " ignore.default.for.nullables = true), and the source on_default_value = 'accept'")
+            + " ignore.default.for.nullables = true), and the source on_default_value = 'accept'."
+            + " If the origin has NULLs there, also take a new snapshot")
         .formatted(field);
   }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.connectors.json;
 
+import io.tidemark.connectors.decoding.DecodingRules;
+import io.tidemark.connectors.decoding.OnDoubt;
+import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.json.JsonValue.Envelope;
 import io.tidemark.plan.ChangePosition;
 import io.tidemark.plan.UnsentValues;
@@ -9,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens Debezium's change events, one at a time, with or without Kafka Connect's wrapper. */
 public final class ChangeEvents {
+  private final DecodingRules rules;
   private final ConnectJson connect;
   private final MongoDocuments mongo;
   private final UnsentArrays arrays;
@@ -22,12 +26,15 @@ public final class ChangeEvents {
   private boolean updates;
   private boolean isDocument;
   private @Nullable String ambiguity;
+  private @Nullable String doubtedDefault;
+  private @Nullable ArrayFields wrappersArrays;
   private final ChangePositions positions = new ChangePositions();
   private @Nullable ChangePosition position;
 
   /** Events are {@code spelled} if their values were already rewritten by an Avro schema. */
   public ChangeEvents(
       List<Column> columns, ValueParser values, boolean spelled, boolean stopsAtTruncate) {
+    rules = values.rules();
     decimalsAreText = values.decimalsAreText();
     this.stopsAtTruncate = stopsAtTruncate;
     connect = new ConnectJson(columns, values.rules());
@@ -36,19 +43,60 @@ public final class ChangeEvents {
     this.spelled = spelled;
   }
 
-  /** Returns whether the source must stop at an event, because it empties the table. */
-  public boolean stopsAt(byte[] bytes, int from, int end) {
-    // Most events are spared a second reading by their lack of the string "t".
-    for (int at = from + 2; stopsAtTruncate && at < end; at++) {
+  /**
+   * What a record tells of its event beyond the JSON.
+   *
+   * @param arrays those of its Avro schema, if it has one
+   * @param changesKey whether an insert is really an update of the primary key
+   */
+  public record Context(@Nullable ArrayFields arrays, boolean changesKey) {}
+
+  /** Returns why the source must stop before an event, or else null. */
+  public @Nullable String reasonToStop(byte[] bytes, int from, int end, Context context) {
+    boolean stopsAtDefault = rules.onDefault() == OnDoubt.STOP;
+    boolean stopsAtNull = rules.onNullArray() == OnDoubt.STOP;
+    boolean mayStop =
+        mayStopAtNull(context.arrays)
+            || ((stopsAtDefault || stopsAtNull) && ConnectJson.mayWrap(bytes, from, end))
+            || (stopsAtTruncate && mayTruncate(bytes, from, end));
+    if (!mayStop) {
+      return null;
+    }
+    try {
+      String doubt = open(bytes, from, end) ? null : doubtThatCallsFor(OnDoubt.STOP, context);
+      return doubt == null ? null : OnDoubt.reasonToStop(doubt);
+    } catch (UnreadableEvent _) {
+      return truncates && stopsAtTruncate
+          ? "says that the table was truncated, which a source cannot follow:"
+              + " have Debezium take a new snapshot and create the source again to start just before that,"
+              + " or keep its rows with on_truncate = 'ignore'"
+          : null;
+    }
+  }
+
+  /** Returns whether a null may stop the source, in a row with these arrays or with no schema. */
+  public boolean mayStopAtNull(@Nullable ArrayFields inSchema) {
+    return rules.onNullArray() == OnDoubt.STOP && arrays.mayOccur(inSchema);
+  }
+
+  /** Most events are spared a second reading by their lack of the string "t". */
+  private static boolean mayTruncate(byte[] bytes, int from, int end) {
+    for (int at = from + 2; at < end; at++) {
       if (bytes[at - 1] == 't' && bytes[at] == '"' && bytes[at - 2] == '"') {
-        try {
-          return !open(bytes, from, end) && truncates;
-        } catch (UnreadableEvent e) {
-          return truncates;
-        }
+        return true;
       }
     }
     return false;
+  }
+
+  /** Returns a doubt about the new row which the options answer in this way, or else null. */
+  private @Nullable String doubtThatCallsFor(OnDoubt answer, Context context) {
+    if (rules.onDefault() == answer && doubtedDefault != null) {
+      return doubtedDefault;
+    }
+    return rules.onNullArray() == answer && (updates || context.changesKey) && !isDocument
+        ? arrays.doubtAbout(before, after, context.arrays != null ? context.arrays : wrappersArrays, !updates)
+        : null;
   }
 
   /** Moves to an event, and returns whether it deletes its row. */
@@ -59,10 +107,14 @@ public final class ChangeEvents {
     Envelope members = event.envelope();
     typed = spelled;
     ambiguity = null;
+    doubtedDefault = null;
+    wrappersArrays = null;
     if (members != null && members.isConnects()) {
       typed |= members.field("schema").startsWith('{');
       event = connect.unwrap(members);
       ambiguity = connect.ambiguity();
+      doubtedDefault = connect.doubtedDefault();
+      wrappersArrays = connect.arrays();
       members = event.envelope();
     }
     before = JsonValue.NULL;
@@ -109,11 +161,10 @@ public final class ChangeEvents {
   }
 
   /** Adds the new row of an event that is no delete. Returns null, or why it cannot be read. */
-  public @Nullable String addAfter(JsonDecoder rows) throws UnreadableEvent {
-    if (ambiguity != null) {
-      return ambiguity;
-    } else if (updates && !isDocument) {
-      arrays.checkUpdate(before, after);
+  public @Nullable String addAfter(JsonDecoder rows, Context context, boolean wasCounted) throws UnreadableEvent {
+    String doubt = ambiguity != null || wasCounted ? ambiguity : doubtThatCallsFor(OnDoubt.REJECT, context);
+    if (doubt != null) {
+      return doubt;
     }
     JsonValue row = plain(after);
     return rows.addUnwrapped(row.bytes, row.from, row.end);

@@ -3,6 +3,7 @@ package io.tidemark.connectors.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.avro.UnreadableAvro;
 import io.tidemark.connectors.decoding.BinaryText;
@@ -38,6 +39,10 @@ final class ConnectJson {
   private static final int MAX_VARINT_BYTES = 10;
   private static final String SCALED_DECIMAL = "io.debezium.data.VariableScaleDecimal";
 
+  // The first eight bytes of a wrapper's first name, as Kafka Connect spells it.
+  private static final long SCHEMA_WORD = ByteTests.at("\"schema\"".getBytes(UTF_8), 0);
+  private static final long PAYLOAD_WORD = ByteTests.at("\"payload".getBytes(UTF_8), 0);
+
   /** Base64 that is not empty. */
   private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]+={0,2}");
 
@@ -65,7 +70,7 @@ final class ConnectJson {
   /** An object whose fields come with no schema. */
   private record Untyped(boolean decimalsAreText) implements Plan {}
 
-  private record Known(JsonValue schema, Plan plan) {}
+  private record Known(JsonValue schema, Plan plan, NullWitnesses witnesses, ArrayFields arrays) {}
 
   private static final Plan AS_IT_IS = new Struct(Map.of());
   private static final Schema DAYS = named(Schema.Type.LONG, "io.debezium.time.Date");
@@ -89,6 +94,8 @@ final class ConnectJson {
   private final DecodingRules rules;
   private final AvroToJson out;
   private @Nullable String ambiguity;
+  private @Nullable String fieldWithDefault;
+  private @Nullable ArrayFields arrays;
 
   /** The newest first. */
   private final Deque<Known> known = new ArrayDeque<>();
@@ -105,10 +112,39 @@ final class ConnectJson {
     return ambiguity;
   }
 
+  /** Returns why a default in the last result may stand for a NULL, or else null. */
+  @Nullable String doubtedDefault() {
+    return fieldWithDefault == null ? null : DecodingRules.whyDefaultIsAmbiguous(fieldWithDefault);
+  }
+
+  /** Returns the arrays of the new row, by the schema of the last wrapper. */
+  @Nullable ArrayFields arrays() {
+    return arrays;
+  }
+
+  /** Returns false if an event's first bytes show that it is no wrapper, as they mostly do. */
+  static boolean mayWrap(byte[] bytes, int from, int end) {
+    int quote = RegistryHeader.skip(bytes, from, end) + 1;
+    while (quote < end && bytes[quote] != '"') {
+      quote++;
+    }
+    if (end - quote < Long.BYTES) {
+      return false;
+    }
+    long word = ByteTests.at(bytes, quote);
+    return word == SCHEMA_WORD || word == PAYLOAD_WORD;
+  }
+
   /** Returns a wrapper's payload. One that is no struct is meant for the first column. */
   JsonValue unwrap(Envelope wrapper) throws UnreadableEvent {
-    JsonValue schema = wrapper.field("schema");
-    return rewritten(wrapper.field("payload"), planFor(schema));
+    Known schema = learn(wrapper.field("schema"));
+    JsonValue payload = wrapper.field("payload");
+    JsonValue plain = rewritten(payload, schema.plan);
+    arrays = schema.arrays;
+    if (fieldWithDefault != null && schema.witnesses.anyIsNullIn(payload)) {
+      fieldWithDefault = null;
+    }
+    return plain;
   }
 
   /** Rewrites a row that Debezium wrote with no schema, as far as its columns leave no doubt. */
@@ -118,6 +154,7 @@ final class ConnectJson {
 
   private JsonValue rewritten(JsonValue value, Plan plan) throws UnreadableEvent {
     ambiguity = null;
+    fieldWithDefault = null;
     if (plan.equals(AS_IT_IS)) {
       return value;
     }
@@ -126,10 +163,10 @@ final class ConnectJson {
     return new JsonValue(out.bytes(), 0, out.size());
   }
 
-  private Plan planFor(JsonValue schema) throws UnreadableEvent {
+  private Known learn(JsonValue schema) throws UnreadableEvent {
     for (Known entry : known) {
       if (schema.hasText(entry.schema.bytes)) {
-        return entry.plan;
+        return entry;
       }
     }
     if (schema.end - schema.from > MAX_SCHEMA_BYTES) {
@@ -144,8 +181,21 @@ final class ConnectJson {
       known.removeLast();
     }
     byte[] text = schema.copy();
-    known.addFirst(new Known(new JsonValue(text, 0, text.length), plan));
-    return plan;
+    known.addFirst(new Known(new JsonValue(text, 0, text.length), plan, new NullWitnesses(tree, true, rules), arraysOf(tree)));
+    return known.getFirst();
+  }
+
+  private static ArrayFields arraysOf(JsonNode changeEvent) {
+    ArrayFields arrays = new ArrayFields();
+    for (JsonNode part : changeEvent.path("fields")) {
+      for (JsonNode field : part.path("fields")) {
+        if (field.has("items") && part.path("field").asString("").equals("after")) {
+          JsonNode items = field.path("items");
+          arrays.add(field.path("field").asString(""), items.path("type").asString(""), items.path("name").asString(""));
+        }
+      }
+    }
+    return arrays;
   }
 
   private Plan structPlan(JsonNode struct, boolean isRow) {
@@ -169,8 +219,7 @@ final class ConnectJson {
     Plan plan = valuePlan(field, rules.spellingFor(column, ofRow, field.has("items")));
     return ofRow
             && rules.distrustsDefaultOf(column)
-            && field.path("optional").booleanValue(false)
-            && field.hasNonNull("default")
+            && NullWitnesses.isOptionalWithDefault(field)
         ? new Defaulted(column.name(), field.path("default"), plan)
         : plan;
   }
@@ -244,7 +293,7 @@ final class ConnectJson {
     } else if (plan instanceof Defaulted(String field, JsonNode otherwise, Plan inner)) {
       // A tree takes much memory, and no default is longer than its schema.
       if (value.end - value.from <= MAX_SCHEMA_BYTES && otherwise.equals(value.tree())) {
-        ambiguity = DecodingRules.whyDefaultIsAmbiguous(field);
+        fieldWithDefault = field;
       }
       var _ = writePart(value.from, value, inner);
       return;

@@ -66,7 +66,7 @@ public final class JsonDecoder {
   /** Whether the event at hand is known to be a row, because the source once took it for one. */
   private boolean wasCounted;
 
-  private @Nullable ConnectJson connect;
+  private final WrappedRows wrapped;
   private int rows;
 
   /** Whether {@link #texts} are known to be UTF-8 with no NUL. */
@@ -107,6 +107,7 @@ public final class JsonDecoder {
         (int) columns.stream().filter(column -> !values.added().contains(column.name())).count();
     names = new ColumnNames(columns, values.rules(), primaryKey, firstAdded);
     wrappers = new Wrappers(columns, names, firstAdded - primaryKey.size());
+    wrapped = new WrappedRows(columns, values.rules());
     scanner = new PredictingScanner(names);
     parser = new GeneralParser(names);
     texts = new FieldTexts(types.length);
@@ -135,18 +136,19 @@ public final class JsonDecoder {
     if (members == null || !members.isConnects()) {
       return addIfRow(bytes, start, end);
     }
-    connect = connect != null ? connect : new ConnectJson(columns, values.rules());
     try {
-      JsonValue payload = connect.unwrap(members);
-      String ambiguity = connect.ambiguity();
-      return ambiguity != null
-              && !wasCounted
-              && !isMarkedAsDelete(payload.bytes, payload.from, payload.end)
-          ? ambiguity
-          : addUnwrapped(payload.bytes, payload.from, payload.end);
+      JsonValue payload = wrapped.rowOf(members, wasCounted);
+      return addUnwrapped(payload.bytes, payload.from, payload.end);
     } catch (UnreadableEvent e) {
       return e.reason();
     }
+  }
+
+  /** Returns why the source must stop before an event, or else null. */
+  public @Nullable String reasonToStop(byte[] bytes, int from, int end) {
+    String reason = wrapped.reasonToStop(bytes, from, end);
+    // A source with a column "schema" or "payload" takes the wrapper itself for the row.
+    return reason == null || scan(bytes, RegistryHeader.skip(bytes, from, end), end) != null || foundColumn() ? null : reason;
   }
 
   /** Like {@link #add}, for an event that has no header or wrapper any more. */

@@ -1,5 +1,8 @@
 package io.tidemark.connectors.json;
 
+import io.tidemark.connectors.decoding.OnDoubt;
+import io.tidemark.connectors.decoding.ArrayFields;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.connectors.decoding.BinaryText;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.plan.UnsentValues;
@@ -23,7 +26,7 @@ final class UnsentArrays {
     names = new ColumnNames(columns, rules);
     BinaryText binary = rules.binaryText();
     unsent =
-        rules.rejectsNullArrays()
+        rules.onNullArray() != OnDoubt.ACCEPT
             ? new UnsentValues(
                 true,
                 binary != BinaryText.UNKNOWN && binary != BinaryText.BYTES,
@@ -45,27 +48,36 @@ final class UnsentArrays {
     return count[0];
   }
 
-  void checkUpdate(JsonValue before, JsonValue after) throws UnreadableEvent {
-    if (atRisk.isEmpty()) {
-      return;
+  /** Returns whether a row with these arrays, or with no schema, may have such a null. */
+  boolean mayOccur(@Nullable ArrayFields inSchema) {
+    return !atRisk.isEmpty() || (inSchema != null && inSchema.anyLacksPlaceholder());
+  }
+
+  /** Returns why a null in an update's new row may stand for a value, or else null. */
+  @Nullable String doubtAbout(JsonValue before, JsonValue after, @Nullable ArrayFields inSchema, boolean changesKey) {
+    if (!mayOccur(inSchema)) {
+      return null;
     }
+    BitSet doubted = new BitSet();
+    after.forEachField((name, value) -> {
+      int column = value.isNull() ? names.find(name).column() : -1;
+      if (column >= 0) {
+        Boolean bySchema = inSchema == null ? null : inSchema.lacksPlaceholder(name);
+        doubted.set(column, bySchema != null ? bySchema : atRisk.get(column));
+      }
+    });
     // Under REPLICA IDENTITY FULL the old row has every column, and then no value is left out.
-    BitSet doubted = (BitSet) atRisk.clone();
     before.forEachField((name, _) -> {
       int column = names.find(name).column();
       if (column >= 0) {
         doubted.clear(column);
       }
     });
-    after.forEachField((name, value) -> {
-      int column = names.find(name).column();
-      if (column >= 0 && doubted.get(column) && value.isNull()) {
-        throw new UnreadableEvent(
-            ("column \"%s\": Debezium also sends null for a large value of this type that has not"
-                    + " changed: set the table's REPLICA IDENTITY to FULL, or if its rows stay under"
-                    + " 2 kB, give the source on_null_array = 'accept'")
-                .formatted(columns.get(column).name()));
-      }
-    });
+    return doubted.isEmpty()
+        ? null
+        : ("column \"%s\" is null in %s, which Debezium also sends for a large value of this type"
+                + " that has not changed: set the table's REPLICA IDENTITY to FULL, and give the source"
+                + " on_null_array = 'accept'. If rows of over 2 kB were updated without that, also take a new snapshot")
+            .formatted(columns.get(doubted.nextSetBit(0)).name(), changesKey ? "a change of the primary key" : "an update");
   }
 }

@@ -2,6 +2,8 @@ package io.tidemark.connectors.kafka;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.tidemark.connectors.avro.SchemaDoubts;
+import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.avro.Framed;
@@ -29,6 +31,7 @@ final class AvroDecoder implements RecordDecoder {
   private final boolean keysHaveLengths;
   private final boolean avroKeys;
   private final boolean stopsAtTruncate;
+  private final OnDoubt onDefault;
   private final RecordDecoder json;
   private final AvroToJson text;
 
@@ -43,6 +46,7 @@ final class AvroDecoder implements RecordDecoder {
       boolean avroKeys,
       boolean keysHaveLengths,
       boolean stopsAtTruncate,
+      OnDoubt onDefault,
       @Nullable SqlType keyType,
       RecordDecoder json) {
     this.text = text;
@@ -51,6 +55,7 @@ final class AvroDecoder implements RecordDecoder {
     this.schemas = schemas;
     this.avroKeys = avroKeys;
     this.stopsAtTruncate = stopsAtTruncate;
+    this.onDefault = onDefault;
     this.json = json;
   }
 
@@ -109,18 +114,31 @@ final class AvroDecoder implements RecordDecoder {
   }
 
   @Override
-  public boolean isTruncate(RecordCursor record) {
-    // Avro writes the operation as its doubled length and a letter.
-    if (!stopsAtTruncate || !record.valueHas(2, 't')) {
-      return false;
+  public @Nullable String reasonToStop(RecordCursor record) {
+    Framed value = valueOf(record);
+    if (value == null) {
+      return null;
     }
+    try {
+      SchemaDoubts doubts = text.doubtsAbout(schemas.of(value));
+      // Avro writes a truncate's operation as its doubled length and a letter.
+      boolean mayStop =
+          (onDefault == OnDoubt.STOP && doubts.hasDefaults())
+              || json.mayStopAtNull(doubts.arrays())
+              || (stopsAtTruncate && record.valueHas(2, 't'));
+      return mayStop ? readReasonToStop(record) : null;
+    } catch (UnreadableAvro | IllegalArgumentException _) {
+      // It is rejected when it is added, as is one whose schema has clashing aliases.
+      return null;
+    }
+  }
+
+  private @Nullable String readReasonToStop(RecordCursor record) throws UnreadableAvro {
     try {
       rewritten.valueStart = text.size();
       rewritten.valueLength = rewriteValue(record);
-      rewritten.bytes = text.bytes();
-      return json.isTruncate(rewritten);
-    } catch (UnreadableAvro e) {
-      return false;
+      String doubt = onDefault == OnDoubt.STOP ? text.doubtedDefault() : null;
+      return doubt == null || isMarkedAsDelete() ? json.reasonToStop(standIn(record)) : OnDoubt.reasonToStop(doubt);
     } finally {
       text.clear();
     }
@@ -140,9 +158,8 @@ final class AvroDecoder implements RecordDecoder {
       reject(partition, record, part + e.getMessage(), hex.getBytes(US_ASCII), sink);
       return;
     }
-    String ambiguity = rewritten.valueLength < 0 || record.wasCounted ? null : text.ambiguity();
-    if (ambiguity == null
-        || JsonDecoder.isMarkedAsDelete(text.bytes(), rewritten.valueStart, text.size())) {
+    String ambiguity = text.ambiguity() == null && onDefault == OnDoubt.REJECT ? text.doubtedDefault() : text.ambiguity();
+    if (ambiguity == null || rewritten.valueLength < 0 || record.wasCounted || isMarkedAsDelete()) {
       json.add(partition, standIn(record), sink);
     } else {
       reject(partition, record, ambiguity, standIn(record).copyOfValue(), sink);
@@ -150,6 +167,10 @@ final class AvroDecoder implements RecordDecoder {
     if (text.size() > SETTLE_AT_BYTES) {
       settle(partition, record, sink);
     }
+  }
+
+  private boolean isMarkedAsDelete() {
+    return JsonDecoder.isMarkedAsDelete(text.bytes(), rewritten.valueStart, text.size());
   }
 
   private void reject(
@@ -228,7 +249,9 @@ final class AvroDecoder implements RecordDecoder {
       return record.valueLength;
     }
     int start = text.size();
-    text.add(schemas.of(value), record.bytes, value.from, value.end, null);
+    Schema schema = schemas.of(value);
+    text.add(schema, record.bytes, value.from, value.end, null);
+    rewritten.arrays = text.doubtsAbout(schema).arrays();
     return text.size() - start;
   }
 }

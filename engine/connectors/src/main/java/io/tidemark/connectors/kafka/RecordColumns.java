@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.json.KeyDecoder;
@@ -123,8 +124,13 @@ final class RecordColumns implements RecordDecoder {
   }
 
   @Override
-  public boolean isTruncate(RecordCursor record) {
-    return fields.isTruncate(record);
+  public @Nullable String reasonToStop(RecordCursor record) {
+    return fields.reasonToStop(record);
+  }
+
+  @Override
+  public boolean mayStopAtNull(ArrayFields arrays) {
+    return fields.mayStopAtNull(arrays);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.types.codec.Hashing;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -38,6 +39,9 @@ final class RecordCursor {
 
   /** The record in the log, if this is a rewritten copy of it. */
   @Nullable RecordCursor original;
+
+  /** The arrays in that record's schema. */
+  @Nullable ArrayFields arrays;
 
   /** Where the next record begins. */
   int at;

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.decoding.ArrayFields;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.json.Events;
 import io.tidemark.connectors.json.JsonDecoder;
@@ -20,8 +22,16 @@ interface RecordDecoder {
     return Optional.empty();
   }
 
-  /** Returns whether the record says that its table was emptied, which a source cannot follow. */
-  default boolean isTruncate(RecordCursor record) {
+  /**
+   * Returns why the source must stop before a record that is ready, or else null. The reason
+   * completes "the event at offset 7 …".
+   */
+  default @Nullable String reasonToStop(RecordCursor record) {
+    return null;
+  }
+
+  /** Returns whether a null may stop the source, in a row whose schema has these arrays. */
+  default boolean mayStopAtNull(ArrayFields arrays) {
     return false;
   }
 
@@ -52,6 +62,11 @@ interface RecordDecoder {
 
     Appending(JsonDecoder values) {
       this.values = values;
+    }
+
+    @Override
+    public @Nullable String reasonToStop(RecordCursor record) {
+      return values.reasonToStop(record.bytes, record.valueStart, record.valueStart + record.valueLength);
     }
 
     @Override

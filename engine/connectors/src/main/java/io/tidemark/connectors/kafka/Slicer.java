@@ -237,8 +237,9 @@ final class Slicer {
   /** A record that stays rejected is not decoded, so it does not wait for its schema. */
   private boolean mayTake(Order order, int start) throws UnreadableLog {
     weight = record.at - start;
-    return positions.verdictOn(order.partition().index, record.offset) == Verdict.REJECTED
-        || (decoder.isReadyFor(record) && hasRoom() && !endsAtTruncate());
+    Verdict verdict = positions.verdictOn(order.partition().index, record.offset);
+    return verdict == Verdict.REJECTED
+        || (decoder.isReadyFor(record) && hasRoom() && (verdict == Verdict.ACCEPTED || !endsAtStop()));
   }
 
   /** Weighs the record at hand. One that its decoder makes large needs a slice and a grant. */
@@ -260,17 +261,13 @@ final class Slicer {
     return grantedToFirst > 0;
   }
 
-  /** Lets the records before a truncate be read, and then stops the source. */
-  private boolean endsAtTruncate() throws UnreadableLog {
-    boolean truncates = decoder.isTruncate(record);
-    if (truncates && count == 0) {
-      throw new UnreadableLog(
-          ("the event at offset %d says that the table was truncated, which a source cannot follow:"
-                  + " have Debezium take a new snapshot and create the source again to start just before that,"
-                  + " or keep its rows with on_truncate = 'ignore'")
-              .formatted(record.offset));
+  /** Lets the records before one that stops the source be read, and then stops it. */
+  private boolean endsAtStop() throws UnreadableLog {
+    String reason = decoder.reasonToStop(record);
+    if (reason != null && count == 0) {
+      throw new UnreadableLog("the event at offset " + record.offset + " " + reason);
     }
-    return truncates;
+    return reason != null;
   }
 
   private void note(int size) {

@@ -147,6 +147,7 @@ final class SourceFormat {
               avroPrimaryKey || avroKeyColumn,
               keysHaveLengths,
               stopsAtTruncate,
+              parser.rules().onDefault(),
               primaryKey.size() > 1 ? null : keyType,
               decoder);
     }

@@ -1,5 +1,8 @@
 package io.tidemark.connectors.kafka;
 
+import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
+import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.json.ChangeEvents;
 import io.tidemark.connectors.json.JsonDecoder;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes of each record an event as {@link Upserts} describes. */
 final class UpsertDecoder implements RecordDecoder {
+  /** Marks the insert with which Debezium ends a change of the primary key. */
+  private static final ByteBuffer OLD_KEY_HEADER = StandardCharsets.US_ASCII.encode("__debezium.oldkey");
+
   private final List<Column> columns;
   private final int[] keyColumns;
   private final int addedColumns;
@@ -54,9 +60,24 @@ final class UpsertDecoder implements RecordDecoder {
   }
 
   @Override
-  public boolean isTruncate(RecordCursor record) {
-    return changes != null
-        && changes.stopsAt(record.bytes, record.valueStart, record.valueStart + record.valueLength);
+  public @Nullable String reasonToStop(RecordCursor record) {
+    int end = record.valueStart + record.valueLength;
+    if (record.valueLength < 0) {
+      return null;
+    }
+    return changes == null
+        ? values.reasonToStop(record.bytes, record.valueStart, end)
+        : changes.reasonToStop(record.bytes, record.valueStart, end, contextOf(record));
+  }
+
+  @Override
+  public boolean mayStopAtNull(ArrayFields arrays) {
+    return changes != null && changes.mayStopAtNull(arrays);
+  }
+
+  private static ChangeEvents.Context contextOf(RecordCursor record) {
+    RecordCursor inLog = record.original == null ? record : record.original;
+    return new ChangeEvents.Context(record.arrays, inLog.header(OLD_KEY_HEADER) != null);
   }
 
   @Override
@@ -211,7 +232,7 @@ final class UpsertDecoder implements RecordDecoder {
       check(record.keyLength < 0 ? values.addKeyOfDelete(keys) : null);
     } else if (record.valueLength >= 0 && changes != null) {
       if (!changes.open(record.bytes, record.valueStart, end)) {
-        check(changes.addAfter(values));
+        check(changes.addAfter(values, contextOf(record), record.wasCounted));
         return false;
       } else if (record.keyLength < 0 && changes.hasBefore()) {
         keys.keepFirst(row);
