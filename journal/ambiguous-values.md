@@ -18,6 +18,8 @@ names the option that chooses one. Where the doubt is about a connector's settin
 An upsert source retracts the row that it has stored, so a changed value is safe. An event that an older source has counted stays counted in a backfill,
 even with an implausible time. **At first that held for new sources too.** After a change from milliseconds to microseconds, a second view then had the
 earlier events in 1970. A new source counts no implausible time, so its backfill now fails on one.
+That left out older sources and a column's own unit. Refusing the change there would have taken away the repair of a wrong unit, so a source notes its former
+units, and refuses a number that fits only one of them. A unit for each range of offsets would be exact, but the offset of `ALTER` is not that of the producer's change.
 
 ## What real Debezium showed
 
@@ -53,6 +55,7 @@ the year 9999, or where a larger unit gives a time from 1980 to 2100. A midnight
 taken PostgreSQL's text, so there only padding or length counts as a sign.
 
 **Names.** Dropping all underscores would read `_id` as `id`, and `__deleted` as `deleted`. Only a single separator between words is dropped.
+`ADD COLUMN` refuses a name like an existing column's. Filling both from one field would need a second target in every scanner.
 
 **Aliases.** Avro applies the reader's aliases, and a source has no reader's schema. The writer's aliases fill a column of the old name. Those of the
 subject's latest schema fill a column of the new name from older events. Avro's library calls schemas equal that differ only in aliases, so they are cached by identity.
@@ -67,7 +70,8 @@ key's schema is not at hand, the batch is unpacked again, as it is for any large
 another subject, the other contexts are asked too, and the source waits if one has another schema for the id.
 
 **MongoDB's keys.** A tombstone has only `{"id": "\"a\""}`, which a table could have sent as well. A primary key named `_id` settles it without
-an option, and without looking at other records.
+an option, and without looking at other records. Ids of two types can have one text. Rejecting strings that look like another type would lose
+collections whose ids are all such strings, so only a `jsonb` key keeps them apart.
 
 ## Cost
 

@@ -81,7 +81,11 @@ class AddedColumnsOfUpsertsTest {
 
   @Test
   void anEarlierColumnMayHaveTakenTheField() {
-    send(event("1,a", 0, 0)).commit().replace("ALTER SOURCE items ADD COLUMN \"Name\" text");
+    send(event("1,a", 0, 0)).commit();
+    assertThatThrownBy(() -> engine.replace("ALTER SOURCE items ADD COLUMN \"Name\" text"))
+        .hasMessageContaining("would take fields");
+    // This name is allowed, but a record's note cannot tell it from the earlier column's.
+    engine.replace("ALTER SOURCE items ADD COLUMN _name text");
     assertUnknown("1");
   }
 

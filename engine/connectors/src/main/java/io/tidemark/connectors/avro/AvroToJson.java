@@ -104,7 +104,9 @@ public final class AvroToJson {
 
   /** Returns why a default in the value that was added last may stand for a NULL, or else null. */
   public @Nullable String doubtedDefault() {
-    return fieldWithDefault == null || keepsNulls ? null : DecodingRules.whyDefaultIsAmbiguous(fieldWithDefault);
+    return fieldWithDefault == null || keepsNulls
+        ? null
+        : DecodingRules.whyDefaultIsAmbiguous(fieldWithDefault);
   }
 
   public SchemaDoubts doubtsAbout(Schema value) {
@@ -307,7 +309,9 @@ public final class AvroToJson {
       json.writeName(field.name());
       String earlier = ambiguity;
       String earlierDefault = fieldWithDefault;
-      keepsNulls |= field.isWitness() && pick(field.schema().getTypes(), in.position(start)).getType() == Schema.Type.NULL;
+      keepsNulls |=
+          field.isWitness()
+              && pick(field.schema().getTypes(), in.position(start)).getType() == Schema.Type.NULL;
       write(field.schema(), in.position(start), depth + 1, field.column(), field.inner());
       ByteBuffer ambiguous = field.ambiguous();
       if (field.inner() != Role.NESTED && field.name().getValue().equals("before")) {

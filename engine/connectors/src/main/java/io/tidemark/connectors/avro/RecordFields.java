@@ -2,10 +2,10 @@ package io.tidemark.connectors.avro;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.FieldMatcher;
+import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
@@ -58,7 +58,7 @@ final class RecordFields {
       Role inner,
       boolean repeats,
       @Nullable ByteBuffer ambiguous,
- boolean isWitness) {}
+      boolean isWitness) {}
 
   /** Takes no bytes, and is not null. */
   private static final Schema PRESENT =
@@ -125,7 +125,14 @@ final class RecordFields {
     for (String name : unused) {
       if (matcher.find(name) == null) {
         fields.add(
-            new Field(new SerializedString(name), PRESENT, Kind.UNKNOWN, Role.NESTED, false, null, false));
+            new Field(
+                new SerializedString(name),
+                PRESENT,
+                Kind.UNKNOWN,
+                Role.NESTED,
+                false,
+                null,
+                false));
       }
     }
   }
@@ -202,7 +209,11 @@ final class RecordFields {
   private SchemaDoubts findDoubts(Schema value) {
     List<Field> row = fieldsOfRow(value);
     if (rules.debezium()) {
-      row = row.stream().filter(part -> part.name().getValue().equals("after")).flatMap(after -> fieldsOfRow(after.schema()).stream()).toList();
+      row =
+          row.stream()
+              .filter(part -> part.name().getValue().equals("after"))
+              .flatMap(after -> fieldsOfRow(after.schema()).stream())
+              .toList();
     }
     ArrayFields arrays = new ArrayFields();
     for (Field field : row) {
@@ -210,7 +221,11 @@ final class RecordFields {
           .filter(branch -> branch.getType() == Schema.Type.ARRAY)
           .flatMap(array -> branchesOf(array.getElementType()).stream())
           .filter(element -> element.getType() != Schema.Type.NULL)
-          .forEach(element -> arrays.add(field.name().getValue(), connectsType(element), requireNonNullElse(element.getProp("connect.name"), "")));
+          .forEach(element ->
+              arrays.add(
+                  field.name().getValue(),
+                  connectsType(element),
+                  requireNonNullElse(element.getProp("connect.name"), "")));
     }
     return new SchemaDoubts(row.stream().anyMatch(field -> field.ambiguous() != null), arrays);
   }

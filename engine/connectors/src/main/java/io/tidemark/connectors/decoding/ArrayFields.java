@@ -15,7 +15,13 @@ public final class ArrayFields {
   public void add(String field, String type, String name) {
     Boolean lacks =
         switch (name.isEmpty() ? type : name) {
-          case "int32", "int64", "io.debezium.time.Date", "org.apache.kafka.connect.data.Date", "io.debezium.data.Uuid", "io.debezium.data.Json" -> false;
+          case "int32",
+              "int64",
+              "io.debezium.time.Date",
+              "org.apache.kafka.connect.data.Date",
+              "io.debezium.data.Uuid",
+              "io.debezium.data.Json" ->
+              false;
           // These stand for several types, or depend on settings, so the column has to tell.
           case "string", "bytes", "io.debezium.time.IsoDate" -> null;
           default -> true;

@@ -48,7 +48,7 @@ public record DecodingRules(
         debezium,
         rejectsAmbiguous,
         OnDoubt.of("on_default_value", options, byDefault),
- debezium ? OnDoubt.of("on_null_array", options, byDefault) : OnDoubt.ACCEPT,
+        debezium ? OnDoubt.of("on_null_array", options, byDefault) : OnDoubt.ACCEPT,
         keyColumns);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.decoding;
 
+import io.tidemark.plan.FieldNames;
 import io.tidemark.types.Column;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +32,7 @@ public final class FieldMatcher {
       exact.put(name, new Found(i, Likeness.EXACT));
       folded.putIfAbsent(name, new Found(i, Likeness.OTHER_CASE));
       if (!rules.isOldKey(name)) {
-        String words = withoutSeparators(name);
+        String words = FieldNames.withoutSeparators(name);
         joined.put(words, joined.containsKey(words) ? null : new Found(i, Likeness.RESPELLED));
       }
     }
@@ -40,32 +41,6 @@ public final class FieldMatcher {
   public @Nullable Found find(String field) {
     Found found = exact.get(field);
     found = found != null ? found : folded.get(field);
-    return found != null ? found : joined.get(withoutSeparators(field));
-  }
-
-  /**
-   * Drops each single separator between two words. Others tell names apart, as in {@code _id},
-   * {@code __deleted} and {@code line_1_2}.
-   */
-  private static String withoutSeparators(String name) {
-    StringBuilder words = new StringBuilder(name.length());
-    for (int at = 0; at < name.length(); at++) {
-      char each = name.charAt(at);
-      boolean separates =
-          (each == '_' || each == '-' || each == ' ')
-              && at > 0
-              && at < name.length() - 1
-              && areOfWords(name.charAt(at - 1), name.charAt(at + 1));
-      if (!separates) {
-        words.append(each);
-      }
-    }
-    return words.toString();
-  }
-
-  private static boolean areOfWords(char before, char after) {
-    return Character.isLetterOrDigit(before)
-        && Character.isLetterOrDigit(after)
-        && !(Character.isDigit(before) && Character.isDigit(after));
+    return found != null ? found : joined.get(FieldNames.withoutSeparators(field));
   }
 }

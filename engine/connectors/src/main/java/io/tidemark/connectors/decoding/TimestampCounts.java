@@ -20,8 +20,9 @@ import java.util.concurrent.TimeUnit;
  * Reads timestamps that are counts of a unit since 1970.
  *
  * @param isColumnsOwn whether the unit was given for this very column, and so is not doubted
+ * @param formerUnits the other units that the column has had
  */
-public record TimestampCounts(TimeUnit unit, boolean isColumnsOwn) {
+public record TimestampCounts(TimeUnit unit, boolean isColumnsOwn, List<TimeUnit> formerUnits) {
   /** Each is a thousandth of the one before. */
   static final List<TimeUnit> UNITS = List.of(SECONDS, MILLISECONDS, MICROSECONDS, NANOSECONDS);
 
@@ -88,6 +89,25 @@ public record TimestampCounts(TimeUnit unit, boolean isColumnsOwn) {
       throw otherUnit(count, "lies outside the years 1 to 9999");
     } else if (rejectsAmbiguous && isUsualInLargerUnit(micros)) {
       throw otherUnit(count, "lies early in 1970, and may count a larger unit");
+    }
+  }
+
+  /**
+   * Throws a {@link SqlException} if a count gave a usual time in a former unit, and gives an
+   * implausible one now. This holds for any source and column, since views may have that time.
+   */
+  public void checkIsNotOfFormerUnit(BigDecimal count, long micros) {
+    for (TimeUnit former : formerUnits) {
+      // Any smaller unit puts a usual time early in 1970.
+      long then = former.toMicros(count.longValue());
+      if (then >= FIRST_USUAL_MICROS
+          && then <= LAST_USUAL_MICROS
+          && (micros > LAST_MICROS || micros < then)) {
+        throw new SqlException(
+            SqlState.INVALID_TEXT_REPRESENTATION,
+            "the number %s seems to count %s, as timestamp_unit said before it was changed: if it does not, set former_timestamp_units = ''"
+                .formatted(count, former.name().toLowerCase(Locale.ROOT)));
+      }
     }
   }
 

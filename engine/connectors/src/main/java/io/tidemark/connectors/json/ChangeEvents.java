@@ -1,8 +1,8 @@
 package io.tidemark.connectors.json;
 
+import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.OnDoubt;
-import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.json.JsonValue.Envelope;
 import io.tidemark.plan.ChangePosition;
 import io.tidemark.plan.UnsentValues;
@@ -95,7 +95,8 @@ public final class ChangeEvents {
       return doubtedDefault;
     }
     return rules.onNullArray() == answer && (updates || context.changesKey) && !isDocument
-        ? arrays.doubtAbout(before, after, context.arrays != null ? context.arrays : wrappersArrays, !updates)
+        ? arrays.doubtAbout(
+            before, after, context.arrays != null ? context.arrays : wrappersArrays, !updates)
         : null;
   }
 
@@ -161,8 +162,10 @@ public final class ChangeEvents {
   }
 
   /** Adds the new row of an event that is no delete. Returns null, or why it cannot be read. */
-  public @Nullable String addAfter(JsonDecoder rows, Context context, boolean wasCounted) throws UnreadableEvent {
-    String doubt = ambiguity != null || wasCounted ? ambiguity : doubtThatCallsFor(OnDoubt.REJECT, context);
+  public @Nullable String addAfter(JsonDecoder rows, Context context, boolean wasCounted)
+      throws UnreadableEvent {
+    String doubt =
+        ambiguity != null || wasCounted ? ambiguity : doubtThatCallsFor(OnDoubt.REJECT, context);
     if (doubt != null) {
       return doubt;
     }

@@ -3,9 +3,9 @@ package io.tidemark.connectors.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.avro.UnreadableAvro;
+import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.decoding.BinaryText;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.json.JsonValue.Envelope;
@@ -181,7 +181,12 @@ final class ConnectJson {
       known.removeLast();
     }
     byte[] text = schema.copy();
-    known.addFirst(new Known(new JsonValue(text, 0, text.length), plan, new NullWitnesses(tree, true, rules), arraysOf(tree)));
+    known.addFirst(
+        new Known(
+            new JsonValue(text, 0, text.length),
+            plan,
+            new NullWitnesses(tree, true, rules),
+            arraysOf(tree)));
     return known.getFirst();
   }
 
@@ -191,7 +196,10 @@ final class ConnectJson {
       for (JsonNode field : part.path("fields")) {
         if (field.has("items") && part.path("field").asString("").equals("after")) {
           JsonNode items = field.path("items");
-          arrays.add(field.path("field").asString(""), items.path("type").asString(""), items.path("name").asString(""));
+          arrays.add(
+              field.path("field").asString(""),
+              items.path("type").asString(""),
+              items.path("name").asString(""));
         }
       }
     }
@@ -217,9 +225,7 @@ final class ConnectJson {
 
   private Plan columnPlan(JsonNode field, Column column, boolean ofRow) {
     Plan plan = valuePlan(field, rules.spellingFor(column, ofRow, field.has("items")));
-    return ofRow
-            && rules.distrustsDefaultOf(column)
-            && NullWitnesses.isOptionalWithDefault(field)
+    return ofRow && rules.distrustsDefaultOf(column) && NullWitnesses.isOptionalWithDefault(field)
         ? new Defaulted(column.name(), field.path("default"), plan)
         : plan;
   }

@@ -148,7 +148,11 @@ public final class JsonDecoder {
   public @Nullable String reasonToStop(byte[] bytes, int from, int end) {
     String reason = wrapped.reasonToStop(bytes, from, end);
     // A source with a column "schema" or "payload" takes the wrapper itself for the row.
-    return reason == null || scan(bytes, RegistryHeader.skip(bytes, from, end), end) != null || foundColumn() ? null : reason;
+    return reason == null
+            || scan(bytes, RegistryHeader.skip(bytes, from, end), end) != null
+            || foundColumn()
+        ? null
+        : reason;
   }
 
   /** Like {@link #add}, for an event that has no header or wrapper any more. */

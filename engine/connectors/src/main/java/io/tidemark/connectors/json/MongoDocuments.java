@@ -10,6 +10,7 @@ import io.tidemark.types.Utf8;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -75,9 +76,10 @@ final class MongoDocuments {
       throw new UnreadableEvent(
           "the document's _id is a string, or it has an id too: name the primary key's column _id");
     } else if (renamesId && isId) {
-      row.add(quoted(KEY_FIELD) + ":" + forColumn(value, typeOf(KEY_FIELD)));
+      row.add(quoted(KEY_FIELD) + ":" + forId(value, typeOf(KEY_FIELD)));
     }
-    row.add(quoted(name) + ":" + forColumn(value, typeOf(name)));
+    row.add(
+        quoted(name) + ":" + (isId ? forId(value, typeOf(name)) : forColumn(value, typeOf(name))));
   }
 
   /** Returns a key of MongoDB's as an object with the source's key. Returns null for any other. */
@@ -97,7 +99,7 @@ final class MongoDocuments {
         renamesId
             ? (isInteger(type) && id.isNumber()) || unwrapped(id, type) != null
             : id.isWellFormed();
-    return isMongos ? jsonOf("{" + quoted(name) + ":" + forColumn(id, type) + "}") : null;
+    return isMongos ? jsonOf("{" + quoted(name) + ":" + forId(id, type) + "}") : null;
   }
 
   private static boolean isInteger(SqlType type) {
@@ -105,6 +107,17 @@ final class MongoDocuments {
       case SMALLINT, INTEGER, BIGINT -> true;
       default -> false;
     };
+  }
+
+  /** In a column of JSON, an id keeps the name of its type if it would otherwise be a string. */
+  private static String forId(JsonValue id, SqlType column) throws UnreadableEvent {
+    String scalar = ValueParser.takesJson(column) ? unwrapped(id, column) : null;
+    if (scalar == null || !scalar.startsWith("\"")) {
+      return forColumn(id, column);
+    }
+    // Only "$binary" can have a second field, which is "$type".
+    String type = Collections.min(fewFieldsOf(id).keySet());
+    return quoted("{" + quoted(type) + ":" + scalar + "}");
   }
 
   /** A change event has the JSON for a json or jsonb column in a string. */

@@ -34,7 +34,8 @@ final class NullWitnesses {
     boolean[] found = {false};
     struct.forEachField((name, value) -> {
       NullWitnesses inner = structs.get(name);
-      found[0] |= value.isNull() ? fields.contains(name) : inner != null && inner.anyIsNullIn(value);
+      found[0] |=
+          value.isNull() ? fields.contains(name) : inner != null && inner.anyIsNullIn(value);
     });
     return found[0];
   }

@@ -1,14 +1,14 @@
 package io.tidemark.connectors.json;
 
-import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.connectors.decoding.ArrayFields;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.connectors.decoding.BinaryText;
 import io.tidemark.connectors.decoding.DecodingRules;
+import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.plan.UnsentValues;
 import io.tidemark.types.Column;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices updates in which a null may stand for a large array that has not changed. Debezium has a
@@ -54,7 +54,8 @@ final class UnsentArrays {
   }
 
   /** Returns why a null in an update's new row may stand for a value, or else null. */
-  @Nullable String doubtAbout(JsonValue before, JsonValue after, @Nullable ArrayFields inSchema, boolean changesKey) {
+  @Nullable String doubtAbout(
+      JsonValue before, JsonValue after, @Nullable ArrayFields inSchema, boolean changesKey) {
     if (!mayOccur(inSchema)) {
       return null;
     }
@@ -78,6 +79,8 @@ final class UnsentArrays {
         : ("column \"%s\" is null in %s, which Debezium also sends for a large value of this type"
                 + " that has not changed: set the table's REPLICA IDENTITY to FULL, and give the source"
                 + " on_null_array = 'accept'. If rows of over 2 kB were updated without that, also take a new snapshot")
-            .formatted(columns.get(doubted.nextSetBit(0)).name(), changesKey ? "a change of the primary key" : "an update");
+            .formatted(
+                columns.get(doubted.nextSetBit(0)).name(),
+                changesKey ? "a change of the primary key" : "an update");
   }
 }

@@ -21,6 +21,7 @@ import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -59,7 +60,7 @@ public record ValueParser(
 
   public ValueParser(@Nullable TimeUnit timestampUnit) {
     this(
-        new DecodingRules(new TimestampUnits(timestampUnit, Map.of())),
+        new DecodingRules(new TimestampUnits(timestampUnit, Map.of(), List.of())),
         Map.of(),
         Set.of(),
         false,
@@ -143,6 +144,7 @@ public record ValueParser(
       return;
     }
     long micros = counts.micros(count);
+    counts.checkIsNotOfFormerUnit(count, micros);
     if (!isLenient) {
       counts.checkPlausible(count, micros, rules.rejectsAmbiguous());
     }

@@ -38,7 +38,8 @@ final class WrappedRows {
     if (rules.onDefault() != OnDoubt.STOP || !ConnectJson.mayWrap(bytes, from, end)) {
       return null;
     }
-    Envelope members = JsonValue.ofEvent(bytes, RegistryHeader.skip(bytes, from, end), end).envelope();
+    Envelope members =
+        JsonValue.ofEvent(bytes, RegistryHeader.skip(bytes, from, end), end).envelope();
     if (members == null || !members.isConnects()) {
       return null;
     }

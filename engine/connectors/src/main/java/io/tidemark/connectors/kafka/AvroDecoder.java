@@ -2,13 +2,13 @@ package io.tidemark.connectors.kafka;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.tidemark.connectors.avro.SchemaDoubts;
-import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.avro.Framed;
+import io.tidemark.connectors.avro.SchemaDoubts;
 import io.tidemark.connectors.avro.Schemas;
 import io.tidemark.connectors.avro.UnreadableAvro;
+import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlType;
@@ -138,7 +138,9 @@ final class AvroDecoder implements RecordDecoder {
       rewritten.valueStart = text.size();
       rewritten.valueLength = rewriteValue(record);
       String doubt = onDefault == OnDoubt.STOP ? text.doubtedDefault() : null;
-      return doubt == null || isMarkedAsDelete() ? json.reasonToStop(standIn(record)) : OnDoubt.reasonToStop(doubt);
+      return doubt == null || isMarkedAsDelete()
+          ? json.reasonToStop(standIn(record))
+          : OnDoubt.reasonToStop(doubt);
     } finally {
       text.clear();
     }
@@ -158,7 +160,10 @@ final class AvroDecoder implements RecordDecoder {
       reject(partition, record, part + e.getMessage(), hex.getBytes(US_ASCII), sink);
       return;
     }
-    String ambiguity = text.ambiguity() == null && onDefault == OnDoubt.REJECT ? text.doubtedDefault() : text.ambiguity();
+    String ambiguity =
+        text.ambiguity() == null && onDefault == OnDoubt.REJECT
+            ? text.doubtedDefault()
+            : text.ambiguity();
     if (ambiguity == null || rewritten.valueLength < 0 || record.wasCounted || isMarkedAsDelete()) {
       json.add(partition, standIn(record), sink);
     } else {

@@ -1,8 +1,8 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.RegistryHeader;
 import io.tidemark.connectors.json.ValueParser;

@@ -1,14 +1,14 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.decoding.ArrayFields;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.json.Events;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.RegistryHeader;
 import io.tidemark.types.Batch;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Collects records as rows. A record is added whole or not at all. */
 interface RecordDecoder {
@@ -66,7 +66,8 @@ interface RecordDecoder {
 
     @Override
     public @Nullable String reasonToStop(RecordCursor record) {
-      return values.reasonToStop(record.bytes, record.valueStart, record.valueStart + record.valueLength);
+      return values.reasonToStop(
+          record.bytes, record.valueStart, record.valueStart + record.valueLength);
     }
 
     @Override

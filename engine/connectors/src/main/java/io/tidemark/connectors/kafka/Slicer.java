@@ -239,7 +239,9 @@ final class Slicer {
     weight = record.at - start;
     Verdict verdict = positions.verdictOn(order.partition().index, record.offset);
     return verdict == Verdict.REJECTED
-        || (decoder.isReadyFor(record) && hasRoom() && (verdict == Verdict.ACCEPTED || !endsAtStop()));
+        || (decoder.isReadyFor(record)
+            && hasRoom()
+            && (verdict == Verdict.ACCEPTED || !endsAtStop()));
   }
 
   /** Weighs the record at hand. One that its decoder makes large needs a slice and a grant. */

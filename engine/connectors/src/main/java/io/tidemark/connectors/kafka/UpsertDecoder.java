@@ -1,9 +1,7 @@
 package io.tidemark.connectors.kafka;
 
-import java.nio.charset.StandardCharsets;
-import java.nio.ByteBuffer;
-import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.json.ChangeEvents;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.KeyDecoder;
@@ -19,6 +17,8 @@ import io.tidemark.types.Column;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowOrder;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /** Makes of each record an event as {@link Upserts} describes. */
 final class UpsertDecoder implements RecordDecoder {
   /** Marks the insert with which Debezium ends a change of the primary key. */
-  private static final ByteBuffer OLD_KEY_HEADER = StandardCharsets.US_ASCII.encode("__debezium.oldkey");
+  private static final ByteBuffer OLD_KEY_HEADER =
+      StandardCharsets.US_ASCII.encode("__debezium.oldkey");
 
   private final List<Column> columns;
   private final int[] keyColumns;

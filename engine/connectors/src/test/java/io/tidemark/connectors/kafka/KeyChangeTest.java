@@ -20,12 +20,16 @@ import org.junit.jupiter.api.Test;
 
 /** Debezium ends a change of the primary key with an insert, which may lack large values. */
 class KeyChangeTest {
-  private static final List<Column> COLUMNS = List.of(new Column("id", SqlType.BIGINT), new Column("prices", SqlType.arrayOf(SqlType.DOUBLE)));
-  private static final Header OLD_KEY = new RecordHeader("__debezium.oldkey", "{\"id\":1}".getBytes(UTF_8));
+  private static final List<Column> COLUMNS =
+      List.of(
+          new Column("id", SqlType.BIGINT), new Column("prices", SqlType.arrayOf(SqlType.DOUBLE)));
+  private static final Header OLD_KEY =
+      new RecordHeader("__debezium.oldkey", "{\"id\":1}".getBytes(UTF_8));
 
   @Test
   void aNullArrayStopsTheSourceOnlyInAnInsertThatChangesTheKey() throws Exception {
-    assertThat(reasonToStop("null", OLD_KEY)).contains("primary key", "REPLICA IDENTITY", "on_null_array");
+    assertThat(reasonToStop("null", OLD_KEY))
+        .contains("primary key", "REPLICA IDENTITY", "on_null_array");
     assertThat(reasonToStop("[1.5]", OLD_KEY)).isNull();
     assertThat(reasonToStop("null")).isNull();
   }
@@ -33,13 +37,15 @@ class KeyChangeTest {
   private static String reasonToStop(String prices, Header... headers) throws Exception {
     String event = "{\"op\":\"c\",\"after\":{\"id\":2,\"prices\":%s}}".formatted(prices);
     ByteArrayOutputStream log = new ByteArrayOutputStream();
-    DefaultRecord.writeTo(new DataOutputStream(log), 0, 0, UTF_8.encode("2"), UTF_8.encode(event), headers);
+    DefaultRecord.writeTo(
+        new DataOutputStream(log), 0, 0, UTF_8.encode("2"), UTF_8.encode(event), headers);
     RecordCursor record = new RecordCursor();
     record.bytes = log.toByteArray();
     record.end = record.bytes.length;
     assertThat(record.next()).isTrue();
     Relation.Source plain = Sources.source(COLUMNS, "format=json envelope=debezium key_version=4");
-    Relation.Source source = new Relation.Source(plain.id(), plain.name(), COLUMNS, List.of(0), plain.options(), false);
+    Relation.Source source =
+        new Relation.Source(plain.id(), plain.name(), COLUMNS, List.of(0), plain.options(), false);
     return new SourceFormat(source, new SourceOptions(source.options()))
         .decoders(new WantedColumns(Sources.allColumns(source)), new SystemClock())
         .get()

@@ -2,6 +2,7 @@ package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.FieldNames;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Upserts;
@@ -43,6 +44,7 @@ final class AlterBinder {
     for (AddColumnContext each : alter.addColumn()) {
       String column = each.columnDefinition().name().getText();
       if (names.add(column)) {
+        refuseRivalColumn(relation, column);
         added.add(each.columnDefinition());
       } else if (each.ifNotExists() == null) {
         throw Errors.of(
@@ -57,6 +59,23 @@ final class AlterBinder {
         : new Statement.AddColumns(
             widened(relation, new TableElements(relation, added, binding)),
             relation.columns().size());
+  }
+
+  /** A field fills one column, so a new one of a like name could take it from existing views. */
+  private static void refuseRivalColumn(Relation relation, String added) {
+    if (relation instanceof Relation.Source source
+        && "kafka".equals(source.options().get("connector"))) {
+      for (Column column : source.columns()) {
+        if (FieldNames.areAlike(column.name(), added)) {
+          throw Errors.of(
+              SqlState.DUPLICATE_COLUMN,
+              "column \"%s\" would take fields that column \"%s\" of source \"%s\" reads: use that column, or create a source with both",
+              added,
+              column.name(),
+              source.name());
+        }
+      }
+    }
   }
 
   private static Relation widened(Relation relation, TableElements elements) {

@@ -51,7 +51,7 @@ final class DefinitionBinder {
   private static final Pattern CONNECTION_OPTION =
       Pattern.compile(
           "brokers|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema|on_truncate|decimal_handling_mode"
-              + "|on_default_value|on_null_array|binary_handling_mode|timestamp_unit");
+              + "|on_default_value|on_null_array|binary_handling_mode|timestamp_unit|former_timestamp_units");
 
   /** The options among those that change how values are read, with the types of the values. */
   private static final Map<String, Set<SqlType.Kind>> KINDS_READ_BY_OPTION =
@@ -189,6 +189,15 @@ final class DefinitionBinder {
           }
           options.compute(option, (_, _) -> value.isEmpty() ? null : value);
         });
+    String unit = source.options().get("timestamp_unit");
+    if (unit != null && !unit.equals(options.get("timestamp_unit"))) {
+      // A backfill reads earlier events by the new unit, and must notice those that count this one.
+      options.merge(
+          "former_timestamp_units",
+          unit,
+          (earlier, _) ->
+              List.of(earlier.split(";", -1)).contains(unit) ? earlier : earlier + ";" + unit);
+    }
     return new Statement.ReconnectSource(source.with(options, source.paused()), source);
   }
 
