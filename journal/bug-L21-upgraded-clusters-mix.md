@@ -29,15 +29,27 @@ away, and was caught up from the other cluster's rows. Two of four gateways then
 
 Such a folder now gets its cluster's ids only after `AnonymousReplicas` has durably removed each replica that is behind, so those are copied in
 full. The placement that decides must have been made with this process in view. At an ordinary upgrade all replicas hold the last commit, and
-stay. A worker that starts late pays with one full copy. The tests are `OldDisksTest.aNamesakeWhoseFolderDoesNotNameItsClusterIsRebuilt` and
+stay. The tests are `OldDisksTest.aNamesakeWhoseFolderDoesNotNameItsClusterIsRebuilt` and
 `foldersThatDoNotNameTheirClusterKeepItsRows`.
 
 If the stray knows of a commit that the log contradicts, in a generation from before the ids, it is surely of another history. It used to stop the
 cluster, and is now left out with its folder whole (`HistoryCheckTest`). Rebuilding it would erase what is known to be another cluster's data. A sole
 coordinator with no other worker then waits for a witness, as it does in a cluster of any later release.
 
+**A wrong guess.** At first a worker that started late lost its replicas too, since the placement did not count on them. But a shard can start with
+one replica. When that disk then failed, the late workers deleted the last two. Any replica that recovery would accept now stays
+(`OldDisksTest.lateFoldersThatDoNotNameTheirClusterKeepTheLastCommit`).
+
+**A stray coordinator.** All of the above looks only at workers, but a folder often holds a log too. With one of the original's three folders in its copy,
+the restarted voters all adopted the stray's newer log, and every gateway served the original's rows. Voters of such clusters now send their log's first
+epoch with each message, and ignore one that has another (`RestoreTest.aCoordinatorOfTheOriginalDoesNotTakeOverTheRestoredCopy`). Checking only the logs
+in a survey's reports would not do, since a stray with the newest log is sent none.
+
 **Rejected: a new creation at the upgrade.** The stray's folder would get it too, since it is upgraded in the same way. And coordinators whose disks
 predate the upgrade would draw another, and shut out the very workers that can show their log to be old. A restore has drawn a new one since 0.2.0.
 
 **What no rule can tell.** A stray that is ahead of the log has the same bytes as a worker of a cluster whose log is old. The cluster stops, loses
 nothing, and names both causes. A stray passes if both clusters were stopped for the upgrade in the same generation, and within three epochs of each other.
+
+**What is left.** Two copies of one backup have the same first epoch, and a lineage forgets it after 256 recoveries. A stray coordinator then still
+takes over, so L21 stays among the known issues.

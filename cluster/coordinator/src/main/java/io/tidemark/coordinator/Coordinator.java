@@ -494,9 +494,18 @@ public final class Coordinator {
     }
 
     @Override
+    public @Nullable Long originOf(byte[] snapshot, List<byte[]> records) {
+      // A folder that names its cluster cannot even connect to another's.
+      return platform.knowsItsCluster() ? null : Origins.firstEpochOf(snapshot, records);
+    }
+
+    @Override
     public void restore(byte[] snapshot) {
       leadershipChanged(false);
       state = ClusterState.restore(snapshot);
+      if (state.logFormat() == LogFormat.CHANGES) {
+        platform.stateOpened();
+      }
       loop.execute(Coordinator.this::announce);
     }
 

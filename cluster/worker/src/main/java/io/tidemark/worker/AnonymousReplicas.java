@@ -6,6 +6,7 @@ import io.tidemark.protocol.Lineage;
 import io.tidemark.protocol.Placement;
 import io.tidemark.storage.Store;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.Stamp;
 
 /**
  * Decides what becomes of the replicas in a folder that does not name its cluster, as release 0.1.0
@@ -25,14 +26,18 @@ final class AnonymousReplicas {
             .noneMatch(member -> member.node().equals(self) && member.incarnation() != incarnation);
   }
 
-  /** Removes those that the cluster does not count on, so that they are copied anew in full. */
+  /**
+   * Removes those that the cluster cannot count on, so that they are copied anew in full. One that
+   * only came too late for the recovery stays, since it may be the last with its rows.
+   */
   static void removeOutdated(Store store, Placement placement, NodeId self) {
     for (int shard : store.shards().stream().toArray()) {
+      Stamp head = requireNonNull(store.shard(shard)).head();
       boolean isCurrent =
           shard < placement.shards().size()
-              && placement.shards().get(shard).inSync().contains(self)
-              && placement.survivingEpoch(requireNonNull(store.shard(shard)).head())
-                  >= placement.base().epoch();
+              && placement.survivingEpoch(head) >= placement.base().epoch()
+              && (head.generation() < placement.generation()
+                  || placement.shards().get(shard).inSync().contains(self));
       if (!isCurrent) {
         store.remove(shard);
       }

@@ -29,6 +29,7 @@ final class HistoryKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryKeeper.class);
   private static final int FORMAT = 1;
 
+  private final Platform platform;
   private final NoteFile<Saved> file;
   private final NodeId self;
   private final Supplier<CoordinatorList> roster;
@@ -55,6 +56,7 @@ final class HistoryKeeper {
 
   HistoryKeeper(
       Platform platform, Loop control, Supplier<CoordinatorList> roster, Runnable onKept) {
+    this.platform = platform;
     self = platform.network().self();
     this.roster = roster;
     this.control = control;
@@ -137,8 +139,17 @@ final class HistoryKeeper {
               known.keptEpoch(),
               placement.lineage().originEpoch());
       save();
+      aside.execute(this::closeToEarlierReleases);
     }
     return true;
+  }
+
+  private void closeToEarlierReleases() {
+    try {
+      platform.stateOpened();
+    } catch (UncheckedIOException e) {
+      LOG.warn("The data folder keeps its earlier format until the next generation", e);
+    }
   }
 
   private void save() {

@@ -3,9 +3,11 @@ package io.tidemark.consensus;
 import io.tidemark.consensus.log.Era;
 import io.tidemark.consensus.restart.Loss;
 import io.tidemark.types.NodeId;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One coordinator's end of a log that a majority of the coordinators keeps. All calls and callbacks
@@ -25,6 +27,16 @@ public interface ReplicatedLog {
     /** Returns whether records are rare just now, so that voters may check on each other less. */
     default boolean isResting() {
       return false;
+    }
+
+    /**
+     * Returns a number that a log keeps for life, or null if it has none. Voters whose logs differ
+     * in it are of two clusters, and ignore each other.
+     *
+     * @param snapshot is empty if the records are the log's first
+     */
+    default @Nullable Long originOf(byte[] snapshot, List<byte[]> records) {
+      return null;
     }
 
     /** Replaces the whole state. */

@@ -18,9 +18,11 @@ import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +46,8 @@ final class Voter implements ReplicatedLog {
   private final long run;
   private final List<NodeId> named;
   private final Incidents incidents;
+  private final Set<NodeId> reportedStrangers = new HashSet<>();
+  private @Nullable Long origin;
   private DiskCondition condition;
   private Voters voters;
   private @Nullable RestartGuard admission;
@@ -68,6 +72,7 @@ final class Voter implements ReplicatedLog {
     file = new LogFile(platform.disk(), firstVoters);
     LogFile.Contents found = file.read();
     condition = found.condition();
+    noteOrigin(found.history());
     boolean isGuess = condition != DiskCondition.INTACT && found.era().number() == 1;
     voters = votersOf(isGuess && !firstVoters.contains(network.self()) ? Era.NONE : found.era());
     enter(found);
@@ -158,7 +163,7 @@ final class Voter implements ReplicatedLog {
   }
 
   private Voters votersOf(Era era) {
-    return new Voters(era, network, run, incidents::over);
+    return new Voters(era, network, run, incidents::over, () -> origin);
   }
 
   private boolean isVoter() {
@@ -167,10 +172,12 @@ final class Voter implements ReplicatedLog {
 
   private void receive(NodeId from, Envelope envelope) {
     switch (envelope) {
-      case Envelope.Moved(Era era) -> moveTo(era);
+      case Envelope.Moved moved when isForeign(moved.origin()) -> reportStranger(from);
+      case Envelope.Within within when isForeign(within.origin()) -> reportStranger(from);
+      case Envelope.Moved moved -> moveTo(moved.era());
       case Envelope.Recovered(int incident) -> incidents.learn(incident);
       case Envelope.Knock(int era) -> compare(from, era);
-      case Envelope.Within(int era, VoterMessage message) -> {
+      case Envelope.Within(int era, _, VoterMessage message) -> {
         if (era != voters.era().number()) {
           compare(from, era);
         } else if (voters.all().contains(from) && active != null) {
@@ -182,12 +189,31 @@ final class Voter implements ReplicatedLog {
     }
   }
 
+  private void noteOrigin(LogContents history) {
+    if (origin == null) {
+      origin = machine.originOf(history.snapshot().state(), history.records());
+    }
+  }
+
+  private boolean isForeign(@Nullable Long other) {
+    return origin != null && other != null && !origin.equals(other);
+  }
+
+  private void reportStranger(NodeId voter) {
+    if (reportedStrangers.add(voter)) {
+      LOG.warn(
+          "{} and {} ignore each other, since their logs are of two clusters with this id, such as one and its restored copy. Start the stray one on its right folder, or on an empty one.",
+          network.self(),
+          voter);
+    }
+  }
+
   private void compare(NodeId other, int otherEra) {
     Era era = voters.era();
     if (otherEra > era.number()) {
       network.send(other, Channel.RAFT, new Envelope.Knock(era.number()));
     } else if (otherEra < era.number() && era.number() > 1) {
-      network.send(other, Channel.RAFT, new Envelope.Moved(era));
+      network.send(other, Channel.RAFT, new Envelope.Moved(era, origin));
     }
   }
 
@@ -240,7 +266,9 @@ final class Voter implements ReplicatedLog {
     if (!isVoter() && condition == DiskCondition.INTACT) {
       standBy();
     }
-    voters.others().forEach(voter -> network.send(voter, Channel.RAFT, new Envelope.Moved(era)));
+    voters
+        .others()
+        .forEach(voter -> network.send(voter, Channel.RAFT, new Envelope.Moved(era, origin)));
   }
 
   private void enter(LogFile.Contents found) {
@@ -254,7 +282,7 @@ final class Voter implements ReplicatedLog {
   }
 
   private void admitted(int term, LogContents history) {
-
+    noteOrigin(history);
     LogStore opened = keep(term, history);
     opened.whenDurable(() ->
         active =

@@ -19,6 +19,7 @@ public final class SimulatedNode {
   private final Consumer<Platform> program;
   long diskReserveBytes;
   boolean knowsItsCluster = true;
+  boolean hasOpenedState;
 
   private final Simulation simulation;
   private final SplittableRandom random;
@@ -49,6 +50,11 @@ public final class SimulatedNode {
   /** Has the folder count as one of release 0.1.0, which could be any cluster's of its id. */
   public void forgetCluster() {
     knowsItsCluster = false;
+  }
+
+  /** Returns whether a process has closed the folder to earlier releases. */
+  public boolean hasOpenedState() {
+    return hasOpenedState;
   }
 
   /** Returns the disk, which outlives the processes. */

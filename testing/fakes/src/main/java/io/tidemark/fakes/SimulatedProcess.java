@@ -86,6 +86,11 @@ final class SimulatedProcess implements Platform, Clock {
   }
 
   @Override
+  public void stateOpened() {
+    node.hasOpenedState = true;
+  }
+
+  @Override
   public RandomGenerator newRandom() {
     return random.split();
   }

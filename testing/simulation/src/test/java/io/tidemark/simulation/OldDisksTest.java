@@ -3,8 +3,10 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedDisk;
+import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.protocol.NodeVerb;
 import io.tidemark.protocol.WorkerGroups;
+import io.tidemark.runtime.Channel;
 import io.tidemark.simulation.SimulatedCluster.Shape;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
@@ -215,6 +217,37 @@ class OldDisksTest {
 
     assertThat(four.nodesWhere("state = 'up'")).containsExactly(0, 1, 2, 3);
     assertThat(four.count(3)).contains(6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void lateFoldersThatDoNotNameTheirClusterKeepTheLastCommit(int failing) {
+    Payments five = new Payments(Shape.small(5));
+    assertThat(five.pay(0, 20)).isTrue();
+    for (int node = 0; node < 5; node++) {
+      five.kill(node);
+      five.disk(node).root().delete("generation");
+      five.node(node).forgetCluster();
+    }
+    // Some shards start with one replica, and copying them takes long.
+    five.simulation.network().dropIf(sent -> sent.channel() == Channel.COPY);
+    five.start(0, 1, 2);
+    five.simulation.runFor(Duration.ofSeconds(60));
+
+    five.kill(failing);
+    five.disk(failing).wipe();
+    five.simulation.network().heal();
+    five.start(failing, 3, 4);
+    five.simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(five.count(3)).contains(20);
+  }
+
+  @Test
+  void aWorkersFolderIsClosedToEarlierReleasesLikeACoordinators() {
+    Payments four = new Payments(Shape.small(4));
+
+    assertThat(four.simulation.nodes()).allMatch(SimulatedNode::hasOpenedState);
   }
 
   @Test

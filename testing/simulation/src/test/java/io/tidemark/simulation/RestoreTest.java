@@ -13,6 +13,7 @@ import io.tidemark.runtime.codec.Codec;
 import io.tidemark.storage.node.BulkLoader;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +71,47 @@ class RestoreTest {
     assertThat(four.pay(0, 1)).isTrue();
     assertThat(four.count(0)).contains(2);
     assertThat(four.count(3)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCoordinatorOfTheOriginalDoesNotTakeOverTheRestoredCopy(boolean othersRestart) {
+    Payments three = new Payments(SimulatedCluster.Shape.small(3));
+    RestorePoint origin = originOf(three.outcome(three.session(0).latest()).orElseThrow());
+    // More elections make the original's log the newer one.
+    for (int i = 0; i < 4; i++) {
+      three.kill(0, 1, 2);
+      three.start(0, 1, 2);
+      three.simulation.runFor(Duration.ofSeconds(10));
+      assertThat(three.pay(0, 20)).isTrue();
+    }
+    three.kill(2);
+    SimulatedDisk.Image stray = three.disk(2).copy();
+    three.simulation.nodes().forEach(SimulatedNode::forgetCluster);
+    restore(three.simulation, origin, 0, 1, 2);
+    assertThat(three.pay(0, 1)).isTrue();
+    three.kill(0, 1, 2);
+    three.start(0, 1, 2);
+    assertThat(three.count(0)).contains(1);
+
+    three.kill(2);
+    three.disk(2).restore(stray);
+    if (othersRestart) {
+      three.kill(0, 1);
+      three.start(0, 1);
+    }
+    three.start(2);
+    three.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(three.count(0)).isEqualTo(othersRestart ? Optional.empty() : Optional.of(1));
+    assertThat(three.count(2)).isEmpty();
+
+    three.kill(2);
+    three.disk(2).wipe();
+    three.start(2);
+    three.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(three.count(2)).contains(1);
   }
 
   private RestorePoint backup() {

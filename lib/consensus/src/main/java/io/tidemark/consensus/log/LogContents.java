@@ -9,4 +9,13 @@ public record LogContents(LogSnapshot snapshot, List<Entry> entries) {
   public Position end() {
     return entries.isEmpty() ? snapshot.position() : entries.getLast().position();
   }
+
+  /** Returns what the entries hold for the state machine. */
+  public List<byte[]> records() {
+    return entries.stream()
+        .map(Entry::operation)
+        .filter(Operation.Apply.class::isInstance)
+        .map(operation -> ((Operation.Apply) operation).record())
+        .toList();
+  }
 }

@@ -8,6 +8,8 @@ import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
 import java.util.List;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The voters of one era, as one run of one of them reaches them. */
 public final class Voters {
@@ -15,9 +17,16 @@ public final class Voters {
   private final Network network;
   private final long run;
   private final IntSupplier incidentsOver;
+  private final Supplier<@Nullable Long> origin;
   private boolean left;
 
-  public Voters(Era era, Network network, long run, IntSupplier incidentsOver) {
+  public Voters(
+      Era era,
+      Network network,
+      long run,
+      IntSupplier incidentsOver,
+      Supplier<@Nullable Long> origin) {
+    this.origin = origin;
     this.incidentsOver = incidentsOver;
     this.era = era;
     this.network = network;
@@ -60,7 +69,7 @@ public final class Voters {
 
   public void send(NodeId to, VoterMessage message) {
     if (!left) {
-      network.send(to, Channel.RAFT, new Envelope.Within(era.number(), message));
+      network.send(to, Channel.RAFT, new Envelope.Within(era.number(), origin.get(), message));
     }
   }
 
