@@ -40,4 +40,14 @@ keeps no rows to take back. So it stands still, and is undone or finished when t
 
 **Tests.** `SettingAsideTest.aViewThatCannotStoreItsInputStopsItAndLosesNothing`, `ViewFailuresTest`, two of `StagedWritesTest`, and, on a real heap, one each of `FailingViewsTest` and `CostlyInputTest`.
 
-**What is left.** A blocked view makes the other views of its sources stale. `DROP SOURCE` still deletes rejected events under a blocked view that reads them.
+**What a tester found.** The last row has a test in `RelationStatesTest`, and the others in `SettingAsideTest`.
+
+| Fault | Fix |
+| --- | --- |
+| `DROP SOURCE` deleted rejected events under a blocked view. One that could not be compiled counted them for good. | The sweep waits like any other work. |
+| A burst below a blocked view never ended. Its reads got `57P03`, and every pin and backup waited. That is common, since those that feed a slowed view queue their input. | Such a relation counts as blocked itself. |
+| A replacement waited for the burst of an operator that it kept, which waited for the replacement. | It is published, and inherits the burst. |
+| A failure that no operator can hold did not end a `RESUME`, so the block stayed lifted and the rollbacks had no end. | It fails the `RESUME`. |
+| A build that was published just ahead of its suspension in the log lost its state. | That suspension is dropped. |
+
+**What is left.** A blocked view makes the other views of its sources stale. A `TRUNCATE` that has begun, and whose deletions the view keeps failing on, holds up pins until the view is replaced or dropped.

@@ -22,10 +22,12 @@ public final class BlockedInputs {
   }
 
   private void add(RelationId id, String reason) {
+    if (reasons.putIfAbsent(id, reason) != null) {
+      return;
+    }
     if (id.equals(SystemRelations.REJECTED_EVENTS.id())) {
       catalog.sources().forEach(source -> add(source.id(), reason));
-    } else if (reasons.putIfAbsent(id, reason) == null
-        && catalog.find(id).orElse(null) instanceof Relation.View view) {
+    } else if (catalog.find(id).orElse(null) instanceof Relation.View view) {
       view.reads().forEach(input -> add(input, reason));
     }
   }

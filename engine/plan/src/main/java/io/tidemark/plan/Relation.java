@@ -33,6 +33,11 @@ public sealed interface Relation {
     return false;
   }
 
+  /** Returns whether it is a view in use. A build has no users yet, and an index is only a copy. */
+  default boolean hasStateOfItsOwn() {
+    return this instanceof View view && !view.building() && !view.isIndex();
+  }
+
   /** Returns the relations that it cannot exist without. */
   default SortedSet<RelationId> dependencies() {
     return new TreeSet<>();

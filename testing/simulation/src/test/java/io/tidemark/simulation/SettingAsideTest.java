@@ -2,7 +2,9 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.plan.Catalog;
@@ -13,9 +15,11 @@ import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.RequestId;
+import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.router.Snapshot;
 import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.time.Instant;
@@ -29,6 +33,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** An index or an upsert source that keeps failing is set aside, and all else goes on. */
 class SettingAsideTest {
   private static final long START_MILLIS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+  private static final String BLOCKED = "\"v\" cannot take its input";
+  private static final String PAIRS =
+      "notes a JOIN notes b ON a.topic = b.topic AND a.id - b.id < 0";
+  private static final String BURST =
+      "INSERT INTO notes SELECT n, $1 FROM generate_series(1, 3000) n";
 
   private final Simulation simulation = new Simulation(1);
   private final Bank bank = new Bank();
@@ -80,15 +89,14 @@ class SettingAsideTest {
     appendCheques();
     simulation.runFor(Duration.ofSeconds(2));
 
-    String why = "\"v\" cannot take its input";
     assertThat(query("SELECT n FROM counted")).containsExactly("20");
     assertThat(query("SELECT state, error FROM tidemark.sources").getFirst())
         .startsWith("stopped")
-        .contains(why);
+        .contains(BLOCKED);
     assertThat(query("SELECT name FROM tidemark.relations WHERE state <> 'live'"))
         .containsExactly("recent", "v");
     assertThatThrownBy(() -> await(session().write("INSERT INTO notes VALUES ($1, 7)", 2)))
-        .hasMessageContaining(why);
+        .hasMessageContaining(BLOCKED);
     assertThat(await(session().write("INSERT INTO others VALUES ($1)", 1))).isOne();
 
     if (cause == FailureCause.COMPILATION) {
@@ -103,6 +111,120 @@ class SettingAsideTest {
     assertThat(query("SELECT * FROM v")).containsExactly("42");
     Relation.View now = (Relation.View) await(session().latest()).catalog().find("v").orElseThrow();
     assertThat(now.id().equals(view) || now.backfills().isEmpty()).as("it kept its state").isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COMPILATION", "OTHER"})
+  void aDroppedSourcesRejectedEventsWaitForABlockedViewThatReadsThem(FailureCause cause) {
+    for (String source : List.of("cheques", "wires")) {
+      define(
+          "CREATE SOURCE %s (payer BIGINT, payee BIGINT, amount BIGINT) WITH (connector = 'simulated')"
+              .formatted(source),
+          "CREATE MATERIALIZED VIEW all_%1$s AS SELECT count(*) FROM %1$s".formatted(source));
+      bank.logs.get(source).reject(0);
+      bank.logs.get(source).append(0, 1, 1, 1);
+    }
+    define(
+        "CREATE MATERIALIZED VIEW v AS SELECT source, count(*) FROM tidemark.rejected_events GROUP BY source");
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(query("TABLE v")).containsExactly("cheques 1", "wires 1");
+    fail("v", cause == FailureCause.COMPILATION ? 0 : 1, cause, 8);
+
+    define("DROP SOURCE cheques CASCADE");
+    simulation.runFor(Duration.ofSeconds(2));
+    Throwable whileBlocked = catchThrowable(() -> query("TABLE tidemark.rejected_events"));
+
+    simulation.nodes().forEach(SimulatedNode::crash);
+    simulation.nodes().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(5));
+    define("ALTER MATERIALIZED VIEW v RESUME");
+    assertThat(query("TABLE v")).containsExactly("wires 1");
+    assertThat(query("SELECT source FROM tidemark.rejected_events")).containsExactly("wires");
+    assertThat(whileBlocked).hasMessageContaining(BLOCKED);
+  }
+
+  @Test
+  void aBurstThatStandsStillBelowABlockedViewSaysWhyAndHoldsUpNoPin() {
+    define(
+        "CREATE MATERIALIZED VIEW pairs AS SELECT count(*) AS n FROM " + PAIRS,
+        "CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM pairs");
+    blockDuringABurst(1);
+
+    assertThat(await(session().latest()).whyUnfinished()).isEmpty();
+    assertThatThrownBy(() -> query("TABLE pairs")).hasMessageContaining(BLOCKED);
+
+    define("ALTER MATERIALIZED VIEW v RESUME");
+    assertAllPairsAreCounted();
+  }
+
+  @Test
+  void aReplacementDoesNotWaitForABurstThatStandsStillInABlockedView() {
+    define(
+        "CREATE MATERIALIZED VIEW v AS SELECT count(*) AS n FROM "
+            + PAIRS
+            + " UNION ALL SELECT max(id) FROM notes");
+    Catalog catalog = await(session().latest()).catalog();
+    Relation.View view = (Relation.View) catalog.find("v").orElseThrow();
+    int lastOperator = new ViewGraphs(catalog).of(view).nodes().size();
+    blockDuringABurst(lastOperator);
+
+    define("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT count(*) AS n FROM " + PAIRS);
+    assertAllPairsAreCounted();
+  }
+
+  @Test
+  void aFailureThatCannotBeHeldEndsAResume() {
+    define(
+        "CREATE SOURCE cheques (id BIGINT, topic BIGINT, amount BIGINT) WITH (connector = 'simulated')",
+        "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM "
+            + PAIRS.replace("notes b", "cheques b"));
+    for (int id = 1; id <= 3000; id++) {
+      bank.logs.get("cheques").append(0, id, 1, 1);
+    }
+    fail("v", 1, FailureCause.OTHER, 3);
+    await(session().write(BURST, 1));
+    CompletableFuture<?> resume = session().define("ALTER MATERIALIZED VIEW v RESUME");
+    while (await(session().latest()).catalog().builds().isEmpty()) {
+      assertThat(resume).isNotDone();
+      simulation.runFor(Duration.ofMillis(10));
+    }
+
+    fail("v", 0, FailureCause.OTHER, 1);
+
+    assertThatThrownBy(() -> await(resume)).hasMessageContaining("it is broken");
+    define("ALTER MATERIALIZED VIEW v RESUME");
+    assertAllPairsAreCounted();
+  }
+
+  /** Leaves the view blocked for a minute. */
+  private void blockDuringABurst(int operator) {
+    fail("v", operator, FailureCause.OTHER, 9);
+    simulation.runFor(Duration.ofSeconds(35));
+    await(session().write(BURST, 1));
+    fail("v", operator, FailureCause.OTHER, 1);
+  }
+
+  private void assertAllPairsAreCounted() {
+    simulation.runFor(Duration.ofSeconds(90));
+    assertThat(query("TABLE v")).containsExactly(Integer.toString(3000 * 2999 / 2));
+  }
+
+  private void fail(String name, int operator, FailureCause cause, int times) {
+    RelationId view = await(session().latest()).catalog().find(name).orElseThrow().id();
+    for (int i = 0; i < times; i++) {
+      long generation =
+          Codec.decode(await(session().latest()).origin(), RestorePoint.class)
+              .epoch()
+              .stamp()
+              .generation();
+      report(new ToCoordinator.ViewFailed(generation, view, "it is broken", operator, cause));
+    }
+  }
+
+  private void define(String... statements) {
+    for (String ddl : statements) {
+      await(session().define(ddl));
+    }
   }
 
   private void appendCheques() {

@@ -290,12 +290,17 @@ final class Backfills {
     }
   }
 
-  /** Returns whether operators that a view keeps of a suspended one have yet to catch up. */
+  /**
+   * Returns whether operators that a view keeps of a suspended one have yet to catch up. Those of a
+   * blocked one stand still, and can do so only once it has been replaced.
+   */
   private static boolean isResuming(Catalog catalog, RelationId view, CommittedEpoch epoch) {
     KeptState state = ((Relation.View) catalog.get(view)).inheritance();
     return state != null
         && catalog.suspended().containsKey(state.predecessor())
-        && epoch.errors().stream().anyMatch(state::isDelayedBy);
+        && epoch.errors().stream().anyMatch(state::isDelayedBy)
+        && epoch.errors().stream()
+            .noneMatch(error -> error.blocks() && error.view().equals(state.predecessor()));
   }
 
   private boolean isLevel(RelationId view, CommittedEpoch epoch) {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -66,14 +67,21 @@ final class BlockedViews {
 
   /** Returns whether a view's next version has one of its held operators at work again. */
   static boolean isResuming(RelationId id, Catalog catalog) {
+    return resumedAs(id, catalog).isPresent();
+  }
+
+  /** Returns that next version. */
+  static Optional<RelationId> resumedAs(RelationId id, Catalog catalog) {
     return catalog
         .views()
-        .anyMatch(next ->
+        .filter(next ->
             next.building()
                 && next.follows(id)
                 && next.inheritance() != null
                 && next.inheritance().kept().stream()
-                    .anyMatch(kept -> catalog.holds(id, kept.earlierOperator() + 1)));
+                    .anyMatch(kept -> catalog.holds(id, kept.earlierOperator() + 1)))
+        .map(Relation::id)
+        .findFirst();
   }
 
   /** Returns those that workers have to leave out of their dataflow. */
@@ -84,8 +92,12 @@ final class BlockedViews {
         .toList();
   }
 
-  /** Returns an error for each view that cannot be read because of a block. */
-  List<ViewError> errors(Catalog catalog, long nowNanos) {
+  /**
+   * Returns an error for each view that cannot be read because of a block.
+   *
+   * @param committed the errors of the last epoch that has committed
+   */
+  List<ViewError> errors(Catalog catalog, List<ViewError> committed, long nowNanos) {
     List<ViewError> errors = new ArrayList<>();
     blocks.forEach((id, block) -> {
       if (!block.compiles) {
@@ -106,6 +118,13 @@ final class BlockedViews {
       String why = inputs.why(view.id());
       if (why != null && Rels.expressions(view.plan()).stream().anyMatch(BlockedViews::usesNow)) {
         errors.add(ViewError.blocked(view.id(), why));
+      }
+    }
+    // Nor is one with work left, and waiting for that work would not help.
+    for (ViewError backlog : committed) {
+      String why = inputs.why(backlog.view());
+      if (why != null && backlog.passes() && !backlog.isLargeWrite()) {
+        errors.add(ViewError.blocked(backlog.view(), why));
       }
     }
     return errors.stream().distinct().toList();

@@ -79,9 +79,11 @@ public final class ViewFailures {
     boolean canHold =
         report.operator() > 0
             && (!catalog.holds(id, report.operator()) || BlockedViews.isResuming(id, catalog));
-    if (!canHold && hasStateOfItsOwn(relation)) {
+    if (!canHold && relation.hasStateOfItsOwn()) {
       blocked.block(relation, report.cause(), report.reason(), nowNanos);
-      return Optional.empty();
+      // A RESUME lifts the block for as long as it runs, so it has to fail.
+      return BlockedViews.resumedAs(id, catalog)
+          .map(next -> new CommitLogRecord.SuspendView(next, report.reason(), 0, false));
     }
     // What the rest of a burst sends to a held operator in one epoch, that one must take at once.
     if (!isShortage) {
@@ -91,11 +93,6 @@ public final class ViewFailures {
 
     return Optional.of(
         new CommitLogRecord.SuspendView(id, report.reason(), report.operator(), canHold));
-  }
-
-  /** A suspension just fails a build, and an index is only a copy of its relation's rows. */
-  private static boolean hasStateOfItsOwn(Relation relation) {
-    return relation instanceof Relation.View view && !view.building() && !view.isIndex();
   }
 
   /** Notes a shortage, and returns how many a view has lately had. */
@@ -124,7 +121,7 @@ public final class ViewFailures {
     slowed.values().removeIf(nanos -> nowNanos - nanos > REMEMBERED_NANOS);
     stoppedSources.retainAll(slowed.keySet());
     blocked.retain(slowed.keySet());
-    List<ViewError> blocks = blocked.errors(catalog, nowNanos);
+    List<ViewError> blocks = blocked.errors(catalog, errors, nowNanos);
     return new ThrottledViews(
         List.copyOf(slowed.keySet()),
         Stream.concat(

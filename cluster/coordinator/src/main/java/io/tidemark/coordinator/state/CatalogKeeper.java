@@ -212,6 +212,11 @@ final class CatalogKeeper {
 
   void suspend(RelationId id, String reason, int operator, boolean holds) {
     Catalog before = draft.catalog();
+    if (!holds && before.find(id).filter(Relation::hasStateOfItsOwn).isPresent()) {
+      // It was judged as a build, and has been published since. It is judged anew if it fails
+      // again.
+      return;
+    }
     List<RelationId> stopping = before.withDependents(id).stream().map(Relation::id).toList();
     List<RelationId> doomed =
         before.userRelations().stream()

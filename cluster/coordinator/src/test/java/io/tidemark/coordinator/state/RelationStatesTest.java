@@ -61,6 +61,16 @@ class RelationStatesTest {
   }
 
   @Test
+  void aBuildThatIsPublishedJustBeforeItsFailureIsLoggedKeepsItsState() {
+    LoggedDdl log = new LoggedDdl();
+    log.define(LoggedDdl.source("orders"), LoggedDdl.view("v", "orders"));
+
+    log.log(new CommitLogRecord.SuspendView(log.id("v"), "it is broken", 0, false));
+
+    assertThat(log.catalog().hasMissedRows(log.id("v"))).isFalse();
+  }
+
+  @Test
   void aSourcesFailureGoesByItsTextOnlyIfAnEarlierReleaseStoredIt() {
     String words = "compaction has removed records after offset 3, and may have removed deletes";
     SourceFailure other = new SourceFailure(SourceFailure.Kind.OTHER, words);

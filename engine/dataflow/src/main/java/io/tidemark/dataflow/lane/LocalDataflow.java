@@ -187,14 +187,15 @@ public final class LocalDataflow implements Dataflow {
       ZoneRuleNotes.check(task, schedule, state, wiring.errors.at(task));
     }
     wiring.drainDirectCombiner(task);
+    NodeRunner.Turn turn = feeding.turnOf(task, shard, state, epoch);
     boolean sweeping =
         task.view().equals(SystemRelations.REJECTED_EVENTS.id())
             && rejectionSweep.run(
                 (OperatorNode.Appending) task.node(),
                 state,
                 hasRecords(task),
+                !turn.isHeld(),
                 () -> hearersOfDeletions(task, shard, state, epoch, true));
-    NodeRunner.Turn turn = feeding.turnOf(task, shard, state, epoch);
     boolean queued = feeding.queues(task, turn);
     if ((task.node() instanceof OperatorNode.Grouping && unloadBlocks(task, queued))
         || hasRecords(task)
@@ -206,10 +207,11 @@ public final class LocalDataflow implements Dataflow {
     }
     if (task.view().equals(SystemRelations.REJECTED_EVENTS.id())) {
       sweeping |=
-          rejectionSweep.trim(
-              (OperatorNode.Appending) task.node(),
-              state,
-              () -> hearersOfDeletions(task, shard, state, epoch, false));
+          turn.isHeld()
+              || rejectionSweep.trim(
+                  (OperatorNode.Appending) task.node(),
+                  state,
+                  () -> hearersOfDeletions(task, shard, state, epoch, false));
     }
     if (task.isStored() && index.backfilling(epoch).get(task.number())) {
       loaderOf(task, shard, state, epoch).advance(() -> NodeRunners.rowsOf(task));

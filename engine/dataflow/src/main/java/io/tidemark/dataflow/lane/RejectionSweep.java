@@ -54,7 +54,7 @@ final class RejectionSweep {
 
   private static final byte[] OWNERS = "owners".getBytes(UTF_8);
 
-  /** Has the key to go on after, while a sweep is under way. */
+  /** Has the key to go on after, while a sweep is under way. It is empty at the start. */
   private static final byte[] PROGRESS = "sweep".getBytes(UTF_8);
 
   /** Has the number of chunks that were ever added. {@link AppendingRunner} keeps it. */
@@ -77,6 +77,7 @@ final class RejectionSweep {
   /**
    * Brings a shard's rejected events in line with the catalog, before any are added to them.
    *
+   * @param mayDelete false while a blocked view would miss the deletions, which then wait
    * @param readers gives those who must hear of deleted rows
    * @return whether it has to go on in the next epoch
    */
@@ -84,6 +85,7 @@ final class RejectionSweep {
       OperatorNode.Appending rejections,
       ShardWriter state,
       boolean adding,
+      boolean mayDelete,
       Supplier<ActiveRoutes> readers) {
     BytesVector stored = new BytesVector();
     state.get(rejections.counter(), vectorOf(SOURCES, PROGRESS, COUNT, OWNERS), stored);
@@ -116,7 +118,10 @@ final class RejectionSweep {
     if (!starts && !wasUnderWay) {
       return false;
     }
-    byte[] reached = sweep(owners, starts ? null : stored.bytes(1), rejections, state, readers);
+    byte[] reached = starts ? new byte[0] : stored.bytes(1);
+    if (mayDelete) {
+      reached = sweep(owners, reached.length == 0 ? null : reached, rejections, state, readers);
+    }
     if (wasUnderWay || reached != null) {
       BytesVector progress = new BytesVector();
       if (reached == null) {
