@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param precision the declared digits of a numeric or of a timestamp's fraction, the length of a
  *     varchar, or {@link #ANY}
- * @param scale the declared scale of a numeric, or {@link #ANY}
+ * @param scale the declared scale of a numeric, the width of {@linkplain #isPadded padded} text, or
+ *     {@link #ANY}
  * @param element an array's element type
  */
 public record SqlType(Kind kind, int precision, int scale, @Nullable SqlType element) {
@@ -30,6 +31,9 @@ public record SqlType(Kind kind, int precision, int scale, @Nullable SqlType ele
   public static final SqlType JSON = of(Kind.JSON);
   public static final SqlType JSONB = of(Kind.JSONB);
   public static final SqlType UNKNOWN = of(Kind.UNKNOWN);
+
+  /** The type in which {@code char(n)} is compared: any text, less its trailing spaces. */
+  public static final SqlType TRIMMED = character(0).withPrecision(ANY);
 
   /** The families of types, and how a {@link Vector} holds each. */
   public enum Kind {
@@ -76,6 +80,19 @@ public record SqlType(Kind kind, int precision, int scale, @Nullable SqlType ele
 
   public static SqlType arrayOf(SqlType element) {
     return new SqlType(Kind.ARRAY, ANY, ANY, element);
+  }
+
+  /** Returns {@code char(length)}. */
+  public static SqlType character(int length) {
+    return new SqlType(Kind.VARCHAR, length, length, null);
+  }
+
+  /**
+   * Returns whether this is PostgreSQL's {@code bpchar}. It is held without trailing spaces, and so
+   * is compared and stored like any text. Its output is padded to {@link #scale} characters.
+   */
+  public boolean isPadded() {
+    return scale != ANY && kind == Kind.VARCHAR;
   }
 
   public SqlType withPrecision(int declared) {

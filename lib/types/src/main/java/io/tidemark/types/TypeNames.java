@@ -14,7 +14,7 @@ public final class TypeNames {
     return switch (type.kind()) {
       case DOUBLE -> "double precision";
       case INTEGER -> CatalogType.of(type).map(CatalogType::sqlName).orElse("integer");
-      case VARCHAR -> "character varying";
+      case VARCHAR -> type.isPadded() ? "character" : "character varying";
       case TIMESTAMP -> "timestamp without time zone";
       case TIMESTAMPTZ -> "timestamp with time zone";
       case ARRAY -> of(requireNonNull(type.element())) + "[]";
@@ -36,7 +36,7 @@ public final class TypeNames {
     return of(type)
         + "("
         + type.precision()
-        + (type.scale() == SqlType.ANY ? "" : "," + type.scale())
+        + (type.scale() == SqlType.ANY || type.isPadded() ? "" : "," + type.scale())
         + ")";
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.types;
 
+import java.util.Arrays;
+
 /** Counts and checks characters in UTF-8 without decoding them. */
 public final class Utf8 {
   /** By a character's length in bytes: the least code point that needs so many. */
@@ -18,9 +20,23 @@ public final class Utf8 {
     return at;
   }
 
+  /** Returns a value of a {@linkplain SqlType#isPadded padded} type as clients see it. */
+  public static byte[] padded(SqlType type, byte[] utf8) {
+    int missing = type.scale();
+    for (int at = 0; at < utf8.length && missing > 0; missing--) {
+      at = advance(utf8, at, utf8.length, 1);
+    }
+    byte[] padded = Arrays.copyOf(utf8, utf8.length + missing);
+    Arrays.fill(padded, utf8.length, padded.length, (byte) ' ');
+    return padded;
+  }
+
   /** Returns how many bytes of valid text the type keeps: only spaces may exceed its length. */
   public static int checkedLength(SqlType type, byte[] utf8, int from, int to) {
     check(utf8, from, to);
+    while (type.isPadded() && to > from && utf8[to - 1] == ' ') {
+      to--;
+    }
     if (type.precision() == SqlType.ANY) {
       return to - from;
     }

@@ -26,7 +26,8 @@ public enum WireType {
   INTERVAL(SqlType.Kind.INTERVAL, 1186, 1187, 16),
   JSON(SqlType.Kind.JSON, 114, 199, -1),
   JSONB(SqlType.Kind.JSONB, 3802, 3807, -1),
-  OID(SqlType.Kind.INTEGER, 26, 1028, 4);
+  OID(SqlType.Kind.INTEGER, 26, 1028, 4),
+  BPCHAR(SqlType.Kind.VARCHAR, 1042, 1014, -1);
 
   private static final int UNSPECIFIED_OID = 0;
   private static final int UNKNOWN_OID = 705;
@@ -54,7 +55,11 @@ public enum WireType {
   }
 
   public SqlType type() {
-    return this == OID ? CatalogType.OID.type() : SqlType.of(kind);
+    return switch (this) {
+      case OID -> CatalogType.OID.type();
+      case BPCHAR -> SqlType.TRIMMED;
+      default -> SqlType.of(kind);
+    };
   }
 
   /** Returns the name that pg_type has for it. */
@@ -100,7 +105,9 @@ public enum WireType {
     if (oid == UNSPECIFIED_OID || oid == UNKNOWN_OID) {
       return SqlType.UNKNOWN;
     }
+    // A bpchar without a length would lose its trailing spaces.
     return typeOf(oid, -1)
+        .filter(_ -> oid != BPCHAR.oid && oid != BPCHAR.arrayOid)
         .orElseThrow(() -> SqlException.unsupported("a parameter of the type with OID " + oid));
   }
 
@@ -121,6 +128,7 @@ public enum WireType {
     int packed = modifier - MODIFIER_HEADER;
     return switch (this) {
       case NUMERIC -> packed < 0 ? type() : SqlType.numeric(packed >> 16, packed & 0x7ff);
+      case BPCHAR -> packed < 0 ? type() : SqlType.character(packed);
       case VARCHAR -> packed < 0 ? type() : type().withPrecision(packed);
       case TIMESTAMP, TIMESTAMPTZ -> modifier < 0 ? type() : type().withPrecision(modifier);
       default -> type();
@@ -129,6 +137,9 @@ public enum WireType {
 
   /** Returns the entry of a type that is no array. */
   public static WireType of(SqlType type) {
+    if (type.isPadded()) {
+      return BPCHAR;
+    }
     return CatalogType.occursIn(type) ? OID : requireNonNull(BY_KIND.get(type.kind()));
   }
 }

@@ -17,6 +17,7 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.TypeNames;
+import io.tidemark.types.Utf8;
 import io.tidemark.types.Vector;
 import io.tidemark.types.WireType;
 import io.tidemark.types.text.TextFormat;
@@ -71,6 +72,8 @@ public final class BinaryFormat {
           out.writeFloat((float) doubles.values[row]);
       case DoubleVector doubles -> out.writeDouble(doubles.values[row]);
       case DecimalVector decimals -> BinaryNumerics.write(decimals.getOrStandIn(row), out);
+      case BytesVector bytes when type.isPadded() ->
+          out.writeBytes(Utf8.padded(type, bytes.bytes(row)));
       case BytesVector bytes -> out.writeBytes(bytes.data, bytes.starts[row], bytes.lengths[row]);
       case ObjectVector objects when objects.values[row] instanceof Interval interval ->
           out.writeLong(interval.micros()).writeInt(interval.days()).writeInt(interval.months());

@@ -46,14 +46,20 @@ sealed class FieldReader
     this.type = type;
     this.column = column;
     boolean text = type.kind() == SqlType.Kind.TEXT || type.kind() == SqlType.Kind.VARCHAR;
-    sureBytes = !text ? -1 : type.precision() == SqlType.ANY ? Integer.MAX_VALUE : type.precision();
+    sureBytes =
+        !text || type.isPadded()
+            ? -1
+            : type.precision() == SqlType.ANY ? Integer.MAX_VALUE : type.precision();
   }
 
   static FieldReader of(Lead lead, SqlType type, Vector column, ValueParser values) {
     return switch (type.kind()) {
       case INTEGER, BIGINT -> new IntegerReader(lead, type, column);
       case NUMERIC -> new NumericReader(lead, type, column);
-      case TEXT, VARCHAR -> new TextReader(lead, type, column);
+      case TEXT, VARCHAR ->
+          type.isPadded()
+              ? new FieldReader(lead, type, column, values)
+              : new TextReader(lead, type, column);
       case TIMESTAMP, TIMESTAMPTZ -> new TimestampReader(lead, type, column, values);
       default -> new FieldReader(lead, type, column, values);
     };

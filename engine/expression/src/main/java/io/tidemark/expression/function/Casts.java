@@ -36,7 +36,7 @@ public final class Casts {
     if (from.element() != null && to.element() != null) {
       return changesNothing(from.element(), to.element());
     }
-    if (from.equals(to) || to.precision() != SqlType.ANY) {
+    if (from.equals(to) || to.precision() != SqlType.ANY || to.isPadded()) {
       return from.equals(to);
     }
     return from.kind() == to.kind()
@@ -61,7 +61,7 @@ public final class Casts {
 
   static Kernel kernel(SqlType from, SqlType to, Zone zone) {
     if (isText(from) || isText(to) || JsonValues.isJson(to)) {
-      return throughText(from, to, zone);
+      return throughText(from.isPadded() && isText(to) ? SqlType.TEXT : from, to, zone);
     }
     if (from.kind() == Kind.JSONB) {
       return JsonValues.castTo(to);

@@ -11,12 +11,25 @@ import io.tidemark.types.text.TextFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The operator {@code ||} and the functions {@code concat} and {@code concat_ws}. */
+/**
+ * The operator {@code ||} and the functions {@code concat} and {@code concat_ws}. Like those,
+ * {@code (padded)} gives a {@code char(n)} with its spaces.
+ */
 final class Concatenation {
   private Concatenation() {}
 
   static void register(FunctionRegistry registry) {
     registry.addGeneric("||", Concatenation::operator);
+    registry.addGeneric(
+        "(padded)",
+        types ->
+            Overload.byRow(
+                types,
+                TEXT,
+                a -> {
+                  a.checkLength(types.getFirst().scale());
+                  return TextFormat.format(types.getFirst(), a.vector(0), a.row());
+                }));
     registry.addGeneric("concat", types -> types.isEmpty() ? null : joining(types, false));
     registry.addGeneric(
         "concat_ws",

@@ -130,7 +130,8 @@ public final class Functions {
           case "min", "max" ->
               switch (kind) {
                 case BOOLEAN, BYTEA, UUID, JSON, JSONB -> null;
-                case UNKNOWN, VARCHAR -> SqlType.TEXT;
+                case UNKNOWN, VARCHAR ->
+                    argument.isPadded() ? argument.withPrecision(SqlType.ANY) : SqlType.TEXT;
                 default -> Coercions.unconstrained(argument);
               };
           default -> null;

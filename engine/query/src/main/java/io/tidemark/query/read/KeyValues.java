@@ -51,6 +51,7 @@ public final class KeyValues {
     }
     SqlType.Kind kind = comparedAs.kind();
     return comparedAs.precision() == SqlType.ANY
+        && !comparedAs.isPadded()
         && switch (column.kind()) {
           case SMALLINT, INTEGER ->
               EnumSet.of(

@@ -12,6 +12,7 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.TypeNames;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class TypeBinder {
   private static final int MAX_NUMERIC_PRECISION = 1000;
   private static final int MAX_VARCHAR_LENGTH = 10_485_760;
+
+  /** Padding is added on output, where no limit of memory counts it. */
+  private static final int MAX_CHAR_LENGTH = 2000;
+
   private static final int REAL_BITS = 24;
   private static final int DOUBLE_BITS = 53;
 
@@ -27,7 +32,7 @@ public final class TypeBinder {
           Splitter.on(' ')
               .splitToList(
                   """
-                  bigserial bit box bpchar char character cidr circle daterange inet int4range \
+                  bigserial bit box bpchar char cidr circle daterange inet int4range \
                   int8range jsonpath line lseg macaddr money name nchar numrange oid \
                   path pg_lsn point polygon record regclass regnamespace regproc regtype serial \
                   serial2 serial4 serial8 smallserial time timetz tsquery tsrange tstzrange \
@@ -41,16 +46,25 @@ public final class TypeBinder {
         type.typeName() != null
             ? bind(type.typeName())
             : bind(type.name().getText(), type.modifiers());
-    return type.dimensions.isEmpty() && type.array == null ? element : SqlType.arrayOf(element);
+    if (type.dimensions.isEmpty() && type.array == null) {
+      return element;
+    } else if (element.isPadded()) {
+      throw SqlException.unsupported("the type char(n)[]");
+    }
+    return SqlType.arrayOf(element);
   }
 
   public static SqlType bind(TypeNameContext type) {
     String word = type.word.getText();
+    if (word.startsWith("char") && type.varying == null && type.modifiers() == null) {
+      // Only in a literal such as char 'abc' does the length stay open.
+      return type.getParent() instanceof TypeContext ? SqlType.character(1) : bind("bpchar", null);
+    }
     boolean zoned = type.zone != null && type.zone.getText().equals("with");
     String name =
         switch (word) {
           case "double" -> "float8";
-          case "char", "character" -> type.varying == null ? word : "varchar";
+          case "char", "character" -> type.varying == null ? "bpchar" : "varchar";
           default -> zoned ? word + "tz" : word;
         };
     return bind(name, type.modifiers());
@@ -59,6 +73,8 @@ public final class TypeBinder {
   public static SqlType bind(String name, @Nullable ModifiersContext written) {
     SqlType type =
         TypeNames.find(name)
+            .or(() ->
+                Optional.of(SqlType.TRIMMED).filter(_ -> name.equals("bpchar") && written != null))
             .orElseThrow(() ->
                 OTHER_POSTGRES_TYPES.contains(name)
                     ? SqlException.unsupported("the type " + name)
@@ -79,7 +95,9 @@ public final class TypeBinder {
     return switch (type.kind()) {
       case NUMERIC -> numeric(first, modifiers.size() == 2 ? modifiers.getLast() : 0);
       case VARCHAR ->
-          type.withPrecision(within(first, MAX_VARCHAR_LENGTH, "length for type varchar"));
+          type.isPadded()
+              ? character(first)
+              : type.withPrecision(within(first, MAX_VARCHAR_LENGTH, "length for type varchar"));
       case TIMESTAMP, TIMESTAMPTZ -> {
         if (first < 0) {
           throw Errors.of(
@@ -96,6 +114,13 @@ public final class TypeBinder {
       }
       default -> throw Errors.syntax("type modifier is not allowed for type \"" + name + "\"");
     };
+  }
+
+  private static SqlType character(int length) {
+    if (within(length, MAX_VARCHAR_LENGTH, "length for type char") > MAX_CHAR_LENGTH) {
+      throw SqlException.unsupported("char(n) with a length above " + MAX_CHAR_LENGTH);
+    }
+    return SqlType.character(length);
   }
 
   private static SqlType numeric(int precision, int scale) {

@@ -62,7 +62,9 @@ public final class Typing {
     return call(name, List.of(arguments));
   }
 
-  public Expr.Call call(String name, List<Expr> arguments) {
+  public Expr.Call call(String name, List<Expr> given) {
+    List<Expr> arguments =
+        PaddedText.occursIn(given) ? new PaddedText(this).arguments(name, given) : given;
     List<SqlType> types = Exprs.types(arguments);
     Signature signature =
         SessionFunctions.resolve(name, types).orElseGet(() -> Functions.resolve(name, types));
@@ -98,7 +100,9 @@ public final class Typing {
 
   /** Converts the branches of a construct such as CASE or UNION to one type. */
   public List<Expr> unify(List<Expr> values, String construct) {
-    SqlType common = Functions.commonType(construct, Exprs.types(values));
+    SqlType common =
+        PaddedText.commonType(values, construct)
+            .orElseGet(() -> Functions.commonType(construct, Exprs.types(values)));
     return Expr.map(values, value -> implicit(value, common));
   }
 

@@ -119,7 +119,14 @@ public final class TextFormat {
     switch (type.kind()) {
       case SMALLINT, INTEGER, BIGINT -> NumberText.format(longAt(vector, row), 0, into);
       case NUMERIC -> NumberText.format((DecimalVector) vector, row, into);
-      case TEXT, VARCHAR, UNKNOWN, JSON -> into.addFrom(vector, row);
+      case TEXT, UNKNOWN, JSON -> into.addFrom(vector, row);
+      case VARCHAR -> {
+        if (type.isPadded()) {
+          into.add(Utf8.padded(type, ((BytesVector) vector).bytes(row)));
+        } else {
+          into.addFrom(vector, row);
+        }
+      }
       case JSONB -> {
         Json value = (Json) ((ObjectVector) vector).values[row];
         into.add(value.bytes, value.from, value.length());

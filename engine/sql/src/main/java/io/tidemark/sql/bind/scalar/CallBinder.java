@@ -130,7 +130,7 @@ final class CallBinder {
     if (type.isPresent() && arguments.size() == 1) {
       return expressions.binding().catalogTerms().cast(arguments.getFirst(), type.get());
     }
-    if (name.equals("nullif") && areWideningTimes(arguments)) {
+    if (name.equals("nullif") && (areWideningTimes(arguments) || comparesAsPadded(arguments))) {
       // The result has the first argument's type, even if the comparison converts that.
       Expr value = arguments.getFirst();
       expressions.binding().countCopies(value, 1);
@@ -146,6 +146,12 @@ final class CallBinder {
       throw SqlException.unsupported(name + "() in a materialized view");
     }
     return call;
+  }
+
+  private static boolean comparesAsPadded(List<Expr> values) {
+    return values.size() == 2
+        && values.getFirst().type().isPadded()
+        && !values.getLast().type().equals(SqlType.TEXT);
   }
 
   private static boolean areWideningTimes(List<Expr> values) {

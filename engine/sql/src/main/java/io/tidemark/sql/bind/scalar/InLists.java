@@ -85,7 +85,9 @@ final class InLists {
     Set<Kind> kinds = EnumSet.noneOf(Kind.class);
     List<Expr> untyped = new ArrayList<>();
     for (Expr value : Exprs.concat(List.of(operand), items)) {
-      if (!Typing.isOpen(value)) {
+      if (value.type().isPadded()) {
+        return false;
+      } else if (!Typing.isOpen(value)) {
         kinds.add(value.type().kind());
       } else if (!value.equals(Exprs.nullOf(SqlType.UNKNOWN))) {
         untyped.add(value);
