@@ -178,6 +178,7 @@ The [bugs](bugs.md) have a short page each.
 
 | Page | What was decided or shown |
 | --- | --- |
+| [What the foundations cost](cost-of-the-foundations.md) | One undisturbed pair of runs differs by 3%. The host disturbed the other four. |
 | [What the fixes cost](cost-of-the-fixes.md) | On the main job, no cost stands out from the machine's noise. |
 | [The baseline](baseline.md) | Progress is measured against a fixed commit, in turn on one machine. |
 | [Where the main job's CPU goes](main-job-cpu.md) | The profile is flat, so the fixed costs were cut. Half of release 0.1.0's CPU time was not reached. |
