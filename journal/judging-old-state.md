@@ -25,4 +25,13 @@ epoch, in which the workers list what they store. Nothing is served in between.
 
 **A wrong guess.** A source without `key_version` is not therefore from 0.1.0, since 0.2.0 set that option only for some keys.
 
+**What a tester found.** Each showed on a real cluster of 0.1.0.
+
+- A constant argument was taken to be cheap. But `replace(body, 'a', '<22 characters>')` passes the limit for a body of 2,000 letters, so
+  the view went on counting a deleted row. `CostlyCalls` now works out how much a call can grow its text. Numerics of over 2,000 digits
+  and quadratic searches are still not marked: that would take every product and every `regexp_replace`.
+- An empty list of rejections was taken for proof. But 2.2 million junk events of another source had made 0.2.0 delete an upsert's only
+  rejected event, and its outdated row was served. A list that may be incomplete now marks the sources that 0.1.0 read.
+- `to_timestamp(floor(date_part('epoch', at) / 60) * 60)` was marked, as were `CASE` and logarithms of finite values. They no longer are.
+
 **Tests.** `DefectsTest` has the rules, `UpgradeTest` restarts after each record, and `StoredDefectsTest` opens and repairs what 0.1.0 really stored.

@@ -32,8 +32,8 @@ final class ChangedFunctions {
 
   private static final Pattern NOT_FINITE = Pattern.compile("(?i)nan|inf");
 
-  /** These make finite numbers of finite numbers, or fail. */
-  private static final Set<String> ARITHMETIC =
+  /** These make finite values of finite values, or fail. */
+  private static final Set<String> STAYING_FINITE =
       Set.of(
           "+",
           "-",
@@ -46,7 +46,20 @@ final class ChangedFunctions {
           "trunc",
           "sqrt",
           "nullif",
-          "coalesce");
+          "coalesce",
+          "greatest",
+          "least",
+          "sign",
+          "cbrt",
+          "power",
+          "pow",
+          "^",
+          "exp",
+          "ln",
+          "log",
+          "log10",
+          "date_part",
+          "to_char");
 
   private ChangedFunctions() {}
 
@@ -99,12 +112,10 @@ final class ChangedFunctions {
               ? "some names of time zones"
               : null;
       case "to_char" -> varies(call, 1) ? "some formats of to_char" : null;
-      case "repeat", "lpad", "rpad" -> varies(call, 1) ? "very long results" : null;
-      case "power", "pow", "^" ->
-          varies(call, 1) && kindOf(call) == Kind.NUMERIC ? "very long results" : null;
-      case "like", "ilike", "not like", "not ilike", "~", "~*", "!~", "!~*", "regexp_replace" ->
-          varies(call, 1) ? "very slow patterns" : null;
-      default -> null;
+      default ->
+          CostlyCalls.mayBeTooLong(call)
+              ? "very long results"
+              : CostlyCalls.mayBeTooSlow(call) ? "very slow patterns" : null;
     };
   }
 
@@ -115,8 +126,11 @@ final class ChangedFunctions {
     }
     return switch (expr) {
       case Expr.Literal(String text, _) -> text != null && NOT_FINITE.matcher(text).find();
+      case Expr.Case choice ->
+          mayBeInfinite(choice.otherwise())
+              || choice.results().stream().anyMatch(ChangedFunctions::mayBeInfinite);
       case Expr.Cast cast -> mayBeInfinite(cast.operand());
-      case Expr.Call call when ARITHMETIC.contains(call.function()) ->
+      case Expr.Call call when STAYING_FINITE.contains(call.function()) ->
           call.arguments().stream().anyMatch(ChangedFunctions::mayBeInfinite);
       default -> true;
     };

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 final class RejectedUpserts {
   private static final Defect OUTDATED_ROWS =
       new Defect(
-          "releases before 0.3.0 kept a key's old row when they rejected its update, and tidemark.rejected_events has had events of this source",
+          "releases before 0.3.0 kept a key's old row when they rejected its update, and tidemark.rejected_events has or may have had events of this source",
           0,
           null);
 
@@ -30,7 +30,9 @@ final class RejectedUpserts {
   static Optional<Defect> counted(
       Relation.Source source, CommittedEpoch epoch, Provenance provenance) {
     boolean hasRejected =
-        listOf(source, epoch).filter(list -> list.count() > 0).isPresent()
+        listOf(source, epoch)
+                .filter(list -> list.count() > 0 || mayLackSome(list, source, provenance))
+                .isPresent()
             || epoch.errors().stream()
                 .anyMatch(error -> error.view().equals(source.id()) && error.isOfRows());
     return Optional.of(OUTDATED_ROWS)
@@ -50,17 +52,26 @@ final class RejectedUpserts {
    * defect.
    */
   static Optional<SortedMap<RelationId, Defect>> uncounted(Catalog catalog, CommittedEpoch epoch) {
+    Provenance provenance = new Provenance(catalog, epoch);
     SortedMap<RelationId, Defect> defects = new TreeMap<>();
     for (Relation.Source source : readUpserts(catalog, epoch).toList()) {
       RejectedOffsets list = listOf(source, epoch).orElse(null);
       if (list == null) {
         return Optional.empty();
       }
-      if (list.unlisted() > 0 || list.spans().stream().anyMatch(RejectedOffsets.Span::doubtful)) {
+      if (list.unlisted() > 0
+          || mayLackSome(list, source, provenance)
+          || list.spans().stream().anyMatch(RejectedOffsets.Span::doubtful)) {
         defects.put(source.id(), OUTDATED_ROWS);
       }
     }
     return Optional.of(defects);
+  }
+
+  /** Other sources' rejected events may have pushed out the only trace of those under 0.1.0. */
+  private static boolean mayLackSome(
+      RejectedOffsets list, Relation.Source source, Provenance provenance) {
+    return !list.isListed() && provenance.mayHaveBeenReadByFirstRelease(source);
   }
 
   private static Stream<Relation.Source> readUpserts(Catalog catalog, CommittedEpoch epoch) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
+import io.tidemark.plan.RejectedOffsets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,7 +17,7 @@ class DefectsTest {
 
   private final OldCluster cluster =
       new OldCluster()
-          .run("CREATE TABLE t (id int PRIMARY KEY, x float8, s text, n int)")
+          .run("CREATE TABLE t (id int PRIMARY KEY, x float8, s text, n int, at timestamptz)")
           .run("CREATE SOURCE e (id int, x float8, took interval) WITH ($KAFKA)");
 
   @ParameterizedTest
@@ -27,6 +28,15 @@ class DefectsTest {
         "SELECT max(to_timestamp(x)) FROM t",
         "SELECT max(s::timestamptz) FROM t",
         "SELECT length(repeat('*', n)) FROM t",
+        "SELECT count(repeat(s, 9)) FROM t",
+        "SELECT count(lpad(s, 8193)) FROM t",
+        "SELECT count(replace(s, 'a', '123456789')) FROM t",
+        "SELECT count(replace(s, '{name}', upper(s))) FROM t",
+        "SELECT count(regexp_replace(s, 'a', '<b>letter</b>', 'g')) FROM t",
+        "SELECT count(regexp_replace(s, '(.*)', s)) FROM t",
+        "SELECT count(btrim(s, upper(s))) FROM t",
+        "SELECT count(*) FROM t WHERE s LIKE '%' || repeat('a_', 100) || 'b'",
+        "SELECT sum((CASE WHEN n > 0 THEN x ELSE 0 END)::numeric) FROM t",
         "SELECT count(*) FROM t WHERE 'abc' NOT LIKE s",
         "SELECT count(('{' || s || '}')::date[]) FROM t",
         "SELECT count('2030-01-01'::timestamp AT TIME ZONE CASE id WHEN 2 THEN 'EST' ELSE 'Asia/Tokyo' END) FROM t",
@@ -53,6 +63,14 @@ class DefectsTest {
         "SELECT max(to_timestamp(n / 1000)) FROM t WHERE s LIKE 'a%'",
         "SELECT max(to_date(s, 'YYYY')) FROM t",
         "SELECT sum(x::numeric) FROM e",
+        "SELECT repeat(s, 8), lpad(s, 8192), btrim(s, ' ,.') FROM t",
+        "SELECT replace(s, '&', '&amp;') || replace('Hi {name}', '{name}', s) FROM t",
+        "SELECT count(regexp_replace(s, ' +', ' ', 'g')) FROM t",
+        "SELECT count(regexp_replace(s, '^www', 'https://www')) FROM t",
+        "SELECT to_timestamp(floor(date_part('epoch', at) / 60) * 60), count(*) FROM t GROUP BY 1",
+        "SELECT to_char(at, 'YYYY-MM-01')::date, count(*) FROM t GROUP BY 1",
+        "SELECT sum((CASE WHEN x > 0 THEN n::float8 / 2 ELSE 0 END)::numeric) FROM t",
+        "SELECT sum(round(ln(greatest(n::float8, 1))::numeric, 2)) FROM t",
         "WITH a AS (SELECT n FROM t WHERE id > 1 ORDER BY x LIMIT 1), b AS (SELECT s FROM t WHERE n = 1 ORDER BY x LIMIT 1) SELECT n, s FROM a, b"
       })
   void anyOtherViewOfTheFirstReleaseIsNot(String query) {
@@ -120,5 +138,17 @@ class DefectsTest {
         .run(UPSERTS.formatted("newest", "n int"));
     assertThat(cluster.reject("e").reject("outdated").reject("newest").spoiled())
         .containsExactly("outdated");
+  }
+
+  @Test
+  void anUpsertSourceOfTheFirstReleaseIsMarkedIfItsRejectedEventsMayHaveBeenDeleted() {
+    RejectedOffsets incomplete = RejectedOffsets.unlisted(new long[] {9}, 0);
+    cluster
+        .run(UPSERTS.formatted("uncounted", "n int"))
+        .list("uncounted", incomplete)
+        .under(2)
+        .run(UPSERTS.formatted("counted", "n int"))
+        .list("counted", incomplete);
+    assertThat(cluster.spoiled()).containsExactly("uncounted");
   }
 }

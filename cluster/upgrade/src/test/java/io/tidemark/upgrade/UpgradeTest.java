@@ -58,16 +58,25 @@ class UpgradeTest {
   void theFirstEpochTellsWhetherTheFirstReleaseRejectedUpserts(boolean wasStored) {
     RejectedOffsets.Collector one = new RejectedOffsets.Collector();
     one.add(0, 3);
-    cluster.list("items", wasStored ? one.result().doubtfulBefore(new long[] {9}) : one.result());
-    RestorePoint listed = cluster.backup();
+    assertThat(
+            spoiledByList(wasStored ? one.result().doubtfulBefore(new long[] {9}) : one.result()))
+        .isEqualTo(wasStored ? List.of("items") : List.of());
+  }
+
+  @Test
+  void aListThatMayLackRejectedEventsProvesNothing() {
+    assertThat(spoiledByList(RejectedOffsets.unlisted(new long[] {9}, 0))).containsExactly("items");
+  }
+
+  private List<String> spoiledByList(RejectedOffsets ofFirstEpoch) {
+    RestorePoint listed = cluster.list("items", ofFirstEpoch).backup();
     ClusterState state =
         stateOf(new RestorePoint(2, listed.epoch(), listed.catalog(), StateFormat.RUNNABLE));
 
     state = restartedAfter(state, new Upgrade().finish(state).orElseThrow());
 
     assertThat(state.format()).isEqualTo(StateFormat.MIGRATED);
-    assertThat(OldCluster.spoiledIn(state.history().newestCatalog()))
-        .isEqualTo(wasStored ? List.of("items") : List.of());
+    return OldCluster.spoiledIn(state.history().newestCatalog());
   }
 
   @Test
