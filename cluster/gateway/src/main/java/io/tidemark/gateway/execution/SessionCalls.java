@@ -80,9 +80,9 @@ final class SessionCalls {
     return calls.parameters.toArray(Vector[]::new);
   }
 
-  private Object read(SessionCall call, Vector[] arguments) {
+  private @Nullable Object read(SessionCall call, Vector[] arguments) {
     return switch (call.kind()) {
-      case CURRENT_SETTING -> setting(Setting.named(text(arguments[0])));
+      case CURRENT_SETTING -> Setting.find(text(arguments[0])).map(this::setting).orElse(null);
       case CURRENT_USER -> session.user();
       case PG_BACKEND_PID -> session.activity().pid();
       case VERSION -> "PostgreSQL " + setting(Setting.SERVER_VERSION);

@@ -7,6 +7,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.planning.PreparedQuery;
+import io.tidemark.sql.bind.Terms;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.SessionFunctions;
 import io.tidemark.types.Column;
@@ -30,6 +31,8 @@ import java.util.stream.Stream;
  */
 public record SessionCall(
     Kind kind, Expr.Call written, PreparedQuery arguments, OptionalInt column) {
+  public static final String UNKNOWN_SETTING = "unrecognized configuration parameter \"%s\"";
+
   /** The functions, by their names in upper case. */
   public enum Kind {
     PIN_EPOCH,
@@ -227,7 +230,11 @@ public record SessionCall(
       List<Expr> row = new ArrayList<>(Expr.map(arguments, value -> Exprs.when(reached, value)));
       row.add(reached);
       found.add(new SessionCall(kind.get(), call, rowOf(List.copyOf(row)), OptionalInt.empty()));
-      return new Expr.Parameter(firstParameter + found.size() - 1, call.type());
+      Expr result = new Expr.Parameter(firstParameter + found.size() - 1, call.type());
+      // The session gives NULL for an unknown setting, which fails only where a row reaches it.
+      return kind.get() == Kind.CURRENT_SETTING
+          ? Terms.orUndefined(result, arguments.getFirst(), UNKNOWN_SETTING)
+          : result;
     }
 
     private PreparedQuery rowOf(List<Expr> values) {

@@ -1,13 +1,16 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.text.Zone;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The variables of SET and SHOW. Many have one possible value, and exist for drivers' sake. */
 public enum Setting {
@@ -73,13 +76,16 @@ public enum Setting {
   }
 
   public static Setting named(String name) {
-    for (Setting setting : values()) {
-      if (setting.sqlName.equalsIgnoreCase(name)) {
-        return setting;
-      }
-    }
-    throw new SqlException(
-        SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+    return find(name)
+        .orElseThrow(() ->
+            new SqlException(
+                SqlState.UNDEFINED_OBJECT, SessionCall.UNKNOWN_SETTING.formatted(name)));
+  }
+
+  public static Optional<Setting> find(String name) {
+    return Stream.of(values())
+        .filter(setting -> setting.sqlName.equalsIgnoreCase(name))
+        .findFirst();
   }
 
   public String sqlName() {

@@ -49,6 +49,17 @@ public final class Terms {
     return call("(fail)", text(state.name()), message);
   }
 
+  /**
+   * Returns the text that was found for a name, and fails if there is none.
+   *
+   * @param message has {@code %s} for the name
+   */
+  public static Expr orUndefined(Expr found, Expr name, String message) {
+    Expr missing =
+        failure(SqlState.UNDEFINED_OBJECT, call("replace", text(message), text("%s"), name));
+    return call("coalesce", found, cast(missing, SqlType.TEXT));
+  }
+
   /** Returns an integer that fails if it is over a limit. */
   public static Expr atMost(Expr count, int limit, String construct) {
     return choose(
