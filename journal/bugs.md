@@ -310,3 +310,4 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [Small updates used up a full disk's reserve](bug-storage-small-updates-spend-the-reserve.md)
 - [A count over several joins wrapped around](bug-views-count-wraps.md)
 - [F9: a literal in front of IN was typed once](bug-F9-untyped-operand-of-in.md)
+- [Q42 and Q43: a parameter beside a char(n), and age() in the repeated hour](bug-Q42-Q43-padded-parameters-and-age.md)

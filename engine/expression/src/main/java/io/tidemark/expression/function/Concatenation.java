@@ -4,6 +4,7 @@ import static io.tidemark.types.SqlType.BYTEA;
 import static io.tidemark.types.SqlType.TEXT;
 
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
 import io.tidemark.types.Vector;
@@ -20,6 +21,20 @@ final class Concatenation {
 
   static void register(FunctionRegistry registry) {
     registry.addGeneric("||", Concatenation::operator);
+    SqlType varchar = SqlType.of(SqlType.Kind.VARCHAR);
+    registry.add(
+        "(unpadded)",
+        List.of(varchar),
+        varchar,
+        a -> {
+          String value = a.text(0);
+          if (value.endsWith(" ")) {
+            throw SqlException.unsupported(
+                "another use of a parameter that is compared with a char(n) and ends with a space"
+                    + " (use two parameters)");
+          }
+          return value;
+        });
     registry.addGeneric(
         "(padded)",
         types ->

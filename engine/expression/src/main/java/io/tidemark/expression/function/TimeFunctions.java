@@ -14,6 +14,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
+import io.tidemark.types.text.Zone;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.List;
@@ -38,10 +39,7 @@ final class TimeFunctions {
       registry.add(
           "isfinite", List.of(type), SqlType.BOOLEAN, a -> Timestamps.isFinite(a.integer(0)));
       registry.add(
-          "age",
-          List.of(type, type),
-          INTERVAL,
-          a -> age(finite(a.integer(0)), finite(a.integer(1))));
+          "age", List.of(type, type), INTERVAL, a -> age(a.integer(0), a.integer(1), Zone.UTC));
       registry.add("age", Overload.refused("age with one argument", List.of(type)));
       registry.add(
           "date_bin",
@@ -51,12 +49,16 @@ final class TimeFunctions {
     }
   }
 
+  /** The instants say which is later, also where the zone's clocks went back between them. */
+  static Interval age(long to, long from, Zone zone) {
+    Interval span =
+        difference(
+            zone.toLocal(finite(Math.max(to, from))), zone.toLocal(finite(Math.min(to, from))));
+    return to < from ? new Interval(-span.months(), -span.days(), -span.micros()) : span;
+  }
+
   /** Subtracts field by field. Missing days are borrowed from the earlier date's month. */
-  private static Interval age(long later, long earlier) {
-    if (later < earlier) {
-      Interval reversed = age(Math.max(later, earlier), Math.min(later, earlier));
-      return new Interval(-reversed.months(), -reversed.days(), -reversed.micros());
-    }
+  private static Interval difference(long later, long earlier) {
     LocalDate to = LocalDate.ofEpochDay(Timestamps.dayOf(later));
     LocalDate from = LocalDate.ofEpochDay(Timestamps.dayOf(earlier));
     long micros = Timestamps.microsOfDay(later) - Timestamps.microsOfDay(earlier);

@@ -55,6 +55,13 @@ final class ZoneFunctions {
         zone -> Arguments.kernel(new TimePatterns(zone)));
     add(
         registry,
+        "age" + Zoning.IN_ZONE,
+        List.of(TIMESTAMPTZ, TIMESTAMPTZ, TEXT),
+        2,
+        INTERVAL,
+        zone -> Arguments.kernel(a -> TimeFunctions.age(a.integer(0), a.integer(1), zone)));
+    add(
+        registry,
         Zoning.ADD,
         List.of(TIMESTAMPTZ, INTERVAL, TEXT),
         2,

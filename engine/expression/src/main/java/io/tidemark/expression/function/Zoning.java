@@ -75,9 +75,9 @@ public final class Zoning {
     String name = call.function();
     return switch (name) {
       case "date_trunc" -> arguments.size() == 2 ? withZone(name, call, zone) : call;
-      case "extract", "date_part", "to_char", "(series)" -> withZone(name + IN_ZONE, call, zone);
+      case "age", "extract", "date_part", "to_char", "(series)" ->
+          withZone(name + IN_ZONE, call, zone);
       case "+", "-" -> call.type().equals(TIMESTAMPTZ) ? shift(call, zone) : call;
-      case "age" -> call(name, Expr.map(arguments, value -> cast(value, TIMESTAMP, zone)));
       case "concat", "concat_ws", "format" ->
           call(name, Expr.map(arguments, value -> cast(value, TEXT, zone)));
       case "to_json",

@@ -27,6 +27,8 @@ final class PaddedText {
   private static final Pattern MIXES_ELEMENTS =
       Pattern.compile("array_(cat|append|prepend|position|remove)|@>|<@|&&");
 
+  private static final String UNPADDED = "(unpadded)";
+
   private final Typing typing;
 
   PaddedText(Typing typing) {
@@ -35,6 +37,24 @@ final class PaddedText {
 
   static boolean occursIn(List<Expr> values) {
     return values.stream().anyMatch(value -> scalarType(value).isPadded());
+  }
+
+  /**
+   * Guards a further use of a parameter whose type came from a {@code char(n)}. It is a varchar
+   * here and a bpchar in PostgreSQL, which differ only for a value that ends with a space.
+   */
+  static Expr usedAgain(Expr.Parameter parameter) {
+    if (parameter.type().element() != null) {
+      throw refusal("another use of an array parameter that is compared with a char(n)");
+    }
+    return new Expr.Call(UNPADDED, List.of(parameter), parameter.type());
+  }
+
+  /** Takes {@linkplain #usedAgain that guard} off a value whose spaces are about to be dropped. */
+  static Expr withAnyPadding(Expr value) {
+    return value instanceof Expr.Call call && call.function().equals(UNPADDED)
+        ? call.arguments().getFirst()
+        : value;
   }
 
   /** Converts a call's arguments so that the function for text gives the right result. */

@@ -6,18 +6,22 @@ import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** The types of a statement's parameters: declared, or taken from where each is first used. */
 public final class Parameters {
   private final List<SqlType> types;
 
+  /** Those whose type came from a {@code char(n)}. */
+  private final BitSet padded = new BitSet();
+
   public Parameters(List<SqlType> declared) {
     this.types = new ArrayList<>(declared);
   }
 
   /** Binds a token such as {@code $1}. */
-  Expr.Parameter reference(String token) {
+  Expr reference(String token) {
     Integer number = Ints.tryParse(token.substring(1));
     if (number == null || number < 1 || number > StatementLimits.PARAMETERS) {
       throw Errors.of(SqlState.UNDEFINED_PARAMETER, "there is no parameter %s", token);
@@ -28,8 +32,13 @@ public final class Parameters {
     return get(number - 1);
   }
 
-  Expr.Parameter get(int index) {
-    return new Expr.Parameter(index, types.get(index));
+  Expr get(int index) {
+    Expr.Parameter parameter = new Expr.Parameter(index, types.get(index));
+    return padded.get(index) ? PaddedText.usedAgain(parameter) : parameter;
+  }
+
+  void markPadded(int index) {
+    padded.set(index);
   }
 
   Expr.Parameter infer(int index, SqlType type) {

@@ -1,5 +1,7 @@
 package io.tidemark.sql.bind;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Streams;
 import io.tidemark.expression.function.CastContext;
 import io.tidemark.expression.function.Functions;
@@ -144,10 +146,13 @@ public final class Typing {
   }
 
   private Expr convert(Expr value, SqlType type, CastContext context) {
-    Expr typed =
-        value instanceof Expr.Parameter parameter && isOpen(parameter)
-            ? parameters.infer(parameter.index(), withoutModifiers(type))
-            : value;
+    Expr typed = type.isPadded() ? PaddedText.withAnyPadding(value) : value;
+    if (value instanceof Expr.Parameter parameter && isOpen(parameter)) {
+      typed = parameters.infer(parameter.index(), withoutModifiers(type));
+      if (requireNonNullElse(type.element(), type).isPadded()) {
+        parameters.markPadded(parameter.index());
+      }
+    }
     if (typed instanceof Expr.Literal && isOpen(typed)) {
       typed = Zoning.literal(typed, type, inputs.zoneOfLiterals());
     } else if (Functions.canCast(typed.type(), type, context)) {

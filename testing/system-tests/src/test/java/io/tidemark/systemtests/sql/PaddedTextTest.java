@@ -43,6 +43,17 @@ class PaddedTextTest {
           }
         }
       }
+      try (Connection untyped =
+          DriverManager.getConnection(servers.cluster().jdbcUrl(0) + "&stringtype=unspecified")) {
+        answer(untyped, "create table q (id int, c char(3), d char(5), t text)");
+        answer(untyped, "insert into q values (1, 'a', 'a', 'a')");
+        for (String condition : List.of("c = ? and t = $1", "d = ? and length($1) = 1")) {
+          softly
+              .assertThat(answer(untyped, "select id from q where " + condition))
+              .as(condition)
+              .containsExactly("0A000");
+        }
+      }
     }
     softly.assertAll();
   }
