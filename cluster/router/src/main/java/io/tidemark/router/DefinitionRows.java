@@ -7,6 +7,7 @@ import io.tidemark.plan.RelationStates;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.User;
+import io.tidemark.plan.ViewPriority;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Interval;
 import java.time.Duration;
@@ -39,7 +40,12 @@ final class DefinitionRows {
                   staleness(relation, snapshot),
                   timeZone(relation),
                   states.whySuspended(relation.id()),
-                  states.of(relation.id()).label())));
+                  states.of(relation.id()).label(),
+                  snapshot
+                      .catalog()
+                      .priorityOf(relation.id())
+                      .map(ViewPriority::label)
+                      .orElse(null))));
     } else if (table.equals(SystemRelations.DEPENDENCIES)) {
       published.forEach(relation ->
           relation

@@ -11,6 +11,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewOptions;
+import io.tidemark.plan.ViewPriority;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.StateFormat;
@@ -95,13 +96,19 @@ public final class Upgrade implements Migration {
                             MisreadDurations.in(source, provenance))
                         .toList());
             case Relation.View view when view.graph() != null ->
-                withUnknownStarts(view, catalog)
+                withUnknownStarts(asCritical(view), catalog)
                     .withDefects(
                         judged.computeIfAbsent(
                             view.id(), _ -> defectsOf(view, compiled, stored, provenance)));
+            case Relation.View view -> asCritical(view);
             default -> relation;
           });
     };
+  }
+
+  /** Earlier releases left no view behind. */
+  private static Relation.View asCritical(Relation.View view) {
+    return view.isIndex() ? view : ViewPriority.CRITICAL.givenTo(view);
   }
 
   /** Release 0.1.0 did not record where a view began that could do without some history. */

@@ -124,6 +124,11 @@ public record Catalog(
     return indexed().isReadByPublishedView(id);
   }
 
+  /** Returns a materialized view's priority, which is at least that of the views over it. */
+  public Optional<ViewPriority> priorityOf(RelationId id) {
+    return Optional.ofNullable(indexed().priorityOf(id));
+  }
+
   /** Returns the offsets in a source at which views have recorded their starts. */
   public List<long[]> startsIn(RelationId source) {
     return views()

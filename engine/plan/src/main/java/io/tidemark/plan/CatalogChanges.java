@@ -5,6 +5,7 @@ import io.tidemark.types.ClusterVersion;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,7 @@ public final class CatalogChanges {
       case Statement.AddColumns change -> Alterations.addColumns(catalog, change);
       case Statement.AcceptState(ObjectKind kind, String name) ->
           catalog.updating(require(catalog, name, kind).withDefects(List.of()));
+      case Statement.SetPriority change -> setPriority(catalog, change);
       case Statement.FinalizeUpgrade _ ->
           catalog.next().clusterVersion(ClusterVersion.NEWEST).build();
       case Statement.PauseSource pause -> pause(catalog, pause);
@@ -100,6 +102,38 @@ public final class CatalogChanges {
     return catalog.updating(relation.renamed(rename.newName()));
   }
 
+  private static Catalog setPriority(Catalog catalog, Statement.SetPriority change) {
+    if (change.ifExists() && named(catalog, change.name()).isEmpty()) {
+      return catalog;
+    }
+    Relation view = require(catalog, change.name(), ObjectKind.MATERIALIZED_VIEW);
+    refuseIfBeingReplaced(catalog, List.of(view.id()));
+    return withPriority(catalog, view, change.priority());
+  }
+
+  private static Catalog withPriority(Catalog catalog, Relation view, ViewPriority priority) {
+    return priorityOf(view).orElse(ViewPriority.NORMAL) == priority
+        ? catalog
+        : catalog.updating(priority.givenTo((Relation.View) view));
+  }
+
+  private static Optional<ViewPriority> priorityOf(Relation relation) {
+    return relation instanceof Relation.View view
+        ? ViewPriority.in(view.options())
+        : Optional.empty();
+  }
+
+  /** A new version that names no priority keeps that of the old one. */
+  private static List<Relation> keepingPriorities(List<Relation> old, List<Relation> versions) {
+    List<Relation> kept = new ArrayList<>(versions);
+    for (int i = 0; i < kept.size(); i++) {
+      if (kept.get(i) instanceof Relation.View view && priorityOf(view).isEmpty()) {
+        kept.set(i, priorityOf(old.get(i)).map(priority -> priority.givenTo(view)).orElse(view));
+      }
+    }
+    return kept;
+  }
+
   private static Catalog replace(
       Catalog catalog, Statement.Replace replace, List<ViewError> errors) {
     refuseIfBeingReplaced(catalog, replace.replaced());
@@ -111,7 +145,9 @@ public final class CatalogChanges {
         && ViewError.withSuspensions(errors, catalog).stream()
             .noneMatch(
                 error -> error.lastsForGood() && replace.replaced().contains(error.view()))) {
-      return catalog;
+      return priorityOf(replace.versions().getFirst())
+          .map(priority -> withPriority(catalog, catalog.get(old), priority))
+          .orElse(catalog);
     }
     List<Relation> affected = catalog.withDependents(old);
     for (Relation relation : affected) {
@@ -132,7 +168,11 @@ public final class CatalogChanges {
     refuseIfBeingReplaced(catalog, inputs);
     // A view above may read a second suspended one, which could not be resumed first either.
     refuseIfSuspended(catalog.removing(replace.replaced()), replace.versions().subList(0, 1));
-    Catalog added = catalog.adding(replace.versions(), replace.replaced(), replace.discards());
+    Catalog added =
+        catalog.adding(
+            keepingPriorities(affected, replace.versions()),
+            replace.replaced(),
+            replace.discards());
     return added.withInheritedSuspensions();
   }
 

@@ -514,6 +514,24 @@ public sealed interface Relation {
           defects);
     }
 
+    public View withOptions(Map<String, String> others) {
+      return new View(
+          id,
+          name,
+          columns,
+          definition,
+          plan,
+          others,
+          indexKey,
+          building,
+          starts,
+          layoutVersion,
+          inheritance,
+          defaults,
+          graph,
+          defects);
+    }
+
     public View withGraph(@Nullable StoredGraph compiled) {
       return new View(
           id,

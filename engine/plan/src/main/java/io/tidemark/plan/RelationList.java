@@ -20,6 +20,7 @@ final class RelationList extends AbstractList<Relation> implements RandomAccess 
   private final List<Relation> relations;
   private volatile @Nullable Index index;
   private volatile @Nullable Set<RelationId> read;
+  private volatile @Nullable Map<RelationId, ViewPriority> priorities;
 
   /** The system relations are in these too. Only published relations have a name here. */
   private record Index(
@@ -69,6 +70,15 @@ final class RelationList extends AbstractList<Relation> implements RandomAccess 
       read = known;
     }
     return known.contains(id);
+  }
+
+  @Nullable ViewPriority priorityOf(RelationId id) {
+    Map<RelationId, ViewPriority> known = priorities;
+    if (known == null) {
+      known = ViewPriority.ofViews(relations);
+      priorities = known;
+    }
+    return known.get(id);
   }
 
   private Index index() {

@@ -42,6 +42,7 @@ public sealed interface Statement {
         case Drop drop -> drop.names();
         case Rename rename -> List.of(rename.name());
         case AcceptState accept -> List.of(accept.name());
+        case SetPriority change -> List.of(change.name());
         case PauseSource pause -> List.of(pause.name());
         case AddColumns change -> List.of(change.widened().name());
         case ReconnectSource change -> List.of(change.source().name());
@@ -245,6 +246,9 @@ public sealed interface Statement {
 
   /** ALTER with ACCEPT STATE, which declares a relation right in spite of its {@link Defect}s. */
   record AcceptState(ObjectKind kind, String name) implements Ddl {}
+
+  /** ALTER MATERIALIZED VIEW with SET or RESET of its priority. */
+  record SetPriority(String name, boolean ifExists, ViewPriority priority) implements Ddl {}
 
   /** ALTER CLUSTER FINALIZE UPGRADE. */
   record FinalizeUpgrade() implements Ddl {}

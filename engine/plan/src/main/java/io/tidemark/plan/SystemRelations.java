@@ -127,7 +127,8 @@ public final class SystemRelations {
               new Column("staleness", SqlType.INTERVAL),
               new Column("time_zone", SqlType.TEXT),
               new Column("suspended", SqlType.TEXT),
-              new Column("state", SqlType.TEXT)));
+              new Column("state", SqlType.TEXT),
+              new Column("priority", SqlType.TEXT)));
 
   public static final Relation.Virtual DEPENDENCIES =
       new Relation.Virtual(

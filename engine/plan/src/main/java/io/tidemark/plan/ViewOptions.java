@@ -8,6 +8,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The options of a materialized view. */
 public final class ViewOptions {
@@ -39,6 +40,9 @@ public final class ViewOptions {
   public static final String SHARD_BY = "shard_by";
   public static final String ALL_COLUMNS = "all_columns";
 
+  /** See {@link ViewPriority}. */
+  public static final String PRIORITY = "priority";
+
   private static final SortedMap<String, List<String>> VALUES =
       new TreeMap<>(
           Map.of(
@@ -46,6 +50,8 @@ public final class ViewOptions {
               List.of("all", AVAILABLE, DISCARD),
               ON_ERROR,
               List.of("fail", SKIP),
+              PRIORITY,
+              Stream.of(ViewPriority.values()).map(ViewPriority::label).toList(),
               SHARD_BY,
               List.of("first_column", ALL_COLUMNS)));
 
@@ -99,6 +105,7 @@ public final class ViewOptions {
     Map<String, String> shaping = new TreeMap<>(options);
     shaping.remove(HISTORY);
     shaping.remove(DISCARDED);
+    shaping.remove(PRIORITY);
     shaping.remove(ON_ERROR, "fail");
     return shaping;
   }

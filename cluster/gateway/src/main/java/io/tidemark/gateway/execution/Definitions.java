@@ -34,6 +34,7 @@ final class Definitions {
           "CREATE " + Statement.ObjectKind.of(replace.versions().getFirst()).keywords();
       case Statement.Drop drop -> "DROP " + drop.kind().keywords();
       case Statement.PauseSource _, Statement.ReconnectSource _ -> "ALTER SOURCE";
+      case Statement.SetPriority _ -> "ALTER MATERIALIZED VIEW";
       case Statement.AcceptState accept -> "ALTER " + accept.kind().keywords();
       case Statement.Rename rename -> "ALTER " + rename.kind().keywords();
       case Statement.AddColumns change ->

@@ -34,6 +34,8 @@ definition
   | 'alter' 'source' qualifiedName (pause='pause' | 'resume' withOptions?)    # alterSource
   | 'alter' 'source' qualifiedName 'set' '(' option (',' option)* ')'         # reconnectSource
   | 'alter' 'materialized' 'view' qualifiedName 'resume'                      # resumeView
+  | 'alter' 'materialized' 'view' ('if' exists='exists')? qualifiedName
+      ('set' '(' option (',' option)* ')' | 'reset' '(' label ')')            # alterView
   | 'alter' (kind='source' | kind='materialized' 'view') qualifiedName 'accept' 'state' # acceptState
   | 'alter' 'cluster' 'finalize' 'upgrade'                                    # finalizeUpgrade
   | 'alter' (kind='source' | kind='table' | kind='materialized' 'view' | kind='view' | kind='index')

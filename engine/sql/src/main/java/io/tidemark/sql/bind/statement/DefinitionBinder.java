@@ -12,6 +12,7 @@ import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.grammar.SqlParser.AcceptStateContext;
 import io.tidemark.sql.grammar.SqlParser.AddColumnsContext;
 import io.tidemark.sql.grammar.SqlParser.AlterSourceContext;
+import io.tidemark.sql.grammar.SqlParser.AlterViewContext;
 import io.tidemark.sql.grammar.SqlParser.ChangeRightsContext;
 import io.tidemark.sql.grammar.SqlParser.CreateIndexContext;
 import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
@@ -123,6 +124,7 @@ final class DefinitionBinder {
       case ReconnectSourceContext alter -> reconnect(alter, binding.catalog());
       case ResumeViewContext resume ->
           Replacements.resume(userName(resume.qualifiedName()), binding.catalog());
+      case AlterViewContext alter -> ViewBinder.alter(alter);
       case AcceptStateContext accept ->
           new Statement.AcceptState(
               kindOf(accept.kind), existingName(accept.qualifiedName(), binding.catalog()));

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
@@ -123,24 +124,19 @@ final class Replacements {
    * anew.
    */
   private static Relation rememberingDiscards(Relation.Derived old, Relation version) {
+    return version instanceof Relation.View view
+        ? view.withOptions(ViewOptions.after(optionsOf(old), view.options()))
+        : version;
+  }
+
+  /** The stored text may name a priority that has been altered since. */
+  private static Relation withoutPriority(Relation version) {
     if (!(version instanceof Relation.View view)) {
       return version;
     }
-    return new Relation.View(
-        view.id(),
-        view.name(),
-        view.columns(),
-        view.definition(),
-        view.plan(),
-        ViewOptions.after(optionsOf(old), view.options()),
-        view.indexKey(),
-        view.building(),
-        view.starts(),
-        view.layoutVersion(),
-        view.inheritance(),
-        view.defaults(),
-        view.graph(),
-        view.defects());
+    Map<String, String> options = new TreeMap<>(view.options());
+    options.remove(ViewOptions.PRIORITY);
+    return view.withOptions(options);
   }
 
   private static Map<String, String> shaping(Relation.Derived view) {
@@ -214,7 +210,8 @@ final class Replacements {
     Binding binding = new Binding(catalog, new Parameters(List.of()), statement, definition);
     try {
       // It may have been renamed, and an index that chose its own name might now choose another.
-      return ViewBinder.bind(statement, definition.sql(), binding).renamed(dependent.name());
+      return withoutPriority(ViewBinder.bind(statement, definition.sql(), binding))
+          .renamed(dependent.name());
     } catch (SqlException e) {
       throw Errors.of(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,

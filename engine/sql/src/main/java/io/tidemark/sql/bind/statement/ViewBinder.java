@@ -4,6 +4,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewOptions;
+import io.tidemark.plan.ViewPriority;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
@@ -11,6 +12,7 @@ import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.query.QueryBinder;
+import io.tidemark.sql.grammar.SqlParser.AlterViewContext;
 import io.tidemark.sql.grammar.SqlParser.CreateIndexContext;
 import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
@@ -23,6 +25,7 @@ import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.SqlException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the statements that define a relation in terms of others. */
@@ -37,6 +40,21 @@ final class ViewBinder {
       case CreateIndexContext create -> IndexBinder.bind(create, sql, binding);
       default -> throw Errors.unknownRule(statement);
     };
+  }
+
+  /** Binds SET or RESET. The other options shape a view's state, so they need a replacement. */
+  static Statement.Ddl alter(AlterViewContext alter) {
+    Map<String, String> options =
+        alter.label() == null
+            ? ViewOptions.checked(Options.of(alter.option()))
+            : Map.of(alter.label().getText(), ViewPriority.NORMAL.label());
+    if (!options.keySet().equals(Set.of(ViewOptions.PRIORITY))) {
+      throw SqlException.unsupported("altering a view option other than priority");
+    }
+    return new Statement.SetPriority(
+        DefinitionBinder.userName(alter.qualifiedName()),
+        alter.exists != null,
+        ViewPriority.in(options).orElseThrow());
   }
 
   /** Returns the query of a plain or materialized view. */
