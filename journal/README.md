@@ -122,7 +122,7 @@ The [bugs](bugs.md) have a short page each.
 | [Avro](avro.md) | Avro is turned into JSON, so that both formats have one set of rules. |
 | [Which record of a key wins](upsert-order.md) | The partition with the key's greatest record time owns it. |
 | [Adding a column to an upsert source](added-columns-of-upserts.md) | A row has the default only if its record had no such field. |
-| [Changes that Debezium sends again](repeated-changes.md) | A change is passed over only if two measures show it to be older than its row. |
+| [Changes that Debezium sends again](repeated-changes.md) | A change is passed over only if its key remembers having had it. |
 | [Untidy CSV and JSON](untidy-input.md) | An untidy file gives the clean result or a clear error, and nothing is guessed. |
 
 ## Serving queries

@@ -3,8 +3,19 @@
 **The problem.** After a crash, Debezium starts from its last stored position and appends its changes a second time. Only offsets ordered a key's records,
 so rows went back in time and deleted ones returned, until the replay ended (O5). A pin or a backup kept that state.
 
-**The decision.** Each row and tombstone has the `ChangePosition` of its change, in about 25 bytes. A change that is proved to be earlier than its key's is passed over.
-Dropping a real change would be wrong for good, and applying a repeat only for a while. So whatever is in doubt is applied.
+**The decision.** Each row and tombstone has the `ChangePosition` of its change, and a `ChangeHistory` with 64-bit fingerprints of the changes before it. A fingerprint
+covers the position, the database's time and the new row. Envelopes and flattened events of all six databases go by one rule.
+
+| A change | What happens |
+| --- | --- |
+| Is the key's latest, or shares its position | It is applied. |
+| Is in the history | It is passed over. If it lacks the time or the place in the log, it is in doubt. |
+| Looks older than the latest, and may have been forgotten or in a gap of the topic | It is in doubt. |
+| Any other | It is applied. |
+
+A doubt fails reads of that row with `55000`. The row keeps its values underneath, since the replay's last change may leave a large one out.
+
+**The first design passed over whatever looked older.** No single number shows even that:
 
 | Order by | Why that alone drops real changes |
 | --- | --- |
@@ -14,7 +25,15 @@ Dropping a real change would be wrong for good, and applying a repeat only for a
 | One position for the whole source | Partitions are read at different speeds, and a topic may have several tables' changes. |
 
 So the database's time must not be later, nor the commit before it, and two of the three numbers must be earlier. Within one transaction the LSN decides.
-Positions of different connectors, databases, tables or servers are never compared.
+Positions of different connectors, databases, tables or servers are never compared. But a restored database with a slow clock goes back in all three, and its changes
+were dropped (O23). That order now only raises a doubt.
+
+| Other options | Why not |
+| --- | --- |
+| Withhold every older change until the replay reaches the stored one | It needs no history, but each ordinary crash of Debezium would fail reads. |
+| Stop the source at a doubt | It would never read the rest of the replay, which ends the doubt. |
+| Remember every change | State would grow with the topic instead of its keys. |
+| Up to 4,096 changes | The history is written with the row, so a busy key would write 40 kB in each epoch. With 256 it writes about 2.5 kB, and a quiet key holds 16 in about 200 bytes. These sizes are computed. The cost in throughput was not measured. |
 
 **What is easy to miss.**
 
@@ -22,6 +41,10 @@ Positions of different connectors, databases, tables or servers are never compar
   delete over. After a hole in the log the tombstone may be of a later delete, and is applied.
 - The key's latest change is applied again. Whatever an unproved repeat has done, the replay therefore ends with the right row.
 - A snapshot's rows are always applied. Their LSN says nothing about transactions that were open, so they keep the key's earlier position.
+- An applied change that does not follow the latest empties the history. It may be a repeat in another spelling, and then the changes after it are needed again.
+- A restart changes the first half of `sequence`, and Debezium's own `ts_ms`. Neither is in the fingerprint.
+- Nor is MySQL's `row`. Debezium gives all statements of a compressed transaction one `pos`, and each counts its rows from 0, so a real change could match an earlier one.
+- MongoDB's `ts_ms` is the cluster's second, or since DBZ-9683 a wall time. With `ord`, either names a change, though a wall time need not rise.
 - A repeat of a rejected record must not make the row unknown again, so rejected records have positions too.
 
 **Wrong guesses.** The first two left a wrong row for good, as `debezium-changes-that-look-repeated.case` shows.
@@ -33,8 +56,15 @@ Positions of different connectors, databases, tables or servers are never compar
   Together they outvoted a later GTID. Now only PostgreSQL's changes may disagree with their commits.
 - *A hole in the log is soon passed.* One from retention never ends, so every repeated tombstone deleted its row. Now only a hole after the row counts.
 
-**What is left.** Flattened events have no `source`, and rows of earlier releases have no position until their next change. The positions of MySQL, MariaDB, SQL Server and Oracle
-follow Debezium's source code, and were not tried against those databases. There, repeats within a key's latest transaction are mostly applied. Other connectors' positions
-are not read. MongoDB's events have a wall time in place of the cluster's, so they prove nothing.
+**What no reader can decide.** Each pair gives the same bytes and needs different answers. They are conditions in the guarantees.
 
-**Tests.** `ChangePositionsTest`, `RepeatedChangesTest`, and `DebeziumRestartTest`, which starts Debezium 3.7 from a copy of its slot and its offsets.
+| A key's records | One situation | The other | Chosen |
+| --- | --- | --- | --- |
+| A, B, A without positions, or all at one | A replay has begun. | The value was set back. | Apply |
+| A, B, then a record at A's position with another row, or at an older one that the key has no note of | A replay after other settings, or of records that left no fingerprint | A restored database with a slow clock | Apply |
+| A, B, A with A's position, time and row | A replay has begun. | A restored database made the same change at the same place and time. | Pass over |
+
+The positions of MySQL, MariaDB, SQL Server, Oracle and MongoDB were not tried against those databases.
+
+**Tests.** `ChangePositionsTest`, `RepeatedChangesTest`, and `DebeziumRestartTest`, which starts Debezium 3.7 from a copy of its slot and its offsets, with envelopes and with
+flattened events. The other databases and the restore are in `debezium-*.case`.

@@ -41,7 +41,7 @@ class AddedColumnsOfUpsertsTest {
   private static String event(String row, int offset, int addedColumns, String... otherFields) {
     OtherFields.Builder fields = new OtherFields.Builder();
     Arrays.stream(otherFields).forEach(name -> fields.add(name, name.endsWith("?")));
-    byte[] note = new RecordNote(0, addedColumns, fields.build(), null, false).toBytes();
+    byte[] note = new RecordNote(0, addedColumns, fields.build(), null).toBytes();
     return "%s,0,0,%d,f,NULL,f,NULL,0,\\x%s".formatted(row, offset, HexFormat.of().formatHex(note));
   }
 

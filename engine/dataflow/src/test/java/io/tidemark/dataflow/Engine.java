@@ -266,7 +266,7 @@ final class Engine {
   /** Gives an upsert source events in the next epoch. One that ends at its tombstone is whole. */
   Engine send(Relation source, List<List<String>> events) {
     List<List<String>> full = new ArrayList<>();
-    RecordNote note = new RecordNote(0, source.addedValues().size(), OtherFields.NONE, null, false);
+    RecordNote note = new RecordNote(0, source.addedValues().size(), OtherFields.NONE, null);
     String rest = "NULL,f,NULL,0,\\x" + HexFormat.of().formatHex(note.toBytes());
     for (List<String> event : events) {
       int given = event.size() - source.columns().size() - Upserts.LEFT_OUT;

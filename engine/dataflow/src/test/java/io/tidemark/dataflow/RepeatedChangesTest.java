@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -39,11 +40,11 @@ class RepeatedChangesTest {
   private int offset;
 
   private static ChangePosition at(int number) {
-    return new ChangePosition(0, number / 3, number / 3, number / 3, number);
+    return new ChangePosition(0, number / 3, number / 3, number / 3, number, 0, number, false);
   }
 
   private String event(Change change, int keyHash, long wholeSince) {
-    RecordNote note = new RecordNote(keyHash, 0, OtherFields.NONE, change.position, false);
+    RecordNote note = new RecordNote(keyHash, 0, OtherFields.NONE, change.position);
     return "%s,0,0,%d,%s,%s,%s,%d,0,\\x%s"
         .formatted(
             change.row,
@@ -101,6 +102,67 @@ class RepeatedChangesTest {
     }
   }
 
+  /** Gives key 1 more changes than it remembers, at the even positions up to 1000. */
+  private void changeOften() {
+    send(event(Kind.WHOLE, "1,0,large", at(0)));
+    sendUpdates(2, 1000);
+  }
+
+  private Engine sendUpdates(int first, int last) {
+    return send(
+        IntStream.iterate(first, n -> n <= last, n -> n + 2)
+            .mapToObj(n -> event(Kind.WITHOUT_BODY, "1," + n + ",NULL", at(n)))
+            .toArray(String[]::new));
+  }
+
+  private void assertInDoubt() {
+    assertThatThrownBy(() -> engine.read("copy")).hasMessageContaining("restored database");
+  }
+
+  @Test
+  void anOlderChangeThatTheKeyNeverHadIsNew() {
+    changeOften();
+    assertThat(sendUpdates(600, 700).read("copy")).containsExactly("1,1000,large");
+    assertThat(send(event(Kind.WHOLE, "1,7,x", at(901))).read("copy")).containsExactly("1,7,x");
+    // Had it been a repeat in another spelling, the rest of the replay would be needed.
+    assertThat(sendUpdates(902, 904).read("copy")).containsExactly("1,904,x");
+  }
+
+  @Test
+  void aReplayOfForgottenChangesIsWithheldAndLosesNoValue() {
+    changeOften();
+    sendUpdates(2, 10);
+    assertInDoubt();
+    sendUpdates(12, 998);
+    assertInDoubt();
+    assertThat(sendUpdates(1000, 1000).read("copy")).containsExactly("1,1000,large");
+  }
+
+  @Test
+  void aSnapshotEndsADoubtForGood() {
+    changeOften();
+    send(event(Kind.DELETE, "1,NULL,NULL", at(1002)));
+    send(event(Kind.WHOLE, "1,7,x", at(11)));
+    assertInDoubt();
+    send(event(Kind.WHOLE, "1,7,x", ChangePosition.ofSnapshot(0, 5000)));
+    assertThat(send(event(Kind.WHOLE, "1,8,x", at(15))).read("copy")).containsExactly("1,8,x");
+  }
+
+  @Test
+  void noValueIsLentAcrossAChangeInDoubt() {
+    changeOften();
+    send(event(Kind.WHOLE, "1,7,x", at(11)));
+    sendUpdates(2000, 2000);
+    assertThatThrownBy(() -> engine.read("copy")).hasMessageContaining("\"body\"");
+  }
+
+  @Test
+  void anOlderChangeMayHaveBeenInAGap() {
+    send(event(Kind.WHOLE, "1,4,b", at(20)));
+    send(event(new Change(Kind.WHOLE, "1,5,a", at(10)), 0, LogHoles.Hole.BEFORE_READING));
+    assertInDoubt();
+  }
+
   @Test
   void aRejectedChangeIsARepeatLikeAnyOther() {
     send(event(Kind.WHOLE, "1,5,a", at(10)), event(Kind.REJECTED, "1,NULL,NULL", at(20)));
@@ -113,6 +175,7 @@ class RepeatedChangesTest {
 
   @Test
   void aSnapshotAlwaysAppliesAndHidesNoRepeat() {
+    send(event(Kind.WHOLE, "1,5,a", at(10)));
     send(event(Kind.WHOLE, "1,4,b", at(20)));
     send(event(Kind.WHOLE, "1,3,c", ChangePosition.ofSnapshot(0, 100)));
     assertThat(send(event(Kind.WHOLE, "1,5,a", at(10))).read("copy")).containsExactly("1,3,c");
@@ -123,6 +186,7 @@ class RepeatedChangesTest {
 
   @Test
   void aTombstoneAfterAHoleMayBeOfALaterDelete() {
+    send(event(Kind.DELETE, "1,NULL,NULL", at(10)));
     send(event(Kind.WHOLE, "1,4,b", at(20)), event(Kind.DELETE, "1,NULL,NULL", at(10)));
     assertThat(send(event(new Change(Kind.DELETE, "1,NULL,NULL", null), 0, 5)).read("copy"))
         .isEmpty();
@@ -130,6 +194,7 @@ class RepeatedChangesTest {
 
   @Test
   void aHoleBeforeTheRowHidesNoDelete() {
+    send(event(Kind.DELETE, "1,NULL,NULL", at(10)));
     send(event(Kind.WHOLE, "1,4,b", at(20)), event(Kind.DELETE, "1,NULL,NULL", at(10)));
     assertThat(send(event(new Change(Kind.DELETE, "1,NULL,NULL", null), 0, -5)).read("copy"))
         .containsExactly("1,4,b");

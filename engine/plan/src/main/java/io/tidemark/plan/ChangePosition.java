@@ -1,5 +1,7 @@
 package io.tidemark.plan;
 
+import java.util.Comparator;
+
 /**
  * Where a change lies in the log of the database that Debezium reads. A number that the event does
  * not have is {@link #UNKNOWN}. See journal/repeated-changes.md.
@@ -9,37 +11,63 @@ package io.tidemark.plan;
  * @param transaction is the same for the changes of one transaction
  * @param commit rises from each transaction to the next
  * @param change rises within a transaction
+ * @param step rises among changes that agree in the other numbers
+ * @param fingerprint a hash of the position and the new row, which a repeat has too
+ * @param isPartial whether the event lacks the time or the place in the log. A new change may then
+ *     have the fingerprint of an old one.
  */
-public record ChangePosition(int log, long micros, long transaction, long commit, long change) {
+public record ChangePosition(
+    int log,
+    long micros,
+    long transaction,
+    long commit,
+    long change,
+    long step,
+    long fingerprint,
+    boolean isPartial) {
   public static final long UNKNOWN = -1;
+
+  private static final Comparator<ChangePosition> IN_LOG =
+      Comparator.comparingLong(ChangePosition::change)
+          .thenComparingLong(ChangePosition::commit)
+          .thenComparingLong(ChangePosition::step);
 
   /** Returns the position of a row that a snapshot has read, which has only a time. */
   public static ChangePosition ofSnapshot(int log, long micros) {
-    return new ChangePosition(log, micros, UNKNOWN, UNKNOWN, UNKNOWN);
+    return new ChangePosition(log, micros, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, 0, false);
   }
 
   public boolean isOfSnapshot() {
     return change == UNKNOWN;
   }
 
+  /** Returns whether nothing says which of two changes came first. */
+  public boolean tiesWith(ChangePosition other) {
+    return log == other.log && micros == other.micros && IN_LOG.compare(this, other) == 0;
+  }
+
+  /** Returns whether the time or the log puts this change after another. */
+  public boolean mayFollow(ChangePosition other) {
+    return micros > other.micros || (log == other.log && IN_LOG.compare(this, other) > 0);
+  }
+
   /**
-   * Returns whether this change is sure to have been made before another. No one number proves
-   * that: a restored database uses its log's positions again, a clock can be set back, and a
-   * transaction can write before another and commit after it. So two of them have to agree.
+   * Returns whether this change was made before another, unless the database has gone back in both
+   * its log and its time. No one number shows that: a restored database uses its log's positions
+   * again, a clock can be set back, and a transaction can write before another and commit after it.
    */
   public boolean precedes(ChangePosition other) {
     if (log != other.log || isOfSnapshot() || other.isOfSnapshot() || micros > other.micros) {
       return false;
     }
     boolean byTime = micros < other.micros;
-    boolean byChange = change < other.change;
+    boolean byChange = change < other.change || (change == other.change && step < other.step);
     if (transaction != UNKNOWN && transaction == other.transaction) {
       return byChange;
     } else if (commit == UNKNOWN || other.commit == UNKNOWN || commit == other.commit) {
-      return byTime && byChange;
+      return byChange && (byTime || change == other.change);
     }
     // Without transactions' ids, a later change in an earlier commit means another server's log.
-    return commit < other.commit
-        && (byChange || (byTime && (transaction != UNKNOWN || change == other.change)));
+    return commit < other.commit && (change <= other.change || (byTime && transaction != UNKNOWN));
   }
 }

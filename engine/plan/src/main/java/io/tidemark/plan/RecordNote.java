@@ -14,22 +14,34 @@ import org.jspecify.annotations.Nullable;
  * @param addedColumns how many columns ADD COLUMN had given the source when the record was read
  * @param expectsTombstone whether a repeated delete came last, so that its tombstone is a repeat
  *     too
+ * @param history what a stored key with a position remembers of its earlier changes, encoded
  */
+@SuppressWarnings("ArrayRecordComponent") // Notes are never compared.
 public record RecordNote(
     int keyHash,
     int addedColumns,
     OtherFields otherFields,
     @Nullable ChangePosition position,
-    boolean expectsTombstone) {
+    boolean expectsTombstone,
+    byte[] history) {
+  private static final byte[] NO_HISTORY = {};
   private static final int HAS_POSITION = 1;
   private static final int EXPECTS_TOMBSTONE = 2;
   private static final int UNSENT_SHIFT = 2;
   private static final int ANY_FIELDS = OtherFields.MOST + 1;
   private static final int MOST_BYTES_BESIDES_FIELDS =
-      2 + 2 * Integer.BYTES + 5 * Varints.MAX_BYTES;
+      3 + 2 * Integer.BYTES + Long.BYTES + 7 * Varints.MAX_BYTES;
 
-  public RecordNote at(@Nullable ChangePosition otherPosition, boolean nowExpectsTombstone) {
-    return new RecordNote(keyHash, addedColumns, otherFields, otherPosition, nowExpectsTombstone);
+  /** Makes the note of a record that has just been read. */
+  public RecordNote(
+      int keyHash, int addedColumns, OtherFields otherFields, @Nullable ChangePosition position) {
+    this(keyHash, addedColumns, otherFields, position, false, NO_HISTORY);
+  }
+
+  public RecordNote at(
+      ChangePosition otherPosition, boolean nowExpectsTombstone, byte[] otherHistory) {
+    return new RecordNote(
+        keyHash, addedColumns, otherFields, otherPosition, nowExpectsTombstone, otherHistory);
   }
 
   /** Returns whether an encoded note has a position, without decoding it. */
@@ -56,13 +68,23 @@ public record RecordNote(
     for (int i = 0; i < fields.entries.length; i++) {
       fields.entries[i] = in.getChar();
     }
+    if ((flags & HAS_POSITION) == 0) {
+      return new RecordNote(keyHash, addedColumns, fields, null);
+    }
     ChangePosition position =
-        (flags & HAS_POSITION) == 0
-            ? null
-            : new ChangePosition(
-                in.getInt(), readNumber(in), readNumber(in), readNumber(in), readNumber(in));
+        new ChangePosition(
+            in.getInt(),
+            readNumber(in),
+            readNumber(in),
+            readNumber(in),
+            readNumber(in),
+            readNumber(in),
+            in.getLong(),
+            in.get() != 0);
+    byte[] history = new byte[(int) readNumber(in)];
+    in.get(history);
     return new RecordNote(
-        keyHash, addedColumns, fields, position, (flags & EXPECTS_TOMBSTONE) != 0);
+        keyHash, addedColumns, fields, position, (flags & EXPECTS_TOMBSTONE) != 0, history);
   }
 
   public byte[] toBytes() {
@@ -72,7 +94,8 @@ public record RecordNote(
             | (expectsTombstone ? EXPECTS_TOMBSTONE : 0)
             | (otherFields.unsent.bits() << UNSENT_SHIFT);
     ByteBuffer out =
-        ByteBuffer.allocate(MOST_BYTES_BESIDES_FIELDS + Character.BYTES * fields.length);
+        ByteBuffer.allocate(
+            MOST_BYTES_BESIDES_FIELDS + Character.BYTES * fields.length + history.length);
     writeNumber(out.put((byte) flags).putInt(keyHash), addedColumns);
     out.put((byte) (otherFields.equals(OtherFields.ANY) ? ANY_FIELDS : fields.length));
     for (char field : fields) {
@@ -83,6 +106,10 @@ public record RecordNote(
       writeNumber(out, position.transaction());
       writeNumber(out, position.commit());
       writeNumber(out, position.change());
+      writeNumber(out, position.step());
+      out.putLong(position.fingerprint()).put((byte) (position.isPartial() ? 1 : 0));
+      writeNumber(out, history.length);
+      out.put(history);
     }
     return Arrays.copyOf(out.array(), out.position());
   }

@@ -139,7 +139,7 @@ public final class ChangeEvents {
       before = mongo.rowOf(before);
       after = mongo.rowOf(after);
     }
-    position = positions.of(members.field("source"), op.equals("r"));
+    position = positions.of(members.field("source"), op.equals("r"), members.field("after").hash());
     return switch (op) {
       case "c", "r", "u" -> {
         if (!after.startsWith('{')) {

@@ -1,20 +1,24 @@
 package io.tidemark.connectors.json;
 
 import static io.tidemark.plan.ChangePosition.UNKNOWN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.plan.ChangePosition;
+import io.tidemark.types.codec.Hashing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the position of a change from the {@code source} of Debezium's event, for PostgreSQL,
- * MySQL, MariaDB, SQL Server and Oracle. What it cannot read is unknown, and so never makes a
- * change pass for a repeat.
+ * MySQL, MariaDB, SQL Server, Oracle and MongoDB. What it cannot read is unknown, and so never
+ * makes a change pass for a repeat.
  */
 final class ChangePositions {
   private static final List<String> LOG_FIELDS =
@@ -23,6 +27,7 @@ final class ChangePositions {
       Set.of(
           "ts_ms",
           "ts_us",
+          "ts_ns",
           "txId",
           "lsn",
           "sequence",
@@ -30,10 +35,20 @@ final class ChangePositions {
           "file",
           "pos",
           "commit_lsn",
-          "commit_scn");
+          "commit_scn",
+          "row",
+          "change_lsn",
+          "scn",
+          "ord");
+
+  /** The fields of {@code source} that are read. */
+  static final Set<String> FIELDS =
+      Stream.concat(LOG_FIELDS.stream(), POSITION_FIELDS.stream())
+          .collect(Collectors.toUnmodifiableSet());
 
   /** The LSN of the commit before the change's transaction, and the change's own. */
-  private static final Pattern SEQUENCE = Pattern.compile("\"\\[\\s*\\\\\"(\\d+)\\\\\"\\s*,");
+  private static final Pattern SEQUENCE =
+      Pattern.compile("\\[\\s*\"?(\\d+|null)\"?\\s*,\\s*\"?(\\d+|null)");
 
   /** A binary log's file, such as {@code binlog.000017}, or a GTID. Both end in a counter. */
   private static final Pattern COUNTED = Pattern.compile("(.{0,255}[.:-])(\\d+)");
@@ -42,47 +57,106 @@ final class ChangePositions {
   private static final Pattern SQL_SERVER_LSN =
       Pattern.compile("00(\\p{XDigit}{6}):00(\\p{XDigit}{6}):(\\p{XDigit}{4})");
 
-  private final Map<String, JsonValue> fields = new HashMap<>();
+  /** The numbers of a {@link ChangePosition} that depend on the kind of database. */
+  private record Place(int log, long transaction, long commit, long change, long step) {}
 
-  /** Returns null if the event does not say where its change lies. */
-  @Nullable ChangePosition of(JsonValue source, boolean ofSnapshot) {
-    fields.clear();
+  private Map<String, String> fields = Map.of();
+
+  /**
+   * Returns null if the event does not say when and where its change was made.
+   *
+   * @param content a hash of the new row
+   */
+  @Nullable ChangePosition of(JsonValue source, boolean ofSnapshot, long content) {
+    Map<String, String> found = new HashMap<>();
     var _ =
         source.forEachField((name, value) -> {
-          if (LOG_FIELDS.contains(name) || POSITION_FIELDS.contains(name)) {
-            fields.put(name, value);
+          if (FIELDS.contains(name)) {
+            found.put(name, value.text());
           }
         });
-    // Debezium has written microseconds only since its release 2.6.
-    long micros = Math.max(number(text("ts_us")), 1000 * number(text("ts_ms")));
-    if (micros <= 0) {
-      return null;
-    }
-    int log = LOG_FIELDS.stream().map(this::text).toList().hashCode();
-    if (ofSnapshot) {
-      return ChangePosition.ofSnapshot(log, micros);
-    }
-    return switch (text("connector")) {
-      case "postgresql" -> inWriteAheadLog(log, micros);
-      case "mysql", "mariadb" -> inBinaryLog(log, micros);
-      case "sqlserver" -> atCommit(log, micros, sqlServerLsn(text("commit_lsn")));
-      case "oracle" -> atCommit(log, micros, number(text("commit_scn")));
-      default -> null;
-    };
+    ChangePosition position = of(found, ofSnapshot, content);
+    return position == null || position.isPartial() ? null : position;
   }
 
-  private @Nullable ChangePosition inWriteAheadLog(int log, long micros) {
-    long lsn = number(text("lsn"));
-    Matcher sequence = SEQUENCE.matcher(field("sequence").asWritten());
-    long commit = sequence.lookingAt() ? number(sequence.group(1)) : UNKNOWN;
-    return lsn < 0 ? null : new ChangePosition(log, micros, number(text("txId")), commit, lsn);
+  /** Reads any choice of the {@link #FIELDS}. Returns null if they give neither time nor place. */
+  @Nullable ChangePosition of(Map<String, String> chosen, boolean ofSnapshot, long content) {
+    fields = chosen;
+    // Debezium has written microseconds only since its release 2.6.
+    long micros =
+        Math.max(
+            number(text("ts_ns")) / 1000,
+            Math.max(number(text("ts_us")), 1000 * number(text("ts_ms"))));
+    int log = LOG_FIELDS.stream().map(this::text).toList().hashCode();
+    if (ofSnapshot) {
+      return micros == 0 ? null : ChangePosition.ofSnapshot(log, micros);
+    }
+    Place inLog =
+        switch (text("connector")) {
+          case "postgresql", "mysql", "mariadb", "sqlserver", "oracle", "mongodb", "null" ->
+              place(log, micros);
+          default -> null;
+        };
+    Place place = inLog != null ? inLog : atCommit(~log, micros, UNKNOWN);
+    if (place == null) {
+      return null;
+    }
+    // Only a binary log needs the commit to name a change. A restart changes PostgreSQL's.
+    long commit = has("pos") ? place.commit : UNKNOWN;
+    byte[] identity =
+        (place.log
+                + " "
+                + micros
+                + " "
+                + place.transaction
+                + " "
+                + commit
+                + " "
+                + place.change
+                + " "
+                + place.step
+                + " "
+                + content)
+            .getBytes(UTF_8);
+    return new ChangePosition(
+        place.log,
+        micros,
+        place.transaction,
+        place.commit,
+        place.change,
+        place.step,
+        Hashing.hash(identity, 0, identity.length),
+        inLog == null || micros == 0);
+  }
+
+  /** Flattened events seldom name their connector, but each has fields of its own. */
+  private @Nullable Place place(int log, long micros) {
+    if (has("pos")) {
+      return inBinaryLog(log);
+    } else if (has("commit_lsn") || has("change_lsn")) {
+      return atCommit(log, sqlServerLsn(text("commit_lsn")), sqlServerLsn(text("change_lsn")));
+    } else if (has("commit_scn") || has("scn")) {
+      return atCommit(log, number(text("commit_scn")), number(text("scn")));
+    } else if (has("ord")) {
+      // MongoDB counts its changes anew in each second.
+      return micros == 0 ? null : atCommit(log, micros, number(text("ord")));
+    }
+    return inWriteAheadLog(log);
+  }
+
+  private @Nullable Place inWriteAheadLog(int log) {
+    Matcher sequence = SEQUENCE.matcher(text("sequence"));
+    boolean hasSequence = sequence.lookingAt();
+    long lsn = number(hasSequence && !has("lsn") ? sequence.group(2) : text("lsn"));
+    long commit = hasSequence ? number(sequence.group(1)) : UNKNOWN;
+    return lsn < 0 ? null : new Place(log, number(text("txId")), commit, lsn, UNKNOWN);
   }
 
   /**
    * With GTIDs, Debezium can go on from another server, whose files have other numbers. So the GTID
    * has to agree. Without them there is only one server, and its log is in the order of commits.
    */
-  private @Nullable ChangePosition inBinaryLog(int log, long micros) {
+  private @Nullable Place inBinaryLog(int log) {
     Matcher file = COUNTED.matcher(text("file"));
     long fileNumber = file.matches() ? number(file.group(2)) : UNKNOWN;
     long offset = number(text("pos"));
@@ -94,12 +168,16 @@ final class ChangePositions {
     boolean hasGtid = gtid.matches();
     int whole = List.of(log, file.group(1), hasGtid ? gtid.group(1) : "").hashCode();
     long counter = hasGtid ? number(gtid.group(2)) : place;
-    return new ChangePosition(whole, micros, UNKNOWN, place, counter);
+    // The statements of a transaction that MySQL has compressed share a place, and each counts
+    // anew.
+    long row = text("connector").equals("mariadb") ? number(text("row")) : UNKNOWN;
+    return new Place(whole, UNKNOWN, place, counter, row);
   }
 
-  /** Orders transactions, but not the changes within one. */
-  private static @Nullable ChangePosition atCommit(int log, long micros, long commit) {
-    return commit <= 0 ? null : new ChangePosition(log, micros, UNKNOWN, commit, commit);
+  /** Orders changes by their commit and then their own number, or by the one that is known. */
+  private static @Nullable Place atCommit(int log, long commit, long own) {
+    long first = commit > 0 ? commit : own;
+    return first <= 0 ? null : new Place(log, UNKNOWN, commit > 0 ? commit : UNKNOWN, first, own);
   }
 
   private static long sqlServerLsn(String text) {
@@ -109,12 +187,12 @@ final class ChangePositions {
         : UNKNOWN;
   }
 
-  private JsonValue field(String name) {
-    return fields.getOrDefault(name, JsonValue.NULL);
+  private boolean has(String name) {
+    return !text(name).equals("null");
   }
 
   private String text(String name) {
-    return field(name).text();
+    return fields.getOrDefault(name, "null");
   }
 
   private static long number(String text) {

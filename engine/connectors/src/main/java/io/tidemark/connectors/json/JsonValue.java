@@ -3,6 +3,7 @@ package io.tidemark.connectors.json;
 import static io.tidemark.connectors.json.Tokens.DECLINED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.types.codec.Hashing;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -99,6 +100,10 @@ final class JsonValue {
 
   boolean hasText(byte[] text) {
     return Arrays.equals(text, 0, text.length, bytes, from, end);
+  }
+
+  long hash() {
+    return Hashing.hash(bytes, from, end - from);
   }
 
   byte[] copy() {

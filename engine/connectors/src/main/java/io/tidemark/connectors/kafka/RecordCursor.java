@@ -5,6 +5,7 @@ import io.tidemark.types.codec.Hashing;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.internals.ByteUtils;
@@ -121,27 +122,40 @@ final class RecordCursor {
     return false;
   }
 
-  /**
-   * Returns the value of the last header of a name, or null if there is none. The headers lie
-   * between the record's value and the next record.
-   */
+  /** The headers lie between the record's value and the next record, after their number. */
+  boolean hasHeaders() {
+    return at - valueStart - Math.max(0, valueLength) > 1;
+  }
+
+  /** Returns the value of the last header of a name, or null if there is none. */
   @Nullable ByteBuffer header(ByteBuffer name) {
-    int start = valueStart + Math.max(0, valueLength);
-    if (at - start <= 1) {
+    if (!hasHeaders()) {
       return null;
     }
+    @Nullable ByteBuffer[] last = new ByteBuffer[1];
+    boolean isWhole = forEachHeader((each, value) -> last[0] = name.equals(each) ? value : last[0]);
+    // Brokers refuse damaged headers. An empty value gets the record rejected.
+    return isWhole ? last[0] : ByteBuffer.allocate(0);
+  }
+
+  /** Visits the headers' names and values, and returns false if they are damaged. */
+  boolean forEachHeader(BiConsumer<ByteBuffer, @Nullable ByteBuffer> visitor) {
+    if (!hasHeaders()) {
+      return true;
+    }
+    int start = valueStart + Math.max(0, valueLength);
     ByteBuffer in = ByteBuffer.wrap(bytes, start, at - start);
-    ByteBuffer last = null;
     try {
       for (int left = ByteUtils.readVarint(in); left > 0; left--) {
-        boolean wanted = name.equals(sized(in));
+        ByteBuffer name = sized(in);
         ByteBuffer value = sized(in);
-        last = wanted ? value : last;
+        if (name != null) {
+          visitor.accept(name, value);
+        }
       }
-      return last;
+      return true;
     } catch (BufferUnderflowException | IllegalArgumentException | IndexOutOfBoundsException _) {
-      // Brokers refuse damaged headers. An empty value gets the record rejected.
-      return ByteBuffer.allocate(0);
+      return false;
     }
   }
 

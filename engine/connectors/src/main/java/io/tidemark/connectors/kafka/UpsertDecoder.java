@@ -3,6 +3,7 @@ package io.tidemark.connectors.kafka;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.json.ChangeEvents;
+import io.tidemark.connectors.json.FlattenedPosition;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.UnreadableEvent;
@@ -191,8 +192,7 @@ final class UpsertDecoder implements RecordDecoder {
             record.keyHash(),
             addedColumns,
             unread ? OtherFields.ANY : deletes ? OtherFields.NONE : otherFields(),
-            positionOf(record, unread),
-            false);
+            positionOf(record, unread));
     ((BytesVector) positions[Upserts.NOTE]).add(note.toBytes());
   }
 
@@ -202,7 +202,9 @@ final class UpsertDecoder implements RecordDecoder {
   }
 
   private @Nullable ChangePosition positionOf(RecordCursor record, boolean unread) {
-    if (changes == null || record.valueLength < 0) {
+    if (changes == null) {
+      return flattenedPositionOf(record);
+    } else if (record.valueLength < 0) {
       return null;
     }
     try {
@@ -215,6 +217,16 @@ final class UpsertDecoder implements RecordDecoder {
     } catch (UnreadableEvent _) {
       return null;
     }
+  }
+
+  private static @Nullable ChangePosition flattenedPositionOf(RecordCursor record) {
+    FlattenedPosition flattened = new FlattenedPosition();
+    var _ =
+        (record.original == null ? record : record.original).forEachHeader(flattened::addHeader);
+    if (record.valueLength >= 0 && (flattened.hasFields() || record.valueHas('_', '_'))) {
+      flattened.addValue(record.bytes, record.valueStart, record.valueStart + record.valueLength);
+    }
+    return flattened.position();
   }
 
   private void addNumber(int position, long value) {

@@ -38,6 +38,8 @@ final class PartialUpdates {
   private static final int STORED = -1;
 
   private static final String LAST_REJECTED = "the key's last record was rejected";
+  private static final String MAY_REPEAT =
+      "a change looks older than the key's latest, and may be a repeat or come from a restored database: wait until Debezium has caught up, or have it take a snapshot";
 
   private final Relation.Source source;
   private final Consumer<Batch> rejections;
@@ -142,7 +144,7 @@ final class PartialUpdates {
     private boolean hasRow;
     private boolean changed;
 
-    /** Whether the last record was rejected. */
+    /** Whether the last record was rejected, or is in doubt. */
     private boolean mayBeDeleted;
 
     /** Why the row was last found to lack something. */
@@ -174,13 +176,18 @@ final class PartialUpdates {
       }
       RecordNote note = RecordNote.of((BytesVector) columns[width + Upserts.NOTE], step.row);
       boolean deletes = field(columns, Upserts.TOMBSTONE, step.row) != 0;
-      if (repeats.passOver(note, deletes, mayPrecedeHole(millis, step.row))) {
+      RepeatedChanges.Verdict verdict =
+          repeats.take(note, deletes, mayPrecedeHole(millis, step.row), followsGap(step));
+      if (verdict == RepeatedChanges.Verdict.DOUBT && (hasRow || !deletes)) {
+        withhold(step.row);
+      }
+      if (verdict != RepeatedChanges.Verdict.APPLY) {
         changed = true;
         return;
       }
       boolean keepsLentValues = keepsLentValues(step.row, given);
       leftOut.stream().filter(column -> !isKnown(column, step.row)).forEach(doubts.outdated::set);
-      if (mayHaveMissed(step, note)) {
+      if (mayHaveMissed(step, note) || repeats.mayHaveMissed(note)) {
         // The key's last record may have been in the hole, so no other partition can stand in.
         doubts.outdated.or(leftOut);
         doubts.borrowed.clear();
@@ -205,6 +212,22 @@ final class PartialUpdates {
       }
     }
 
+    /** Fails reads of the key. Its values stay, for a replay whose last change leaves some out. */
+    private void withhold(int row) {
+      if (!hasRow) {
+        assumeUnknownRow();
+      }
+      mayBeDeleted = true;
+      blame(row, MAY_REPEAT);
+    }
+
+    private void assumeUnknownRow() {
+      hasRow = true;
+      changed = true;
+      doubts.outdated.set(0, width);
+      source.primaryKey().forEach(doubts.outdated::clear);
+    }
+
     /** Takes a record that comes after its successor, which may have left its values out. */
     private void lend(Step step, BitSet leftOut) {
       boolean hasValues =
@@ -212,10 +235,7 @@ final class PartialUpdates {
               && field(columns, Upserts.TOMBSTONE, step.row) == 0;
       if (mayBeDeleted && !hasRow && hasValues) {
         // The rejected record was of a key that has a row after all.
-        hasRow = true;
-        changed = true;
-        doubts.outdated.set(0, width);
-        source.primaryKey().forEach(doubts.outdated::clear);
+        assumeUnknownRow();
       }
       BitSet given = new BitSet();
       BitSet lost = new BitSet();
@@ -349,7 +369,7 @@ final class PartialUpdates {
       }
       ((LongVector) record[width + Upserts.PARTITION]).add(owner);
       ((LongVector) record[width + Upserts.TIME_MILLIS]).add(millis);
-      return new Outcome(record, repeats.latest(), flawOf(record), !hasRow, doubts);
+      return new Outcome(record, repeats.noteToStore(), flawOf(record), !hasRow, doubts);
     }
 
     private @Nullable Flaw flawOf(Vector[] record) {
@@ -357,6 +377,11 @@ final class PartialUpdates {
         return null;
       }
       int[] keyColumns = source.primaryKey().stream().mapToInt(Integer::intValue).toArray();
+      BitSet unknown = (BitSet) doubts.outdated.clone();
+      if (mayBeDeleted) {
+        unknown.set(0, width);
+        source.primaryKey().forEach(unknown::clear);
+      }
       return new Flaw(
           error != null
               ? error
@@ -364,7 +389,7 @@ final class PartialUpdates {
                   SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                   Placeholders.whyUnknown(firstUnknown())),
           FailedRow.shortened(ErrorLog.describe(storedTypes, new Batch(record, 1), 0, keyColumns)),
-          doubts.outdated,
+          unknown,
           !mayBeDeleted);
     }
   }

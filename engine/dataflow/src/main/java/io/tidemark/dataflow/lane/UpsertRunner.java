@@ -64,6 +64,7 @@ final class UpsertRunner implements NodeRunner {
   private final KeyTable distinctKeys = new KeyTable();
   private final BytesVector before = new BytesVector();
   private final BytesVector tombstones = new BytesVector();
+  private final BytesVector encodedNote = new BytesVector();
   private int[] numbers = {};
 
   /** By key: its greatest time, the partition that holds it, and the batch's last row there. */
@@ -112,7 +113,10 @@ final class UpsertRunner implements NodeRunner {
     for (int key = 0; key < keys.size; key++) {
       StoredNotes.addNote(notes, known, key, format.endOf(key));
     }
-    Map<Integer, List<Integer>> partial = keysWithPartialUpdates(batch, known, notes);
+    Map<Integer, RepeatedChanges> changes = new HashMap<>();
+    Map<Integer, List<Integer>> partial =
+        keysWithPartialUpdates(batch, known, followChanges(batch, notes, changes));
+    changes.keySet().removeAll(partial.keySet());
     Map<Integer, PartialUpdates.Outcome> outcomes = new HashMap<>();
     partial.forEach((key, rows) ->
         outcomes.put(
@@ -138,7 +142,7 @@ final class UpsertRunner implements NodeRunner {
         merged.addFrom(outcome.flaw() == null ? rest : outcome.flaw().appendedTo(rest), 0);
       }
     }
-    BytesVector after = winners(batch, stored, known);
+    BytesVector after = winners(batch, stored, known, changes);
     BytesVector beside = new BytesVector();
     for (int key = 0; key < keys.size; key++) {
       PartialUpdates.Outcome outcome = outcomes.isEmpty() ? null : outcomes.get(key);
@@ -168,14 +172,19 @@ final class UpsertRunner implements NodeRunner {
 
   private BytesVector encode(Vector[] record, @Nullable RecordNote note) {
     BytesVector rest = format.encodeRests(record, null, 1);
-    if (note == null) {
-      return rest;
-    }
-    BytesVector notes = new BytesVector();
-    notes.add(note.toBytes());
     BytesVector joined = new BytesVector();
-    StoredNotes.addJoined(joined, rest, 0, notes, 0);
+    addWithNote(joined, rest, 0, note);
     return joined;
+  }
+
+  private void addWithNote(BytesVector to, BytesVector rests, int row, @Nullable RecordNote note) {
+    if (note == null) {
+      to.addFrom(rests, row);
+      return;
+    }
+    encodedNote.clear();
+    encodedNote.add(note.toBytes());
+    StoredNotes.addJoined(to, rests, row, encodedNote, 0);
   }
 
   /**
@@ -198,9 +207,9 @@ final class UpsertRunner implements NodeRunner {
 
   /** Returns the batch's rows of those keys for which the last record may not tell everything. */
   private Map<Integer, List<Integer>> keysWithPartialUpdates(
-      Batch batch, BytesVector known, BytesVector storedNotes) {
+      Batch batch, BytesVector known, BitSet mayRepeat) {
     Map<Integer, List<Integer>> rows = new TreeMap<>();
-    keysThatMayRepeat(batch, storedNotes).stream().forEach(key -> rows.put(key, new ArrayList<>()));
+    mayRepeat.stream().forEach(key -> rows.put(key, new ArrayList<>()));
     for (int row = 0; row < batch.size(); row++) {
       int key = numbers[row];
       if (!batch.column(width + Upserts.LEFT_OUT).isNull(row)
@@ -219,8 +228,12 @@ final class UpsertRunner implements NodeRunner {
     return rows;
   }
 
-  /** Returns the keys of change events that do not plainly come in the order of their changes. */
-  private BitSet keysThatMayRepeat(Batch batch, BytesVector storedNotes) {
+  /**
+   * Follows the changes of each key that has positions, and puts it in {@code changes}. Returns the
+   * keys whose records do not plainly come in the order of their changes.
+   */
+  private BitSet followChanges(
+      Batch batch, BytesVector storedNotes, Map<Integer, RepeatedChanges> changes) {
     Vector[] columns = batch.columns();
     BytesVector notes = (BytesVector) columns[width + Upserts.NOTE];
     BitSet positioned = new BitSet();
@@ -236,10 +249,14 @@ final class UpsertRunner implements NodeRunner {
       }
       boolean follows =
           last == STORED
-              ? RepeatedChanges.replaces(notes, row, storedNotes, key)
-              : field(columns, Upserts.PARTITION, row) == field(columns, Upserts.PARTITION, last)
-                  && field(columns, Upserts.OFFSET, row) > field(columns, Upserts.OFFSET, last)
-                  && RepeatedChanges.replaces(notes, row, notes, last);
+              || (field(columns, Upserts.PARTITION, row) == field(columns, Upserts.PARTITION, last)
+                  && field(columns, Upserts.OFFSET, row) > field(columns, Upserts.OFFSET, last));
+      if (follows && positioned.get(key) && !unordered.get(key)) {
+        follows =
+            changes
+                .computeIfAbsent(key, _ -> new RepeatedChanges(RecordNote.of(storedNotes, key)))
+                .advance(RecordNote.of(notes, row));
+      }
       if (!follows) {
         unordered.set(key);
       }
@@ -249,7 +266,8 @@ final class UpsertRunner implements NodeRunner {
   }
 
   /** Returns each key's last record, new or stored. */
-  private BytesVector winners(Batch batch, Vector[] stored, BytesVector known) {
+  private BytesVector winners(
+      Batch batch, Vector[] stored, BytesVector known, Map<Integer, RepeatedChanges> changes) {
     int keyCount = known.size;
     findOwners(batch, stored, known);
 
@@ -272,8 +290,11 @@ final class UpsertRunner implements NodeRunner {
     BytesVector notes = (BytesVector) columns[width + Upserts.NOTE];
     BytesVector winners = new BytesVector();
     for (int key = 0; key < keyCount; key++) {
+      RepeatedChanges followed = changes.isEmpty() ? null : changes.get(key);
       if (latest[key] == STORED) {
         winners.addFrom(known, key);
+      } else if (followed != null) {
+        addWithNote(winners, rests, key, followed.noteToStore());
       } else {
         StoredNotes.addJoined(winners, rests, key, notes, latest[key]);
       }

@@ -1,12 +1,14 @@
 package io.tidemark.systemtests.sources;
 
 import static io.tidemark.systemtests.sources.DebeziumTest.run;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.debezium.engine.ChangeEvent;
 import io.debezium.engine.DebeziumEngine;
+import io.debezium.engine.Header;
 import io.debezium.engine.format.Json;
 import io.tidemark.systemtests.recovery.Rows;
 import io.tidemark.testkit.KafkaBroker;
@@ -32,6 +34,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What Debezium itself sends when it starts again, from an old position or with other settings. */
 class DebeziumRestartTest {
@@ -62,7 +66,7 @@ class DebeziumRestartTest {
 
   @Test
   void noRepeatedChangeShowsAndNoNewOneIsDropped() throws Exception {
-    createTableAndSource("stock", Map.of());
+    createTableAndSource("stock", "debezium", Map.of());
     change("insert into stock select n, 0, %s from generate_series(1, 3) n".formatted(LARGE));
     send(capture("stock", "stock", true, 3));
     change("update stock set n = 1 where id = 1");
@@ -100,10 +104,44 @@ class DebeziumRestartTest {
     assertEqual("stock");
   }
 
+  @ParameterizedTest
+  @CsvSource({"fields, rewrite", "headers, tombstone"})
+  void norDoesAFlattenedOne(String table, String deletes) throws Exception {
+    Map<String, String> flattening =
+        Map.of(
+            "transforms",
+            "flat",
+            "transforms.flat.type",
+            "io.debezium.transforms.ExtractNewRecordState",
+            "transforms.flat.add." + table,
+            "op,ts_ms,lsn,source.ts_ms",
+            "transforms.flat.delete.tombstone.handling.mode",
+            deletes);
+    String crashed = table + "_crashed";
+    createTableAndSource(table, "upsert", Map.of());
+    change("insert into %s values (1, 0)".formatted(table));
+    send(capture(table, table, true, 1, flattening));
+    change("update %s set n = 1".formatted(table));
+    send(capture(table, table, true, 1, flattening));
+    change("select pg_copy_logical_replication_slot('%s', '%s')".formatted(table, crashed));
+    Files.copy(dir.resolve(table), dir.resolve(crashed));
+    change(
+        "update %s set n = 2; update %1$s set n = 3".formatted(table),
+        "insert into %s values (2, 0)".formatted(table),
+        "delete from %s where id = 2".formatted(table),
+        "insert into %s values (2, 5)".formatted(table));
+    send(capture(table, table, true, 5, flattening));
+    for (ChangeEvent<String, String> repeat : capture(table, crashed, true, 5, flattening)) {
+      send(List.of(repeat));
+      assertEqual(table);
+    }
+  }
+
   @Test
   void aLargeValueIsNotTakenFromARecordThatCompactionKeptForItsOtherKeyBytes() throws Exception {
     createTableAndSource(
         "products",
+        "debezium",
         Map.of("cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
     change("insert into products values (1, 0, %s)".formatted(LARGE));
     send(capture("products", "products", true, 1));
@@ -122,15 +160,15 @@ class DebeziumRestartTest {
     }
   }
 
-  private static void createTableAndSource(String name, Map<String, String> topicSettings)
-      throws Exception {
+  private static void createTableAndSource(
+      String name, String envelope, Map<String, String> topicSettings) throws Exception {
     change("create table " + name + COLUMNS);
     kafka.createTopic("shop.public." + name, 1, topicSettings);
     try (Connection gateway = cluster.connect(0)) {
       run(
           gateway,
-          "create source %s %s with (connector = 'kafka', brokers = '%s', topic = 'shop.public.%1$s', format = 'json', envelope = 'debezium')"
-              .formatted(name, COLUMNS, kafka.address()));
+          "create source %s %s with (connector = 'kafka', brokers = '%s', topic = 'shop.public.%1$s', format = 'json', envelope = '%4$s')"
+              .formatted(name, COLUMNS, kafka.address(), envelope));
     }
   }
 
@@ -140,10 +178,17 @@ class DebeziumRestartTest {
     }
   }
 
-  /** Runs Debezium from a slot, and its stored position, until it has sent so many records. */
   private static List<ChangeEvent<String, String>> capture(
       String table, String slot, boolean withSchemas, int count) throws Exception {
+    return capture(table, slot, withSchemas, count, Map.of());
+  }
+
+  /** Runs Debezium from a slot, and its stored position, until it has sent so many records. */
+  private static List<ChangeEvent<String, String>> capture(
+      String table, String slot, boolean withSchemas, int count, Map<String, String> more)
+      throws Exception {
     Properties settings = DebeziumTest.settings(postgres);
+    settings.putAll(more);
     settings.putAll(
         Map.of(
             "offset.storage",
@@ -163,7 +208,7 @@ class DebeziumRestartTest {
     BlockingQueue<ChangeEvent<String, String>> arrived = new LinkedBlockingQueue<>();
     List<ChangeEvent<String, String>> events = new ArrayList<>();
     try (DebeziumEngine<ChangeEvent<String, String>> debezium =
-        DebeziumEngine.create(Json.class)
+        DebeziumEngine.create(Json.class, Json.class, Json.class)
             .using(settings)
             .notifying((batch, committer) -> {
               for (ChangeEvent<String, String> event : batch) {
@@ -185,7 +230,11 @@ class DebeziumRestartTest {
 
   private static void send(List<ChangeEvent<String, String>> events) throws Exception {
     for (ChangeEvent<String, String> event : events) {
-      producer.send(new ProducerRecord<>(event.destination(), event.key(), event.value())).get();
+      var record = new ProducerRecord<>(event.destination(), event.key(), event.value());
+      for (Header<String> header : event.<String>headers()) {
+        record.headers().add(header.getKey(), header.getValue().getBytes(UTF_8));
+      }
+      producer.send(record).get();
     }
   }
 
