@@ -44,7 +44,7 @@ final class RepeatedChanges {
   /** Takes the next record if it is a change that simply applies, and returns whether it is. */
   boolean advance(@Nullable RecordNote next) {
     ChangePosition position = positionOf(next);
-    if (position == null || position.isOfSnapshot()
+    if ((position == null || position.isOfSnapshot())
         ? known != null
         : judge(position, true) != Verdict.APPLY) {
       return false;
