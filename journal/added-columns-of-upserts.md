@@ -30,8 +30,18 @@ The figures are computed, and only the last option was built.
 **Cost.** A note takes 10 bytes, and 2 more for each other field. An upsert that has other fields is scanned a second time. A row with an unknown value
 reaches views by itself rather than in a batch. None of this was timed.
 
-**What is left.** Columns that an earlier release added keep their defaults. There a default that was filled in has the same bytes as one that was read, and views
-have counted both. To make them all unknown would fail every true NULL too. And a note has no Avro aliases, which may be registered only later. So a column for a
-field's new name gets the default in older rows, where a new source would read the old field.
+**Columns that an earlier release added.** A default that was filled in has the same bytes as one that was read, and views have counted both, so no
+single row can be made unknown. The upgrade marks the whole column instead (`FilledColumns`), as it does [other old state](judging-old-state.md).
+That also refuses a column which was added in good time, at the price of one `ACCEPT STATE`. Marks on columns used to let `IS NULL` and `count(c)`
+pass, which are just the reads that are wrong here, so this one covers them.
 
-**Tests.** `AddedColumnsOfUpsertsTest` and `added-column-of-upserts.case`.
+**Renamed Avro fields.** A note cannot hold an alias that is registered later. So `ADD COLUMN` asks the registry, and stores the field's other names with
+the column. They are fixed then, because a view must take a row back as it got it. If an older column has one of those names, all older rows are unknown.
+Copying that column was not built: its type or default may differ.
+
+**What cannot be told apart.** A row `{"amount": 100}` is read, `cents` is added, and a query reads it. Next week the producer either adds a field `cents`,
+and NULL was right, or renames `amount`, and a new source reads 100. Up to the query, the input is the same, and a refusal would fail the usual order of
+column first, field second. A later rename does not revise the answer. Likewise, a registry that lacks or hides the subject `TOPIC-value` answers the
+same with or without a rename. The guarantees state this as a condition.
+
+**Tests.** `AddedColumnsOfUpsertsTest`, `DefectsTest`, `avro-column-added-for-a-renamed-field.case` and `added-column-of-upserts.case`.

@@ -20,6 +20,7 @@ even with an implausible time. **At first that held for new sources too.** After
 earlier events in 1970. A new source counts no implausible time, so its backfill now fails on one.
 That left out older sources and a column's own unit. Refusing the change there would have taken away the repair of a wrong unit, so a source notes its former
 units, and refuses a number that fits only one of them. A unit for each range of offsets would be exact, but the offset of `ALTER` is not that of the producer's change.
+A backfill across a change is now [refused](changed-reading-options.md).
 
 ## What real Debezium showed
 

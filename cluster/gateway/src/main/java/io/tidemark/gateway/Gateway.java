@@ -27,11 +27,11 @@ import io.tidemark.gateway.auth.Security;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.session.QueryBatcher;
 import io.tidemark.gateway.session.Services;
+import io.tidemark.gateway.session.SourceChecks;
 import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.gateway.wire.Connection;
 import io.tidemark.gateway.wire.LoopState;
 import io.tidemark.gateway.wire.OpenSessions;
-import io.tidemark.plan.Relation;
 import io.tidemark.router.Cluster;
 import io.tidemark.runtime.Affinity;
 import io.tidemark.runtime.Linux;
@@ -47,8 +47,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a cluster's SQL over the PostgreSQL protocol. */
@@ -77,7 +75,7 @@ public final class Gateway implements AutoCloseable {
       InetSocketAddress address,
       GatewayLimits limits,
       @Nullable Security security,
-      Consumer<Relation.Source> validateSource) {
+      SourceChecks sourceChecks) {
     int threads = limits.threads();
     boolean epoll = Epoll.isAvailable();
     ThreadFactory named = new DefaultThreadFactory("gateway");
@@ -89,10 +87,6 @@ public final class Gateway implements AutoCloseable {
     // At least two, so that one enormous statement does not hold up all planning.
     background =
         new Planners(Math.max(2, threads), helpers(Thread.ofPlatform().name("planner-", 1)));
-    Function<Relation.Source, CompletableFuture<?>> validation =
-        source ->
-            CompletableFuture.runAsync(
-                () -> validateSource.accept(source), Thread::startVirtualThread);
     Map<Executor, LoopState> states = new HashMap<>();
     Capacity capacity = new Capacity(limits.memory().sessions(), limits.scans());
     subscriptions =
@@ -117,7 +111,7 @@ public final class Gateway implements AutoCloseable {
               capacity,
               subscriptions,
               background,
-              validation);
+              sourceChecks);
       var _ = services.rounds().pace().lastingCrowd().thenAccept(crowded::complete);
       states.put(loop, new LoopState(services, loop, epoll));
     }
@@ -143,8 +137,6 @@ public final class Gateway implements AutoCloseable {
    * Starts listening.
    *
    * @param security null for a gateway that asks for no password and offers no TLS
-   * @param validateSource throws a {@link SqlException} if a new source's options are wrong. It may
-   *     block.
    * @throws UncheckedIOException if the address cannot be bound
    */
   public static Gateway start(
@@ -152,8 +144,8 @@ public final class Gateway implements AutoCloseable {
       InetSocketAddress address,
       GatewayLimits limits,
       @Nullable Security security,
-      Consumer<Relation.Source> validateSource) {
-    Gateway gateway = new Gateway(cluster, address, limits, security, validateSource);
+      SourceChecks sourceChecks) {
+    Gateway gateway = new Gateway(cluster, address, limits, security, sourceChecks);
     if (!gateway.listening.isSuccess()) {
       gateway.close();
       throw new UncheckedIOException(

@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.gateway.session.SourceChecks;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.NodeMemory;
 import io.tidemark.types.SqlException;
@@ -24,7 +25,14 @@ abstract class GatewayFixture {
   @BeforeEach
   void start() throws IOException {
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    gateway = Gateway.start(cluster, anyPort, limits(), null, GatewayFixture::validate);
+    gateway =
+        Gateway.start(
+            cluster,
+            anyPort,
+            limits(),
+            null,
+            new SourceChecks(
+                GatewayFixture::validate, (source, _) -> source, Thread::startVirtualThread));
     client = connect();
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param sightedMillis the source's name still stood for this log at this wall time, or 0
  * @param rejected null if an earlier release has read the source and the list is yet to be made
  * @param holes null if there have been none
+ * @param readingChange null if its options list no former way of reading values
  */
 public record SourceProgress(
     String identity,
@@ -31,7 +32,8 @@ public record SourceProgress(
     long deletesGoneMillis,
     long sightedMillis,
     @Nullable RejectedOffsets rejected,
-    @Nullable LogHoles holes) {
+    @Nullable LogHoles holes,
+    @Nullable ReadingChange readingChange) {
   /** Makes the progress that an epoch is planned from. Its summary adds the rest. */
   public SourceProgress(
       String identity,
@@ -52,6 +54,7 @@ public record SourceProgress(
         beganMillis,
         deletesGoneMillis,
         0,
+        null,
         null,
         null);
   }

@@ -91,9 +91,11 @@ public final class Upgrade implements Migration {
           switch (relation) {
             case Relation.Source source ->
                 source.withDefects(
-                    Stream.concat(
+                    Stream.of(
                             RejectedUpserts.counted(source, latest, provenance).stream(),
-                            MisreadDurations.in(source, provenance))
+                            MisreadDurations.in(source, provenance),
+                            FilledColumns.in(source, latest))
+                        .flatMap(defects -> defects)
                         .toList());
             case Relation.View view when view.graph() != null ->
                 withUnknownStarts(asCritical(view), catalog)

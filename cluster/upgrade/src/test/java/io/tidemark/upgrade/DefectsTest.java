@@ -1,10 +1,15 @@
 package io.tidemark.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.sql.ParsedStatement;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,6 +131,33 @@ class DefectsTest {
     assertThat(cluster.upgraded().find("first").orElseThrow().defects())
         .extracting(Defect::column)
         .containsExactly("took");
+  }
+
+  @Test
+  void aColumnThatWasAddedToAnUpsertSourceIsMarkedWithItsNulls() {
+    cluster
+        .under(3)
+        .run(UPSERTS.formatted("sellers", "name text"))
+        .run("ALTER SOURCE sellers ADD COLUMN blocked boolean")
+        .run("ALTER SOURCE e ADD COLUMN channel text")
+        .run(VIEW + "totals AS SELECT count(*) AS sellers, count(blocked) AS judged FROM sellers");
+    assertThat(cluster.spoiled()).containsExactly("sellers");
+    for (String query :
+        List.of(
+            "TABLE sellers",
+            "SELECT id FROM sellers WHERE blocked IS NULL",
+            "SELECT judged FROM totals")) {
+      assertThatThrownBy(() -> checkRead(query)).hasMessageContaining("added column \"blocked\"");
+    }
+    checkRead("SELECT name, sellers FROM sellers, totals");
+  }
+
+  private void checkRead(String query) {
+    Catalog catalog = cluster.upgraded();
+    Statement.Query bound =
+        (Statement.Query)
+            ParsedStatement.parseAll(query).getFirst().bind(catalog, List.of()).statement();
+    Defect.refuseRead(bound.plan(), catalog.sources().stream().map(Relation::id).toList(), catalog);
   }
 
   @Test

@@ -110,6 +110,7 @@ final class OldCluster {
             0,
             0,
             rejected,
+            null,
             null));
   }
 

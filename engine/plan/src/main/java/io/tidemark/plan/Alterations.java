@@ -1,5 +1,6 @@
 package io.tidemark.plan;
 
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Adds columns. Relations keep their ids, and so their rows and their state. */
@@ -15,7 +16,7 @@ final class Alterations {
     Catalog after =
         catalog.updating(
             now instanceof Relation.Source source
-                ? source.widened(wide.columns(), wide.defaults())
+                ? source.widened(wide.columns(), defaultsOf(source, wide))
                 : wide.renamed(now.name()));
     for (Relation.View view : catalog.views().toList()) {
       if (view.isIndex() && view.reads().contains(wide.id())) {
@@ -36,11 +37,14 @@ final class Alterations {
       return index;
     }
     return index.widened(
-        base.columns(),
-        new Rel.Scan(base.id(), base.types()),
-        Stream.concat(
-                index.defaults().stream(),
-                base.defaults().stream().filter(each -> each.column() >= width))
-            .toList());
+        base.columns(), new Rel.Scan(base.id(), base.types()), defaultsOf(index, base));
+  }
+
+  /** Returns a relation's own defaults, and those of the further columns that another has. */
+  private static List<ColumnDefault> defaultsOf(Relation narrow, Relation wide) {
+    return Stream.concat(
+            narrow.defaults().stream(),
+            wide.defaults().stream().filter(each -> each.column() >= narrow.columns().size()))
+        .toList();
   }
 }

@@ -13,14 +13,23 @@ import org.jspecify.annotations.Nullable;
  * @param earlier what the rows hold that are older than the column, or null if none are
  * @param mayBeUnread whether older rows hold that only if their {@link RecordNote} shows that their
  *     record had no value for the column. This goes for upsert sources since release 0.4.0.
+ * @param aliases the other names under which such a record may have had that value
  */
 public record ColumnDefault(
-    int column, Expr value, Expr.@Nullable Literal earlier, boolean mayBeUnread) {
+    int column,
+    Expr value,
+    Expr.@Nullable Literal earlier,
+    boolean mayBeUnread,
+    List<String> aliases) {
   /** Stands for the time zone of the session that writes the row. */
   public static final Expr ZONE = new Expr.Call("(zone)", List.of(), SqlType.TEXT);
 
   public ColumnDefault(int column, Expr value, Expr.@Nullable Literal earlier) {
-    this(column, value, earlier, false);
+    this(column, value, earlier, false, List.of());
+  }
+
+  public ColumnDefault withAliases(List<String> names) {
+    return new ColumnDefault(column, value, earlier, mayBeUnread, names);
   }
 
   /** Returns the default of one column, for a session in the given zone. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the sources' columns on whose values a query's result depends, also through views. */
 public final class ColumnUses {
   private final Catalog catalog;
+  private final boolean withNullTests;
   private final Set<Use> uses = new HashSet<>();
   private final Set<List<Object>> visited = new HashSet<>();
 
@@ -60,12 +61,14 @@ public final class ColumnUses {
     }
   }
 
-  private ColumnUses(Catalog catalog) {
+  private ColumnUses(Catalog catalog, boolean withNullTests) {
+    this.withNullTests = withNullTests;
     this.catalog = catalog;
   }
 
-  public static Set<Use> of(Rel plan, Catalog catalog) {
-    ColumnUses finder = new ColumnUses(catalog);
+  /** With {@code withNullTests}, it is also a use to ask only whether a column is NULL. */
+  public static Set<Use> of(Rel plan, Catalog catalog, boolean withNullTests) {
+    ColumnUses finder = new ColumnUses(catalog, withNullTests);
     finder.visit(plan, Needs.all(plan), null);
     return finder.uses;
   }
@@ -96,8 +99,9 @@ public final class ColumnUses {
       visit(view.plan(), needs, id);
     } else if (relation instanceof Relation.Source source) {
       RelationId holder = reader == null || Upserts.feed(source) ? id : reader;
-      needs.values.stream()
-          .forEach(column -> uses.add(new Use(holder, source.columns().get(column).name())));
+      (withNullTests ? needs.any : needs.values)
+          .stream()
+              .forEach(column -> uses.add(new Use(holder, source.columns().get(column).name())));
     }
   }
 

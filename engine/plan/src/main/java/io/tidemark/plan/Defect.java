@@ -17,15 +17,21 @@ import org.jspecify.annotations.Nullable;
  * @param operator the position in a view's graph, counted from 1, of the operator that no later
  *     version may keep. It is 0 for a source.
  * @param column the source's column whose values are in doubt, or null if whole rows are
+ * @param coversNulls whether it is also in doubt where that column is NULL
  */
-public record Defect(String cause, int operator, @Nullable String column) {
+public record Defect(String cause, int operator, @Nullable String column, boolean coversNulls) {
+  public Defect(String cause, int operator, @Nullable String column) {
+    this(cause, operator, column, false);
+  }
+
   /** Fails if a query's result depends on state that has a defect. */
   public static void refuseRead(Rel plan, Collection<RelationId> lineage, Catalog catalog) {
     for (RelationId id : lineage) {
       Relation holder = catalog.get(id);
       for (Defect defect : holder.defects()) {
         if (defect.column == null
-            || ColumnUses.of(plan, catalog).contains(new ColumnUses.Use(id, defect.column))) {
+            || ColumnUses.of(plan, catalog, defect.coversNulls)
+                .contains(new ColumnUses.Use(id, defect.column))) {
           throw new SqlException(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, defect.describe(holder));
         }

@@ -15,6 +15,7 @@ import io.tidemark.gateway.auth.WrongPasswords;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.session.QueryBatcher;
 import io.tidemark.gateway.session.Services;
+import io.tidemark.gateway.session.SourceChecks;
 import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.gateway.wire.Connection;
 import io.tidemark.gateway.wire.LoopState;
@@ -33,7 +34,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -148,7 +148,7 @@ final class WireTarget {
         capacity,
         SUBSCRIPTIONS,
         loop,
-        _ -> CompletableFuture.allOf());
+        new SourceChecks(_ -> {}, (source, _) -> source, Runnable::run));
   }
 
   private static List<String> messages(ByteBuf received) {

@@ -34,6 +34,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,9 @@ final class Backfills {
     final SortedMap<RelationId, long[]> auditedFrom = new TreeMap<>();
     final SortedMap<RelationId, long[]> goals = new TreeMap<>();
     int loadedShards;
+
+    /** Whether its starts are only where an earlier leader or attempt left off. */
+    boolean isResumed;
 
     /** How many events lay before the goals when they were set. */
     long lastRound;
@@ -177,6 +181,35 @@ final class Backfills {
     return Optional.empty();
   }
 
+  /** Returns why a view reads values differently than its sources did. */
+  private Optional<String> misreading(Catalog catalog, Relation.View view, CommittedEpoch epoch) {
+    return view.backfills().stream()
+        .filter(id -> isReplayed(catalog, id))
+        .flatMap(id -> {
+          SourceProgress read = epoch.sources().get(id);
+          return read == null || read.readingChange() == null
+              ? Stream.<String>empty()
+              : ReadingChanges.refusal(
+                  catalog,
+                  view,
+                  (Relation.Source) catalog.get(id),
+                  Offsets.extend(firstOffsets(view, id), read.origins()),
+                  read.readingChange())
+                  .stream();
+        })
+        .findFirst();
+  }
+
+  /** Returns where a view began in a source. In further partitions that is the source's origin. */
+  private long[] firstOffsets(Relation.View view, RelationId source) {
+    Course course = started.get(view.id());
+    return course != null && !course.isResumed
+        ? course.starts.getOrDefault(source, new long[0])
+        : view.starts().getOrDefault(source, List.of()).stream()
+            .mapToLong(Long::longValue)
+            .toArray();
+  }
+
   /** Returns why nothing could tell whether a view counts the events that its sources accepted. */
   private Optional<String> whyUnchecked(
       Catalog catalog, Relation.View view, Map<RelationId, long[]> starts) {
@@ -265,6 +298,8 @@ final class Backfills {
       }
     }
     for (RelationId view : epoch.builds().keySet()) {
+      misreading(catalog, (Relation.View) catalog.get(view), epoch)
+          .ifPresent(reason -> fail(view, reason));
       if (isLevel(view, epoch)) {
         misjudgement(catalog, view, epoch).ifPresent(reason -> fail(view, reason));
       }
@@ -334,6 +369,7 @@ final class Backfills {
       // It must not sit an epoch out, or it would miss the changes of the shards that it has
       // loaded.
       course.loadedShards = resumed.loadedShards();
+      course.isResumed = true;
       course.starts.putAll(resumed.offsets());
       resumed.audits().forEach((source, audit) -> course.auditedFrom.put(source, audit.from()));
       return course;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewErrors;
 import io.tidemark.protocol.BackfillProgress;
@@ -77,7 +78,9 @@ final class EpochSummary {
               known.deletesGoneMillis(),
               watch.sightedMillis(feed.source(), feed.identity(), wallMillis),
               rejected == null ? null : withCuts(rejected, feed, offsets, builds),
-              holes(feed, offsets)));
+              holes(feed, offsets),
+              ReadingChanges.latest(
+                  (Relation.Source) planned.catalog().get(feed.source()), before)));
     }
     return new CommittedEpoch(
         planned.plan().stamp(),

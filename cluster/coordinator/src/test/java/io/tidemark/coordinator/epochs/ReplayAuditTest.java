@@ -49,7 +49,7 @@ class ReplayAuditTest {
         new EpochPlan.Judging(planned, allAt(10), planned.knownFrom(allAt(start), ORIGINS));
     RejectedOffsets list = planned.plus(inEachPartition(rejectedInFlight));
     SourceProgress progress =
-        new SourceProgress("log", ORIGINS, allAt(20), new int[64], 0, 0, 0, 0, 0, list, null);
+        new SourceProgress("log", ORIGINS, allAt(20), new int[64], 0, 0, 0, 0, 0, list, null, null);
     CommittedEpoch previous =
         new CommittedEpoch(
             Stamp.ORIGIN,

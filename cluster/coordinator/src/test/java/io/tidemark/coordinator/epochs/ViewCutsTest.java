@@ -28,7 +28,7 @@ class ViewCutsTest {
   private static boolean canCheck(RejectedOffsets list) {
     return ViewCuts.canCheck(
         new SourceProgress(
-            "log", new long[1], new long[] {10_001}, new int[1], 0, 0, 0, 0, 0, list, null),
+            "log", new long[1], new long[] {10_001}, new int[1], 0, 0, 0, 0, 0, list, null, null),
         START);
   }
 

@@ -3,7 +3,6 @@ package io.tidemark.gateway.session;
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Principal;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
 import io.tidemark.query.write.Transaction;
@@ -19,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 record DdlCommit(Services services, Principal author, CompletableFuture<?> cancel) {
   /** Applies a statement that is a transaction of its own. */
   CompletableFuture<?> apply(Statement.Ddl ddl) {
-    return validate(ddl).thenCompose(_ -> services.cluster().execute(signed(ddl), cancel));
+    return services
+        .sourceChecks()
+        .apply(ddl)
+        .thenCompose(checked -> services.cluster().execute(signed(checked), cancel));
   }
 
   CompletableFuture<?> commit(
@@ -30,10 +32,14 @@ record DdlCommit(Services services, Principal author, CompletableFuture<?> cance
       return mayCommit(services, author, ddl.parts(), false).thenCompose(_ -> apply(ddl));
     }
     Statement.Steps steps = signed(pending.asTransaction(token, true));
-    return validate(steps)
-        .thenComposeAsync(_ -> writes.prepare(), services.background())
-        .thenCompose(_ ->
-            services.cluster().commit(steps, ids -> request(writes, ids), cancel, lockTimeout));
+    return services
+        .sourceChecks()
+        .apply(steps)
+        .thenComposeAsync(
+            checked -> writes.prepare().thenApply(_ -> (Statement.Steps) checked),
+            services.background())
+        .thenCompose(checked ->
+            services.cluster().commit(checked, ids -> request(writes, ids), cancel, lockTimeout));
   }
 
   /** Fails unless a user still has the rights that a transaction's statements were checked for. */
@@ -78,22 +84,5 @@ record DdlCommit(Services services, Principal author, CompletableFuture<?> cance
           return writes.request();
         },
         services.background());
-  }
-
-  private CompletableFuture<?> validate(Statement.Ddl ddl) {
-    CompletableFuture<?> checks = ClientFutures.NOW;
-    for (Statement.Ddl part : ddl.parts()) {
-      Relation defined =
-          switch (part) {
-            case Statement.Create create -> create.relation();
-            case Statement.AddColumns change -> change.widened();
-            case Statement.ReconnectSource change -> change.source();
-            default -> null;
-          };
-      if (defined instanceof Relation.Source source) {
-        checks = checks.thenCompose(_ -> services.validateSource().apply(source));
-      }
-    }
-    return checks;
   }
 }

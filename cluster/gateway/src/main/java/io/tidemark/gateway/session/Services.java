@@ -5,7 +5,6 @@ import io.tidemark.gateway.admission.LongStatementQueue;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.plan.Principal;
-import io.tidemark.plan.Relation;
 import io.tidemark.protocol.Command;
 import io.tidemark.query.write.WaitingPins;
 import io.tidemark.router.Cluster;
@@ -13,13 +12,11 @@ import io.tidemark.router.Snapshot;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 
 /**
  * What the sessions of one event loop share.
  *
  * @param background for work that may take too long for an event loop
- * @param validateSource fails if a new source's options are wrong
  */
 public record Services(
     Cluster cluster,
@@ -29,7 +26,7 @@ public record Services(
     Capacity capacity,
     Subscriptions subscriptions,
     Executor background,
-    Function<Relation.Source, CompletableFuture<?>> validateSource) {
+    SourceChecks sourceChecks) {
   /** Pins an epoch, within this user's share of the pins. */
   public CompletableFuture<Void> pin(Snapshot epoch) {
     return cluster.pin(epoch, (int) capacity.shareOf(Command.Pin.MAX_EPOCHS));
@@ -51,6 +48,6 @@ public record Services(
             () -> user.isBuiltIn() || user.isAdministratorIn(cluster.newest().catalog())),
         subscriptions,
         background,
-        validateSource);
+        sourceChecks);
   }
 }

@@ -1,10 +1,12 @@
 package io.tidemark.server.node;
 
+import io.tidemark.connectors.avro.RenamedFields;
 import io.tidemark.connectors.standard.StandardConnectors;
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.coordinator.RestorePointFile;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.GatewayLimits;
+import io.tidemark.gateway.session.SourceChecks;
 import io.tidemark.protocol.Role;
 import io.tidemark.router.Cluster;
 import io.tidemark.runtime.Affinity;
@@ -102,7 +104,10 @@ public final class Node implements AutoCloseable {
                           config.lanes(), config.roles().contains(Role.WORKER), platform.memory())
                       .on(Affinity.shareOf(config.name().name(), config.lanes())),
                   config.credentials() == null ? null : config.credentials().security(),
-                  StandardConnectors::validate));
+                  new SourceChecks(
+                      StandardConnectors::validate,
+                      RenamedFields::noteIn,
+                      Thread::startVirtualThread)));
       gateway.ifPresent(sql -> platform.network().readOn(Channel.CONFIRMED, sql.firstLoop()));
       gateway.ifPresent(sql -> sql.whenCrowded(platform::yieldToQueries));
       HttpPort.Sql sql =

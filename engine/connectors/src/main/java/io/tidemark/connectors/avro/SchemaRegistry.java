@@ -1,5 +1,7 @@
 package io.tidemark.connectors.avro;
 
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_CLIENT_TIMEOUT;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
 
 /** A schema registry with Confluent's interface. Its calls never block. */
 public final class SchemaRegistry {
@@ -97,6 +100,20 @@ public final class SchemaRegistry {
             HttpResponse.BodyHandlers.limiting(
                 HttpResponse.BodyHandlers.ofString(), MAX_ANSWER_BYTES))
         .orTimeout(2 * TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  JsonNode bodyUnlessRefused(String path) {
+    HttpResponse<String> answer = get(path).join();
+    return isRefusal(answer)
+        ? MissingNode.getInstance()
+        : SchemaRegistry.body(SchemaRegistry.succeeded(answer));
+  }
+
+  /**
+   * Returns whether the registry lacks or forbids what was asked, as opposed to being in trouble.
+   */
+  static boolean isRefusal(HttpResponse<String> answer) {
+    return answer.statusCode() >= HTTP_BAD_REQUEST && answer.statusCode() < HTTP_CLIENT_TIMEOUT;
   }
 
   private synchronized HttpClient client() {

@@ -1,7 +1,6 @@
 package io.tidemark.connectors.avro;
 
-import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
-import static java.net.HttpURLConnection.HTTP_CLIENT_TIMEOUT;
+import static io.tidemark.connectors.avro.SchemaRegistry.isRefusal;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,14 +8,11 @@ import io.tidemark.connectors.avro.Framed.SchemaId;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.MissingNode;
 
 /** The calls to a registry that find one schema. They block, so they have a virtual thread. */
 final class SchemaSearch {
@@ -58,11 +54,11 @@ final class SchemaSearch {
     }
     String owner = entry.path("subject").stringValue(subject);
     if (id.guid() != null && !entry.path("references").isEmpty()) {
-      JsonNode ids = bodyUnlessRefused("/schemas/guids/" + id + "/ids");
+      JsonNode ids = registry.bodyUnlessRefused("/schemas/guids/" + id + "/ids");
       owner = prefixOf(ids.path(0).path("context").stringValue(".")) + subject;
     }
     collect(entry, contextOf(owner));
-    return new Texts(format, texts, newNames(owner));
+    return new Texts(format, texts, RenamedFields.newNames(registry, owner));
   }
 
   private JsonNode byGuid() {
@@ -88,7 +84,7 @@ final class SchemaSearch {
   }
 
   private void checkOtherContexts(JsonNode entry) {
-    for (JsonNode context : bodyUnlessRefused("/contexts")) {
+    for (JsonNode context : registry.bodyUnlessRefused("/contexts")) {
       String prefix = prefixOf(context.stringValue("."));
       if (prefix.isEmpty()) {
         continue;
@@ -120,30 +116,8 @@ final class SchemaSearch {
     texts.add(entry.path("schema").asString());
   }
 
-  /** Only a later schema can tell that a field of this one has been renamed since. */
-  private Map<String, String> newNames(String owner) {
-    Map<String, String> names = new HashMap<>();
-    JsonNode latest;
-    try {
-      latest = bodyUnlessRefused(versionsOf(owner) + "latest");
-    } catch (CompletionException _) {
-      // A proxy may drop the calls that consumers do not make. In an outage, this one fails too.
-      var _ = registry.probe().join();
-      return names;
-    }
-    if (latest.path("schemaType").asString("AVRO").equals("AVRO")) {
-      for (JsonNode field :
-          NamedTypes.JSON.readTree(latest.path("schema").stringValue("{}")).path("fields")) {
-        for (JsonNode alias : field.path("aliases")) {
-          names.put(alias.asString(""), field.path("name").asString(""));
-        }
-      }
-    }
-    return names;
-  }
-
   /** Returns what a subject in a context starts with, which is nothing in the default one. */
-  private static String prefixOf(String context) {
+  static String prefixOf(String context) {
     return context.length() > 1 && context.startsWith(".") ? ":" + context + ":" : "";
   }
 
@@ -152,7 +126,7 @@ final class SchemaSearch {
     return subject.startsWith(":.") ? subject.substring(0, subject.indexOf(':', 1) + 1) : "";
   }
 
-  private static String versionsOf(String subject) {
+  static String versionsOf(String subject) {
     return "/subjects/" + encoded(subject) + "/versions/";
   }
 
@@ -166,20 +140,6 @@ final class SchemaSearch {
 
   private HttpResponse<String> get(String path) {
     return registry.get(path).join();
-  }
-
-  private JsonNode bodyUnlessRefused(String path) {
-    HttpResponse<String> answer = get(path);
-    return isRefusal(answer)
-        ? MissingNode.getInstance()
-        : SchemaRegistry.body(SchemaRegistry.succeeded(answer));
-  }
-
-  /**
-   * Returns whether the registry lacks or forbids what was asked, as opposed to being in trouble.
-   */
-  private static boolean isRefusal(HttpResponse<String> answer) {
-    return answer.statusCode() >= HTTP_BAD_REQUEST && answer.statusCode() < HTTP_CLIENT_TIMEOUT;
   }
 
   private static JsonNode found(HttpResponse<String> answer) {

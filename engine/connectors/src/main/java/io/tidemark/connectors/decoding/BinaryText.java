@@ -1,6 +1,7 @@
 package io.tidemark.connectors.decoding;
 
 import io.tidemark.connectors.SourceOptions;
+import io.tidemark.plan.ReadingOption;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.Base64;
@@ -42,6 +43,8 @@ public enum BinaryText {
   private static final int TELLING_BASE64_CHARS = 16;
 
   static BinaryText of(SourceOptions options) {
+    // Only the coordinators go by the former values.
+    var _ = options.optionalText(ReadingOption.BINARY_HANDLING_MODE.formerOption());
     // All but the first two are the words of Debezium's binary.handling.mode.
     String word =
         options.choice(

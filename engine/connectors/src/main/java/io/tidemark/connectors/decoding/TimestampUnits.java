@@ -3,6 +3,7 @@ package io.tidemark.connectors.decoding;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.SourceOptions;
+import io.tidemark.plan.ReadingOption;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.HashMap;
@@ -21,13 +22,14 @@ import org.jspecify.annotations.Nullable;
 public record TimestampUnits(
     @Nullable TimeUnit common, Map<String, TimeUnit> byColumn, List<TimestampUnits> former) {
   static final TimestampUnits NONE = new TimestampUnits(null, Map.of(), List.of());
-  private static final String OPTION = "timestamp_unit";
-  private static final String FORMER_OPTION = "former_timestamp_units";
+  private static final String OPTION = ReadingOption.TIMESTAMP_UNIT.option();
+  private static final String FORMER_OPTION = ReadingOption.TIMESTAMP_UNIT.formerOption();
 
   static TimestampUnits of(SourceOptions options, List<Column> columns) {
     List<TimestampUnits> former =
         options.optionalText(FORMER_OPTION).stream()
             .flatMap(values -> Stream.of(values.split(";", -1)))
+            .filter(value -> !value.equals(ReadingOption.UNSET))
             .map(value -> parse(FORMER_OPTION, value, options, columns, List.of()))
             .toList();
     return options

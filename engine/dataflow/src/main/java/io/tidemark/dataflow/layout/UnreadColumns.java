@@ -10,6 +10,7 @@ import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class UnreadColumns {
   /**
-   * One added column.
+   * One name of an added column.
    *
    * @param hasNamesake whether an earlier column may have taken its field
    */
@@ -37,12 +38,16 @@ final class UnreadColumns {
     added =
         source.defaults().stream()
             .filter(ColumnDefault::mayBeUnread)
-            .map(each -> added(source.columns(), each))
+            .flatMap(each ->
+                Stream.concat(
+                        Stream.of(source.columns().get(each.column()).name()),
+                        each.aliases().stream())
+                    .map(name -> added(source.columns(), each, name)))
             .toList();
   }
 
-  private static Added added(List<Column> columns, ColumnDefault each) {
-    char hash = OtherFields.hashOf(columns.get(each.column()).name());
+  private static Added added(List<Column> columns, ColumnDefault each, String name) {
+    char hash = OtherFields.hashOf(name);
     return new Added(
         each.column(),
         columns.get(each.column()).type(),
@@ -61,11 +66,11 @@ final class UnreadColumns {
   BitSet of(@Nullable RecordNote note) {
     BitSet unread = new BitSet();
     for (Added each : added) {
-      unread.set(
-          each.column,
-          note == null
-              || (each.column >= firstAdded + note.addedColumns()
-                  && each.mayBeAmong(note.otherFields())));
+      if (note == null
+          || (each.column >= firstAdded + note.addedColumns()
+              && each.mayBeAmong(note.otherFields()))) {
+        unread.set(each.column);
+      }
     }
     return unread;
   }

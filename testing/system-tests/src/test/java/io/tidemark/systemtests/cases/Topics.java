@@ -65,6 +65,11 @@ final class Topics implements AutoCloseable {
     String[] parts = record.split(" => ", 2);
     byte[] key = parts.length == 2 ? bytesOf(parts[0]) : null;
     byte[] value = bytesOf(parts[parts.length - 1]);
+    schemas.forEach((id, schema) -> {
+      if (parts[parts.length - 1].startsWith("<avro " + id + ">")) {
+        registry.addVersion(topic(name) + "-value", schema);
+      }
+    });
     lastOffsets.put(
         name, producer.send(new ProducerRecord<>(topic(name), key, value)).get().offset());
   }

@@ -15,6 +15,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.SSLContext;
 import org.apache.avro.Schema;
@@ -25,7 +26,7 @@ import org.apache.avro.io.EncoderFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A schema registry that has ids, but no subjects. */
+/** A schema registry that has ids, and of subjects only the latest version. */
 public final class FakeRegistry implements AutoCloseable {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -33,6 +34,7 @@ public final class FakeRegistry implements AutoCloseable {
   private final HttpServer server;
   private final @Nullable String authorization;
   private final List<String> schemas = new CopyOnWriteArrayList<>();
+  private final Map<String, CopyOnWriteArrayList<String>> versions = new ConcurrentHashMap<>();
   volatile boolean down;
 
   /** Starts a registry with no TLS and no password. */
@@ -63,6 +65,15 @@ public final class FakeRegistry implements AutoCloseable {
     return schemas.indexOf(schemaText);
   }
 
+  /** Makes a schema the latest version of a subject, unless it is one of its versions. */
+  public void addVersion(String subject, String schemaText) {
+    versions
+        .computeIfAbsent(
+            "/subjects/" + subject + "/versions/latest",
+            _ -> new CopyOnWriteArrayList<>(List.of(schemaText)))
+        .addIfAbsent(schemaText);
+  }
+
   /**
    * Registers the schema, and has Avro's own writer encode a value that is given in Avro's JSON.
    */
@@ -85,11 +96,14 @@ public final class FakeRegistry implements AutoCloseable {
 
   private void serve(HttpExchange exchange) throws IOException {
     String last = exchange.getRequestURI().getPath().replaceAll(".*/", "");
+    List<String> ofSubject = versions.get(exchange.getRequestURI().getPath());
     if (down
         || !Objects.equals(authorization, exchange.getRequestHeaders().getFirst("Authorization"))) {
       answer(exchange, down ? 503 : 401, Map.of());
     } else if (last.equals("types")) {
       answer(exchange, 200, List.of("AVRO"));
+    } else if (ofSubject != null) {
+      answer(exchange, 200, Map.of("schema", ofSubject.getLast()));
     } else if (last.matches("\\d+") && Integer.parseInt(last) < schemas.size()) {
       answer(exchange, 200, Map.of("schema", schemas.get(Integer.parseInt(last))));
     } else {

@@ -77,6 +77,21 @@ class RegistryTroubleTest {
   }
 
   @Test
+  void aColumnIsNotAddedToUpsertsWhileTheRegistryCannotTellOfRenames() throws Exception {
+    String latest = "/subjects/fees-value/versions/latest";
+    String add = "ALTER SOURCE fees ADD COLUMN cents bigint";
+    run(
+        sql,
+        "CREATE SOURCE fees (id int PRIMARY KEY) WITH (connector = 'kafka', brokers = '%s', topic = 'fees', format = 'avro', envelope = 'upsert', registry = 'http://localhost:%d')"
+            .formatted(kafka.address(), registry.getAddress().getPort()));
+    answers.put(latest, new Answer(503, Map.of()));
+    assertThatThrownBy(() -> run(sql, add)).hasMessageContaining("renamed field");
+
+    answers.put(latest, entry(NUMBERED));
+    run(sql, add);
+  }
+
+  @Test
   void referencesAreFollowed() throws Exception {
     answers.put(
         "/subjects/shop/money/versions/2",

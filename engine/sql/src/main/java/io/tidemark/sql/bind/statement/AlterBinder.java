@@ -104,7 +104,8 @@ final class AlterBinder {
               value instanceof Expr.Literal literal
                   ? new Expr.Literal(literal.text(), none.type())
                   : none,
-              Upserts.feed(relation)));
+              Upserts.feed(relation),
+              List.of()));
     }
     if (relation instanceof Relation.Table table) {
       return new Relation.Table(

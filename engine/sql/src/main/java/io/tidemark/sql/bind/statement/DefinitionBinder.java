@@ -2,6 +2,7 @@ package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogSchema;
+import io.tidemark.plan.ReadingOption;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewOptions;
@@ -32,12 +33,9 @@ import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import io.tidemark.types.SqlType;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -52,13 +50,8 @@ final class DefinitionBinder {
   private static final Pattern CONNECTION_OPTION =
       Pattern.compile(
           "brokers|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema|on_truncate|decimal_handling_mode"
-              + "|on_default_value|on_null_array|binary_handling_mode|timestamp_unit|former_timestamp_units");
-
-  /** The options among those that change how values are read, with the types of the values. */
-  private static final Map<String, Set<SqlType.Kind>> KINDS_READ_BY_OPTION =
-      Map.of(
-          "binary_handling_mode", Set.of(SqlType.Kind.BYTEA),
-          "timestamp_unit", Set.of(SqlType.Kind.TIMESTAMP, SqlType.Kind.TIMESTAMPTZ));
+              + "|on_default_value|on_null_array|binary_handling_mode|timestamp_unit"
+              + "|former_binary_handling_modes|former_timestamp_units");
 
   private static final List<String> SYSTEM_SCHEMAS =
       List.of("tidemark", "pg_catalog", "information_schema");
@@ -173,50 +166,28 @@ final class DefinitionBinder {
     Statement.ObjectKind.SOURCE.require(found);
     Relation.Source source = (Relation.Source) found;
     Map<String, String> options = new LinkedHashMap<>(source.options());
-    Options.of(alter.option())
-        .forEach((option, value) -> {
-          if (!CONNECTION_OPTION.matcher(option).matches()) {
-            throw SqlException.unsupported("changing the option " + option + " of a source");
-          }
-          Set<SqlType.Kind> kinds = KINDS_READ_BY_OPTION.getOrDefault(option, Set.of());
-          if (source.primaryKey().stream()
-                  .map(key -> source.columns().get(key).type())
-                  .anyMatch(type ->
-                      kinds.contains(Objects.requireNonNullElse(type.element(), type).kind()))
-              && !entriesForKey(value, source)
-                  .equals(entriesForKey(source.options().getOrDefault(option, ""), source))) {
-            // New records would no longer find the stored rows.
-            throw SqlException.unsupported(
-                "changing the option " + option + " of a source whose primary key is read by it");
-          }
-          options.compute(option, (_, _) -> value.isEmpty() ? null : value);
-        });
-    String unit = source.options().get("timestamp_unit");
-    if (unit != null && !unit.equals(options.get("timestamp_unit"))) {
-      // A backfill reads earlier events by the new unit, and must notice those that count this one.
-      options.merge(
-          "former_timestamp_units",
-          unit,
-          (earlier, _) ->
-              List.of(earlier.split(";", -1)).contains(unit) ? earlier : earlier + ";" + unit);
+    Map<String, String> given = Options.of(alter.option());
+    given.forEach((option, value) -> {
+      if (!CONNECTION_OPTION.matcher(option).matches()) {
+        throw SqlException.unsupported("changing the option " + option + " of a source");
+      }
+      options.compute(option, (_, _) -> value.isEmpty() ? null : value);
+    });
+    for (ReadingOption reading : ReadingOption.values()) {
+      String before = reading.valueIn(source.options());
+      String after = reading.valueIn(options);
+      if (source.primaryKey().stream()
+          .anyMatch(key -> reading.differFor(source.columns().get(key), before, after))) {
+        // New records would no longer find the stored rows.
+        throw SqlException.unsupported(
+            "changing the option %s of a source whose primary key is read by it"
+                .formatted(reading.option()));
+      }
+      if (!before.equals(after) && !given.containsKey(reading.formerOption())) {
+        options.put(reading.formerOption(), reading.retired(source.options()));
+      }
     }
     return new Statement.ReconnectSource(source.with(options, source.paused()), source);
-  }
-
-  /**
-   * Returns an option's entries, except those like "seen = seconds" for a column outside the key.
-   */
-  private static List<String> entriesForKey(String value, Relation.Source source) {
-    List<String> key =
-        source.primaryKey().stream().map(column -> source.columns().get(column).name()).toList();
-    return Arrays.stream(value.split(",", -1))
-        .map(String::strip)
-        .filter(entry ->
-            entry.contains("=")
-                ? key.contains(entry.substring(0, entry.lastIndexOf('=')).strip())
-                : !entry.isEmpty())
-        .sorted()
-        .toList();
   }
 
   private static Relation table(CreateTableContext create, Binding binding) {

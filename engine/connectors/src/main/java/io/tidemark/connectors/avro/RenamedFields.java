@@ -1,0 +1,106 @@
+package io.tidemark.connectors.avro;
+
+import io.tidemark.connectors.SourceOptions;
+import io.tidemark.plan.OtherFields;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletionException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/** Asks a registry which fields have been renamed, as only a later schema tells. Calls block. */
+public final class RenamedFields {
+  private RenamedFields() {}
+
+  /**
+   * Returns a source whose columns from {@code firstNew} on know their fields' other names, if it
+   * stores rows from Avro. Throws a {@link SqlException} if the registry cannot be asked.
+   */
+  public static Relation.Source noteIn(Relation.Source source, int firstNew) {
+    if (!Upserts.feed(source) || !"avro".equals(source.options().get("format"))) {
+      return source;
+    }
+    List<Set<String>> fields = namesOfFields(new SourceOptions(source.options()));
+    return source.widened(
+        source.columns(),
+        source.defaults().stream()
+            .map(each ->
+                each.column() < firstNew
+                    ? each
+                    : each.withAliases(
+                        namesFor(source.columns().get(each.column()).name(), fields)))
+            .toList());
+  }
+
+  private static List<String> namesFor(String column, List<Set<String>> fields) {
+    char hash = OtherFields.hashOf(column);
+    return fields.stream()
+        .filter(names -> names.stream().anyMatch(name -> OtherFields.hashOf(name) == hash))
+        .flatMap(Set::stream)
+        .filter(name -> !name.equals(column))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Returns all the names of each field with aliases, from the topic's subject in any context. */
+  private static List<Set<String>> namesOfFields(SourceOptions options) {
+    SchemaRegistry registry = new SchemaRegistry(options, false);
+    List<Set<String>> fields = new ArrayList<>();
+    try {
+      // A wrong login or URL must not pass for a registry without such a subject.
+      var _ = registry.probe().join();
+      Set<String> prefixes = new TreeSet<>(Set.of(""));
+      for (JsonNode context : bodyIfServed(registry, "/contexts")) {
+        prefixes.add(SchemaSearch.prefixOf(context.stringValue(".")));
+      }
+      for (String prefix : prefixes) {
+        Map<String, Set<String>> byName = new HashMap<>();
+        newNames(registry, prefix + options.text("topic") + "-value")
+            .forEach((alias, name) ->
+                byName.computeIfAbsent(name, _ -> new TreeSet<>(Set.of(name))).add(alias));
+        fields.addAll(byName.values());
+      }
+    } catch (CompletionException | IllegalStateException | JacksonException e) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "only the registry can tell whether a new column is for a renamed field, so add it once that answers: "
+              + registry.trouble(e));
+    }
+    return fields;
+  }
+
+  /** Returns, by each alias in a subject's latest schema, the name of its field there. */
+  static Map<String, String> newNames(SchemaRegistry registry, String owner) {
+    Map<String, String> names = new HashMap<>();
+    JsonNode latest = bodyIfServed(registry, SchemaSearch.versionsOf(owner) + "latest");
+    if (latest.path("schemaType").asString("AVRO").equals("AVRO")) {
+      for (JsonNode field :
+          NamedTypes.JSON.readTree(latest.path("schema").stringValue("{}")).path("fields")) {
+        for (JsonNode alias : field.path("aliases")) {
+          names.put(alias.asString(""), field.path("name").asString(""));
+        }
+      }
+    }
+    return names;
+  }
+
+  private static JsonNode bodyIfServed(SchemaRegistry registry, String path) {
+    try {
+      return registry.bodyUnlessRefused(path);
+    } catch (CompletionException _) {
+      // A proxy may drop the calls that consumers do not make. In an outage, this one fails too.
+      var _ = registry.probe().join();
+      return MissingNode.getInstance();
+    }
+  }
+}
