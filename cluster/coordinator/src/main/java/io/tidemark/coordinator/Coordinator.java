@@ -45,6 +45,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import java.util.Set;
 
 /** The coordinator role: applies the commit log, listens to all nodes, and leads when elected. */
 public final class Coordinator {
@@ -494,9 +495,13 @@ public final class Coordinator {
     }
 
     @Override
-    public @Nullable Long originOf(byte[] snapshot, List<byte[]> records) {
-      // A folder that names its cluster cannot even connect to another's.
-      return platform.knowsItsCluster() ? null : Origins.firstEpochOf(snapshot, records);
+    public Set<Long> marks() {
+      return platform.knowsItsCluster() ? Set.of() : LogMarks.of(state.placement());
+    }
+
+    @Override
+    public Set<Long> marksOf(byte[] snapshot, List<byte[]> records) {
+      return platform.knowsItsCluster() ? Set.of() : LogMarks.of(snapshot, records);
     }
 
     @Override

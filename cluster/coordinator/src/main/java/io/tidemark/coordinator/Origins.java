@@ -1,11 +1,7 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.coordinator.state.ClusterState;
-import io.tidemark.coordinator.state.CommitLogRecord;
-import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.runtime.Disk;
-import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.NodeId;
 import java.util.HashMap;
 import java.util.List;
@@ -25,22 +21,6 @@ final class Origins {
   Origins(NodeId self, Disk disk) {
     this.self = self;
     this.disk = disk;
-  }
-
-  /** Returns a log's {@link io.tidemark.protocol.Lineage#originEpoch} without replaying it. */
-  static @Nullable Long firstEpochOf(byte[] snapshot, List<byte[]> records) {
-    ClusterState state =
-        snapshot.length == 0 ? ClusterState.empty() : ClusterState.restore(snapshot);
-    for (byte[] record : records) {
-      if (state.placement().version() == 0
-          && Codec.decodeStored(record, CommitLogRecord.class, "the coordinators' log")
-              instanceof CommitLogRecord.Place first) {
-        return PlacementChange.apply(state.placement(), List.of(first.change()))
-            .lineage()
-            .originEpoch();
-      }
-    }
-    return state.placement().lineage().originEpoch();
   }
 
   @Nullable RestorePoint own() {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
  * One coordinator's end of a log that a majority of the coordinators keeps. All calls and callbacks
@@ -30,13 +30,20 @@ public interface ReplicatedLog {
     }
 
     /**
-     * Returns a number that a log keeps for life, or null if it has none. Voters whose logs differ
-     * in it are of two clusters, and ignore each other.
+     * Returns random numbers that were drawn for the present state. Voters whose logs both have
+     * such marks, and share none, may be of two clusters, and ignore each other.
+     */
+    default Set<Long> marks() {
+      return Set.of();
+    }
+
+    /**
+     * Returns the {@link #marks} of all the states that a log goes through.
      *
      * @param snapshot is empty if the records are the log's first
      */
-    default @Nullable Long originOf(byte[] snapshot, List<byte[]> records) {
-      return null;
+    default Set<Long> marksOf(byte[] snapshot, List<byte[]> records) {
+      return Set.of();
     }
 
     /** Replaces the whole state. */

@@ -27,6 +27,8 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import java.util.TreeSet;
+import java.util.Collections;
 
 /**
  * One run of a voter. In each era that it belongs to, it waits for admission, makes what it learned
@@ -47,7 +49,7 @@ final class Voter implements ReplicatedLog {
   private final List<NodeId> named;
   private final Incidents incidents;
   private final Set<NodeId> reportedStrangers = new HashSet<>();
-  private @Nullable Long origin;
+  private final Set<Long> earlierMarks = new HashSet<>();
   private DiskCondition condition;
   private Voters voters;
   private @Nullable RestartGuard admission;
@@ -72,7 +74,6 @@ final class Voter implements ReplicatedLog {
     file = new LogFile(platform.disk(), firstVoters);
     LogFile.Contents found = file.read();
     condition = found.condition();
-    noteOrigin(found.history());
     boolean isGuess = condition != DiskCondition.INTACT && found.era().number() == 1;
     voters = votersOf(isGuess && !firstVoters.contains(network.self()) ? Era.NONE : found.era());
     enter(found);
@@ -163,7 +164,7 @@ final class Voter implements ReplicatedLog {
   }
 
   private Voters votersOf(Era era) {
-    return new Voters(era, network, run, incidents::over, () -> origin);
+    return new Voters(era, network, run, incidents::over, this::marks);
   }
 
   private boolean isVoter() {
@@ -172,8 +173,8 @@ final class Voter implements ReplicatedLog {
 
   private void receive(NodeId from, Envelope envelope) {
     switch (envelope) {
-      case Envelope.Moved moved when isForeign(moved.origin()) -> reportStranger(from);
-      case Envelope.Within within when isForeign(within.origin()) -> reportStranger(from);
+      case Envelope.Moved moved when !accepts(moved.marks()) -> reportStranger(from);
+      case Envelope.Within within when !accepts(within.marks()) -> reportStranger(from);
       case Envelope.Moved moved -> moveTo(moved.era());
       case Envelope.Recovered(int incident) -> incidents.learn(incident);
       case Envelope.Knock(int era) -> compare(from, era);
@@ -189,20 +190,30 @@ final class Voter implements ReplicatedLog {
     }
   }
 
-  private void noteOrigin(LogContents history) {
-    if (origin == null) {
-      origin = machine.originOf(history.snapshot().state(), history.records());
-    }
+  private void noteMarks(LogContents history) {
+    earlierMarks.addAll(machine.marksOf(history.snapshot().state(), history.records()));
   }
 
-  private boolean isForeign(@Nullable Long other) {
-    return origin != null && other != null && !origin.equals(other);
+  private Set<Long> marks() {
+    Set<Long> all = new TreeSet<>(earlierMarks);
+    all.addAll(machine.marks());
+    return all;
+  }
+
+  /** A voter without a log sides with the first that it hears, so that it cannot join two. */
+  private boolean accepts(Set<Long> others) {
+    Set<Long> own = marks();
+    if (own.isEmpty() && isVoter()) {
+      earlierMarks.addAll(others);
+    }
+    // The log of one that has retired may be of any age.
+    return !isVoter() || own.isEmpty() || others.isEmpty() || !Collections.disjoint(own, others);
   }
 
   private void reportStranger(NodeId voter) {
     if (reportedStrangers.add(voter)) {
       LOG.warn(
-          "{} and {} ignore each other, since their logs are of two clusters with this id, such as one and its restored copy. Start the stray one on its right folder, or on an empty one.",
+          "{} and {} ignore each other, since their logs have nothing in common. One is of another cluster with this id, such as a restored copy, or is long outdated. Start that node on its right folder, or on an empty one.",
           network.self(),
           voter);
     }
@@ -213,7 +224,7 @@ final class Voter implements ReplicatedLog {
     if (otherEra > era.number()) {
       network.send(other, Channel.RAFT, new Envelope.Knock(era.number()));
     } else if (otherEra < era.number() && era.number() > 1) {
-      network.send(other, Channel.RAFT, new Envelope.Moved(era, origin));
+      network.send(other, Channel.RAFT, new Envelope.Moved(era, marks()));
     }
   }
 
@@ -268,10 +279,11 @@ final class Voter implements ReplicatedLog {
     }
     voters
         .others()
-        .forEach(voter -> network.send(voter, Channel.RAFT, new Envelope.Moved(era, origin)));
+        .forEach(voter -> network.send(voter, Channel.RAFT, new Envelope.Moved(era, marks())));
   }
 
   private void enter(LogFile.Contents found) {
+    noteMarks(found.history());
     voters.era().seats().forEach((voter, seat) -> network.introduce(voter, seat.address()));
     if (isVoter()) {
       var waiting = new RestartGuard(voters, loop, found, named, incidents, this::admitted);
@@ -282,7 +294,7 @@ final class Voter implements ReplicatedLog {
   }
 
   private void admitted(int term, LogContents history) {
-    noteOrigin(history);
+    noteMarks(history);
     LogStore opened = keep(term, history);
     opened.whenDurable(() ->
         active =

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a cluster takes from a backup besides rows. */
 class RestoreTest {
@@ -74,11 +75,14 @@ class RestoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aCoordinatorOfTheOriginalDoesNotTakeOverTheRestoredCopy(boolean othersRestart) {
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void aStrayCoordinatorDoesNotTakeOverARestoredCopy(boolean othersRestart, boolean isOfACopy) {
     Payments three = new Payments(SimulatedCluster.Shape.small(3));
     RestorePoint origin = originOf(three.outcome(three.session(0).latest()).orElseThrow());
-    // More elections make the original's log the newer one.
+    if (isOfACopy) {
+      restore(three.simulation, origin, 0, 1, 2);
+    }
+    // More elections make the stray's log the newer one.
     for (int i = 0; i < 4; i++) {
       three.kill(0, 1, 2);
       three.start(0, 1, 2);

@@ -9,7 +9,7 @@ import io.tidemark.types.NodeId;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /** The voters of one era, as one run of one of them reaches them. */
 public final class Voters {
@@ -17,7 +17,7 @@ public final class Voters {
   private final Network network;
   private final long run;
   private final IntSupplier incidentsOver;
-  private final Supplier<@Nullable Long> origin;
+  private final Supplier<Set<Long>> marks;
   private boolean left;
 
   public Voters(
@@ -25,8 +25,8 @@ public final class Voters {
       Network network,
       long run,
       IntSupplier incidentsOver,
-      Supplier<@Nullable Long> origin) {
-    this.origin = origin;
+      Supplier<Set<Long>> marks) {
+    this.marks = marks;
     this.incidentsOver = incidentsOver;
     this.era = era;
     this.network = network;
@@ -69,7 +69,7 @@ public final class Voters {
 
   public void send(NodeId to, VoterMessage message) {
     if (!left) {
-      network.send(to, Channel.RAFT, new Envelope.Within(era.number(), origin.get(), message));
+      network.send(to, Channel.RAFT, new Envelope.Within(era.number(), marks.get(), message));
     }
   }
 
