@@ -8,6 +8,8 @@ import io.tidemark.plan.Relation;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.RelationId;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Tells which release may have made a relation. None recorded that. But each left traces that the
@@ -63,8 +65,15 @@ final class Provenance {
         && progress.beganMillis() <= source.gaps().acceptedMillis();
   }
 
-  /** Returns whether release 0.1.0 may have filled the operator at a position of a view's graph. */
-  boolean mayBeOfFirstRelease(Relation.View view, int position, PhysicalGraph graph) {
+  /** Returns the operators, counted from 1, that release 0.1.0 may have filled. */
+  List<Integer> ofFirstRelease(Relation.View view, PhysicalGraph graph) {
+    return IntStream.rangeClosed(1, graph.operators().size())
+        .filter(operator -> mayBeOfFirstRelease(view, operator - 1, graph))
+        .boxed()
+        .toList();
+  }
+
+  private boolean mayBeOfFirstRelease(Relation.View view, int position, PhysicalGraph graph) {
     RelationId maker = graph.operators().get(position).tables().owner();
     KeptState state = view.inheritance();
     // Release 0.3.0 noted this, but knew it only of state that no replacement had kept before.

@@ -84,6 +84,7 @@ public final class Upgrade implements Migration {
   private UnaryOperator<Catalog> migrating(
       int shardCount, Provenance provenance, CommittedEpoch latest) {
     Map<RelationId, List<Defect>> judged = new HashMap<>();
+    Map<RelationId, List<Integer>> old = new HashMap<>();
     return catalog -> {
       Catalog compiled = graphs.addTo(catalog, shardCount);
       ViewGraphs stored = new ViewGraphs(compiled, shardCount);
@@ -99,6 +100,7 @@ public final class Upgrade implements Migration {
                         .toList());
             case Relation.View view when view.graph() != null ->
                 withUnknownStarts(asCritical(view), catalog)
+.withOldOperators(old.computeIfAbsent(view.id(), _ -> provenance.ofFirstRelease(view, stored.physical(view))))
                     .withDefects(
                         judged.computeIfAbsent(
                             view.id(), _ -> defectsOf(view, compiled, stored, provenance)));
@@ -131,14 +133,11 @@ public final class Upgrade implements Migration {
       Relation.View view, Catalog catalog, ViewGraphs graphs, Provenance provenance) {
     PhysicalGraph graph = graphs.physical(view);
     List<Defect> defects = new ArrayList<>();
-    for (int position = 0; position < graph.operators().size(); position++) {
-      if (provenance.mayBeOfFirstRelease(view, position, graph)) {
-        OperatorNode node = graph.operators().get(position).node();
-        int operator = position + 1;
-        ChangedFunctions.at(node, operator, catalog, graphs).ifPresent(defects::add);
-        SplitTies.at(node, operator, view, graph, catalog).ifPresent(defects::add);
-        MisreadDurations.at(node, operator, catalog, provenance).forEach(defects::add);
-      }
+    for (int operator : provenance.ofFirstRelease(view, graph)) {
+      OperatorNode node = graph.operators().get(operator - 1).node();
+      ChangedFunctions.at(node, operator, catalog, graphs).ifPresent(defects::add);
+      SplitTies.at(node, operator, view, graph, catalog).ifPresent(defects::add);
+      MisreadDurations.at(node, operator, catalog, provenance).forEach(defects::add);
     }
     return List.copyOf(defects);
   }

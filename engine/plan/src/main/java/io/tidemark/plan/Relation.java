@@ -309,6 +309,7 @@ public sealed interface Relation {
    * @param inheritance what it keeps of its previous version's state
    * @param defaults for an index, those of the columns that were added after it was created
    * @param graph what runs, and never changes. It is null until the statement is submitted.
+   * @param oldOperators those that {@link CostlyRetractions} watches, counted from 1
    */
   record View(
       RelationId id,
@@ -324,7 +325,8 @@ public sealed interface Relation {
       @Nullable KeptState inheritance,
       List<ColumnDefault> defaults,
       @Nullable StoredGraph graph,
-      List<Defect> defects)
+      List<Defect> defects,
+      List<Integer> oldOperators)
       implements Derived {
     /** The layout of new views. Those of release 0.1.0 have 0, and those of 0.2.0 have 1. */
     public static final int LAYOUT_VERSION = 2;
@@ -355,6 +357,7 @@ public sealed interface Relation {
           null,
           List.of(),
           null,
+          List.of(),
           List.of());
     }
 
@@ -433,7 +436,8 @@ public sealed interface Relation {
           inheritance == null ? null : inheritance.renumbered(ids),
           defaults,
           graph == null ? null : graph.renumbered(ids),
-          defects);
+          defects,
+          oldOperators);
     }
 
     @Override
@@ -452,7 +456,8 @@ public sealed interface Relation {
           inheritance,
           defaults,
           graph,
-          defects);
+          defects,
+          oldOperators);
     }
 
     public View startingAt(Map<RelationId, List<Long>> offsets) {
@@ -470,7 +475,8 @@ public sealed interface Relation {
           inheritance,
           defaults,
           graph,
-          defects);
+          defects,
+          oldOperators);
     }
 
     /**
@@ -492,7 +498,8 @@ public sealed interface Relation {
           state,
           defaults,
           null,
-          defects);
+          defects,
+          oldOperators);
     }
 
     @Override
@@ -511,7 +518,8 @@ public sealed interface Relation {
           inheritance,
           defaults,
           graph,
-          defects);
+          defects,
+          oldOperators);
     }
 
     public View withOptions(Map<String, String> others) {
@@ -529,7 +537,8 @@ public sealed interface Relation {
           inheritance,
           defaults,
           graph,
-          defects);
+          defects,
+          oldOperators);
     }
 
     public View withGraph(@Nullable StoredGraph compiled) {
@@ -547,7 +556,8 @@ public sealed interface Relation {
           inheritance,
           defaults,
           compiled,
-          defects);
+          defects,
+          oldOperators);
     }
 
     @Override
@@ -566,7 +576,12 @@ public sealed interface Relation {
           inheritance,
           defaults,
           graph,
-          others);
+          others,
+          oldOperators);
+    }
+
+    public View withOldOperators(List<Integer> others) {
+      return new View(id, name, columns, definition, plan, options, indexKey, building, starts, layoutVersion, inheritance, defaults, graph, defects, others);
     }
 
     public View widened(List<Column> all, Rel scan, List<ColumnDefault> added) {
@@ -584,7 +599,8 @@ public sealed interface Relation {
           inheritance,
           added,
           graph,
-          defects);
+          defects,
+          oldOperators);
     }
 
     /** Returns the relations that its build has to read from their beginning. */

@@ -17,6 +17,8 @@ public enum RelationState {
   LOCKED,
   /** Rows fail in a view's formulas. That ends when they are retracted. */
   FAILING_ROWS,
+  /** It may still count a row that has gone, until it is built again or its state is accepted. */
+  DOUBTED,
   /** Its stored rows cannot be kept right, so it has to be built again. */
   BROKEN,
   /** An operator keeps failing. Its input is stored until the view is resumed. */
@@ -34,7 +36,7 @@ public enum RelationState {
     return switch (this) {
       case LIVE -> "live";
       case LOADING, BURSTING, OVERLOADED, LOCKED -> "behind";
-      case FAILING_ROWS, BROKEN -> "failing";
+      case FAILING_ROWS, DOUBTED, BROKEN -> "failing";
       case SUSPENDED, BLOCKED -> "suspended";
     };
   }

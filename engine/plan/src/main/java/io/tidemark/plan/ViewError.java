@@ -146,6 +146,16 @@ public record ViewError(
         1);
   }
 
+  /** Says that one of the {@link CostlyRetractions} has happened. */
+  public static ViewError costlyRetraction(RelationId view) {
+    return of(
+        view,
+        RelationState.DOUBTED,
+        "CREATE OR REPLACE is needed, or ACCEPT STATE if no such row came under release 0.1.0, since"
+            + " a row that now costs too much has gone and may still be counted",
+        1);
+  }
+
   /** Counts the writes that have changed some of a table's rows, and will change more. */
   public static ViewError largeWrites(RelationId table, long writes) {
     return of(table, RelationState.LOCKED, "a large write is being applied", writes);
@@ -219,7 +229,7 @@ public record ViewError(
 
   /** Returns whether only a new definition ends the error. */
   public boolean lastsForGood() {
-    return kind == RelationState.BROKEN || kind == RelationState.SUSPENDED;
+    return kind == RelationState.DOUBTED || kind == RelationState.BROKEN || kind == RelationState.SUSPENDED;
   }
 
   public boolean delays(RelationId build) {
@@ -240,7 +250,7 @@ public record ViewError(
       case SUSPENDED ->
           "materialized view \"%s\" is suspended: %s; resume, replace or drop it"
               .formatted(name, message);
-      case FAILING_ROWS, BROKEN ->
+      case FAILING_ROWS, DOUBTED, BROKEN ->
           "%s in materialized view \"%s\"%s"
               .formatted(
                   message,

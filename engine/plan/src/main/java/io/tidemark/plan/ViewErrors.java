@@ -39,6 +39,7 @@ public final class ViewErrors {
         // Release 0.1.0 did not count the confined rows that may now be retracted.
         .filter(error -> error.confined() ? error.rows() > 0 : error.rows() != 0)
         .filter(error -> catalog.find(error.view()).isPresent())
+        .filter(error -> !CostlyRetractions.isGroundless(error, catalog))
         .toList();
   }
 

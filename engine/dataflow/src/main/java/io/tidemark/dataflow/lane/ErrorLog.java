@@ -25,6 +25,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import io.tidemark.plan.CostlyRetractions;
 
 /**
  * Counts the rows whose errors cannot be kept under a key of their view, or sets them aside if the
@@ -136,6 +137,10 @@ final class ErrorLog {
 
   private void count(
       RelationId view, SqlException error, Supplier<String> row, long weight, boolean confined) {
+    if (CostlyRetractions.include(error, weight)) {
+      ViewError doubt = ViewError.costlyRetraction(view).at(view, operator(), false);
+      errors.put(new Cause(view, doubt.state(), doubt.message(), operator(), false), doubt);
+    }
     // What follows a colon quotes the value, which would make a cause of each bad row.
     String whole = EventNotes.textOf(error.getMessage()).split(": ", 2)[0];
     // So do values in quotes, and a view may go on for ever with rows that are confined.
