@@ -73,6 +73,18 @@ another subject, the other contexts are asked too, and the source waits if one h
 **MongoDB's keys.** A tombstone has only `{"id": "\"a\""}`, which a table could have sent as well. A primary key named `_id` settles it without
 an option, and without looking at other records. Ids of two types can have one text. Rejecting strings that look like another type would lose
 collections whose ids are all such strings, so only a `jsonb` key keeps them apart.
+In any other column, each key stores its id's type in three spare bits of its note, and a key that meets a second type is unknown for good (K41). Allowing one type
+for each column would need no state, but would refuse numbers or UUIDs in a `text` column, although they collide with nothing. A deletion does not end the doubt, since
+the two ids may lie in different partitions, and one row cannot keep the order of both.
+
+**Values that are lost before Kafka (K40).** A flattened event with `"__op": "u"` is now doubted like any update. In each case that is left, two situations give the same bytes.
+The second is ordinary input, so a refusal would stop most sources. They are a condition in the guarantees.
+
+| The event | Either | Or |
+| --- | --- | --- |
+| An update without a schema has `"sizes": null` for an `integer[]` column. | The origin has a large `smallint[]` that has not changed. | It has an `integer[]` that is NULL. |
+| A plain row has `"prices": null`, and no `__op`. | Debezium's update has left a large array out. | It is an insert, or any other producer's row, with a NULL. |
+| An event without a schema has `"stock": 0`. | Kafka Connect has put the default for a NULL. | The stock is 0. |
 
 ## Cost
 

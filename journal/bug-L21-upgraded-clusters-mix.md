@@ -41,15 +41,19 @@ one replica. When that disk then failed, the late workers deleted the last two. 
 (`OldDisksTest.lateFoldersThatDoNotNameTheirClusterKeepTheLastCommit`).
 
 **A stray coordinator.** All of the above looks only at workers, but a folder often holds a log too. With one of the original's three folders in its copy,
-the restarted voters all adopted the stray's newer log, and every gateway served the original's rows. Voters of such clusters now send their log's first
-epoch with each message, and ignore one that has another (`RestoreTest.aCoordinatorOfTheOriginalDoesNotTakeOverTheRestoredCopy`). Checking only the logs
+the restarted voters all adopted the stray's newer log, and every gateway served the original's rows. At first, voters of such clusters sent their log's first
+epoch with each message, and ignored one that had another. But two copies of one backup have the same, and so do two clusters that were created.
+They now send their log's random numbers instead: the workers' incarnations, which 0.1.0 already drew, and the generations' ids. Two voters that share none ignore each other
+(`RestoreTest.aStrayCoordinatorDoesNotTakeOverARestoredCopy`). The price is that a log of the cluster's own is refused too, if it has no id and every worker has restarted since.
+That node needs an empty folder. A voter without a log sides with the first that it hears, or it would give a stray its majority. Checking only the logs
 in a survey's reports would not do, since a stray with the newest log is sent none.
 
 **Rejected: a new creation at the upgrade.** The stray's folder would get it too, since it is upgraded in the same way. And coordinators whose disks
 predate the upgrade would draw another, and shut out the very workers that can show their log to be old. A restore has drawn a new one since 0.2.0.
 
 **What no rule can tell.** A stray that is ahead of the log has the same bytes as a worker of a cluster whose log is old. The cluster stops, loses
-nothing, and names both causes. A stray passes if both clusters were stopped for the upgrade in the same generation, and within three epochs of each other.
+nothing, and names both causes.
 
-**What is left.** Two copies of one backup have the same first epoch, and a lineage forgets it after 256 recoveries. A stray coordinator then still
-takes over, so L21 stays among the known issues.
+**What is left.** A stray worker passes if both clusters were stopped for the upgrade in the same generation, and within three epochs of each other.
+Its folder holds no random number that the log knows. With one replica, nothing tells it from the right folder. With more, a comparison of the replicas' rows
+would, at the cost of reading them all at the upgrade. That was not built, so this much of L21 stays among the known issues.

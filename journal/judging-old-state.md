@@ -34,4 +34,15 @@ epoch, in which the workers list what they store. Nothing is served in between.
   rejected event, and its outdated row was served. A list that may be incomplete now marks the sources that 0.1.0 read.
 - `to_timestamp(floor(date_part('epoch', at) / 60) * 60)` was marked, as were `CASE` and logarithms of finite values. They no longer are.
 
+**Rows that no definition shows.** Such a row does harm only when it goes, and its retraction then fails with `54000`. So the upgrade notes the operators that 0.1.0 may
+have filled, replacements pass that on, and such a failure at one of them fails the view (`CostlyRetractions`, `StoredCostlyRowsTest`). Rows that succeed pay nothing.
+
+| Option | Why not |
+| --- | --- |
+| Fail only if the count of failed rows turns negative | An update from one costly value to another adds up to zero, and leaves the old value in. |
+| Note each costly row that comes, as 0.3.0 did | It computed each batch twice, and missed kept state. Without it a right view can be doubted, but `ACCEPT STATE` ends that and loses nothing. |
+
+Two situations still look the same: a view that never had such a row, and one whose row went under 0.2.0, or under 0.3.0 after a replacement, without leaving an error. Both have
+a plausible total and no such row in their inputs. Only building the view again tells them apart, and its events may be gone. Refusing both would fail every sum of products, so this is a condition in the guarantees.
+
 **Tests.** `DefectsTest` has the rules, `UpgradeTest` restarts after each record, and `StoredDefectsTest` opens and repairs what 0.1.0 really stored.

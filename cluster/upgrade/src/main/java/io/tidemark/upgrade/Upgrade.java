@@ -100,7 +100,9 @@ public final class Upgrade implements Migration {
                         .toList());
             case Relation.View view when view.graph() != null ->
                 withUnknownStarts(asCritical(view), catalog)
-.withOldOperators(old.computeIfAbsent(view.id(), _ -> provenance.ofFirstRelease(view, stored.physical(view))))
+                    .withOldOperators(
+                        old.computeIfAbsent(
+                            view.id(), _ -> provenance.ofFirstRelease(view, stored.physical(view))))
                     .withDefects(
                         judged.computeIfAbsent(
                             view.id(), _ -> defectsOf(view, compiled, stored, provenance)));

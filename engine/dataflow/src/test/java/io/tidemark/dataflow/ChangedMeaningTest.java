@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.dataflow.graph.ViewGraph;
+import io.tidemark.plan.Relation;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.text.Zone;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A view that may no longer take a row back as it got it says so, until it is replaced. */
@@ -19,6 +21,19 @@ class ChangedMeaningTest {
         .hasMessageStartingWith("CREATE OR REPLACE is needed");
     engine.replace("CREATE OR REPLACE MATERIALIZED VIEW v AS " + query).publish();
     assertThat(engine.commit().read("v")).containsExactly(rows);
+  }
+
+  @Test
+  void anOperatorOfTheFirstReleaseIsStillWatchedAfterAReplacementHasKeptIt() {
+    engine.create("CREATE MATERIALIZED VIEW v AS SELECT count(repeat('*', n)) FROM t");
+    Relation.View view = (Relation.View) engine.relation("v");
+    engine.adopt(engine.catalog().updating(view.withOldOperators(List.of(1))));
+    engine.insert("t", "1,0,a,1", "2,0,a,100000").commit();
+
+    String query = "SELECT count(repeat('*', n)), 7 AS seven FROM t";
+    engine.replace("CREATE OR REPLACE MATERIALIZED VIEW v AS " + query).publish();
+    engine.commit().delete("t", "2,0,a,100000");
+    assertNeedsReplacing(query, "1,7");
   }
 
   @Test

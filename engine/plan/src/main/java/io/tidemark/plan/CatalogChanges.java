@@ -30,7 +30,8 @@ public final class CatalogChanges {
       case Statement.Rename rename -> rename(catalog, rename);
       case Statement.AddColumns change -> Alterations.addColumns(catalog, change);
       case Statement.AcceptState(ObjectKind kind, String name) ->
-          catalog.updating(CostlyRetractions.accepting(require(catalog, name, kind).withDefects(List.of())));
+          catalog.updating(
+              CostlyRetractions.accepting(require(catalog, name, kind).withDefects(List.of())));
       case Statement.SetPriority change -> setPriority(catalog, change);
       case Statement.FinalizeUpgrade _ ->
           catalog.next().clusterVersion(ClusterVersion.NEWEST).build();
@@ -170,7 +171,9 @@ public final class CatalogChanges {
     refuseIfSuspended(catalog.removing(replace.replaced()), replace.versions().subList(0, 1));
     Catalog added =
         catalog.adding(
-            keepingPriorities(affected, replace.versions()).stream().map(each -> CostlyRetractions.inheriting(each, catalog)).toList(),
+            keepingPriorities(affected, replace.versions()).stream()
+                .map(each -> CostlyRetractions.inheriting(each, catalog))
+                .toList(),
             replace.replaced(),
             replace.discards());
     return added.withInheritedSuspensions();

@@ -28,6 +28,8 @@ public record RecordNote(
   private static final int HAS_POSITION = 1;
   private static final int EXPECTS_TOMBSTONE = 2;
   private static final int UNSENT_SHIFT = 2;
+  private static final int ID_TYPE_SHIFT = 5;
+  private static final IdType[] ID_TYPES = IdType.values();
   private static final int ANY_FIELDS = OtherFields.MOST + 1;
   private static final int MOST_BYTES_BESIDES_FIELDS =
       3 + 2 * Integer.BYTES + Long.BYTES + 7 * Varints.MAX_BYTES;
@@ -47,6 +49,13 @@ public record RecordNote(
   /** Returns whether an encoded note has a position, without decoding it. */
   public static boolean hasPosition(BytesVector notes, int row) {
     return !notes.isNull(row) && (notes.data[notes.starts[row]] & HAS_POSITION) != 0;
+  }
+
+  /** Returns the type that an encoded note gives its key. Decoding leaves that out. */
+  public static IdType idTypeOf(BytesVector notes, int row) {
+    return notes.isNull(row)
+        ? IdType.NONE
+        : ID_TYPES[Byte.toUnsignedInt(notes.data[notes.starts[row]]) >> ID_TYPE_SHIFT];
   }
 
   /** Decodes one of some notes, which may be NULL. */
@@ -85,6 +94,13 @@ public record RecordNote(
     in.get(history);
     return new RecordNote(
         keyHash, addedColumns, fields, position, (flags & EXPECTS_TOMBSTONE) != 0, history);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  public byte[] toBytes(IdType ofKey) {
+    byte[] bytes = toBytes();
+    bytes[0] |= (byte) (ofKey.ordinal() << ID_TYPE_SHIFT);
+    return bytes;
   }
 
   public byte[] toBytes() {

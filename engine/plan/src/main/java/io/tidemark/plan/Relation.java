@@ -581,7 +581,22 @@ public sealed interface Relation {
     }
 
     public View withOldOperators(List<Integer> others) {
-      return new View(id, name, columns, definition, plan, options, indexKey, building, starts, layoutVersion, inheritance, defaults, graph, defects, others);
+      return new View(
+          id,
+          name,
+          columns,
+          definition,
+          plan,
+          options,
+          indexKey,
+          building,
+          starts,
+          layoutVersion,
+          inheritance,
+          defaults,
+          graph,
+          defects,
+          others);
     }
 
     public View widened(List<Column> all, Rel scan, List<ColumnDefault> added) {

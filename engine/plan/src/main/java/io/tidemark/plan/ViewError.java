@@ -229,7 +229,9 @@ public record ViewError(
 
   /** Returns whether only a new definition ends the error. */
   public boolean lastsForGood() {
-    return kind == RelationState.DOUBTED || kind == RelationState.BROKEN || kind == RelationState.SUSPENDED;
+    return kind == RelationState.DOUBTED
+        || kind == RelationState.BROKEN
+        || kind == RelationState.SUSPENDED;
   }
 
   public boolean delays(RelationId build) {

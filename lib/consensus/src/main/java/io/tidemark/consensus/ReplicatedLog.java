@@ -6,8 +6,8 @@ import io.tidemark.types.NodeId;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SortedMap;
 import java.util.Set;
+import java.util.SortedMap;
 
 /**
  * One coordinator's end of a log that a majority of the coordinators keeps. All calls and callbacks

@@ -18,17 +18,17 @@ import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.TreeSet;
-import java.util.Collections;
 
 /**
  * One run of a voter. In each era that it belongs to, it waits for admission, makes what it learned

@@ -17,8 +17,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a cluster takes from a backup besides rows. */
 class RestoreTest {
@@ -107,7 +107,9 @@ class RestoreTest {
     three.start(2);
     three.simulation.runFor(Duration.ofSeconds(20));
 
-    assertThat(three.count(0)).isEqualTo(othersRestart ? Optional.empty() : Optional.of(1));
+    // The worker of another copy knows more than the log, which may therefore be an old one.
+    assertThat(three.count(0))
+        .isEqualTo(othersRestart || isOfACopy ? Optional.empty() : Optional.of(1));
     assertThat(three.count(2)).isEmpty();
 
     three.kill(2);

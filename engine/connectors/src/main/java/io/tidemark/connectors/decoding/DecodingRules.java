@@ -38,6 +38,7 @@ public record DecodingRules(
       SourceOptions options,
       List<Column> columns,
       Set<String> keyColumns,
+      boolean upserts,
       boolean debezium,
       int keyVersion) {
     boolean rejectsAmbiguous = keyVersion >= 4;
@@ -48,7 +49,7 @@ public record DecodingRules(
         debezium,
         rejectsAmbiguous,
         OnDoubt.of("on_default_value", options, byDefault),
-        debezium ? OnDoubt.of("on_null_array", options, byDefault) : OnDoubt.ACCEPT,
+        upserts ? OnDoubt.of("on_null_array", options, byDefault) : OnDoubt.ACCEPT,
         keyColumns);
   }
 

@@ -5,6 +5,7 @@ import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.connectors.json.JsonValue.Envelope;
 import io.tidemark.plan.ChangePosition;
+import io.tidemark.plan.IdType;
 import io.tidemark.plan.UnsentValues;
 import io.tidemark.types.Column;
 import java.util.List;
@@ -103,6 +104,7 @@ public final class ChangeEvents {
   /** Moves to an event, and returns whether it deletes its row. */
   public boolean open(byte[] bytes, int from, int end) throws UnreadableEvent {
     truncates = false;
+    mongo.forgetId();
     position = null;
     JsonValue event = JsonValue.ofEvent(bytes, RegistryHeader.skip(bytes, from, end), end);
     Envelope members = event.envelope();
@@ -185,6 +187,10 @@ public final class ChangeEvents {
 
   public boolean isUpdate() {
     return updates;
+  }
+
+  public IdType idType() {
+    return mongo.idType();
   }
 
   public boolean hasBefore() {

@@ -190,17 +190,21 @@ final class ConnectJson {
     return known.getFirst();
   }
 
-  private static ArrayFields arraysOf(JsonNode changeEvent) {
+  private ArrayFields arraysOf(JsonNode event) {
+    JsonNode row = event;
+    for (JsonNode part : event.path("fields")) {
+      if (rules.debezium() && part.path("field").asString("").equals("after")) {
+        row = part;
+      }
+    }
     ArrayFields arrays = new ArrayFields();
-    for (JsonNode part : changeEvent.path("fields")) {
-      for (JsonNode field : part.path("fields")) {
-        if (field.has("items") && part.path("field").asString("").equals("after")) {
-          JsonNode items = field.path("items");
-          arrays.add(
-              field.path("field").asString(""),
-              items.path("type").asString(""),
-              items.path("name").asString(""));
-        }
+    for (JsonNode field : row.path("fields")) {
+      if (field.has("items")) {
+        JsonNode items = field.path("items");
+        arrays.add(
+            field.path("field").asString(""),
+            items.path("type").asString(""),
+            items.path("name").asString(""));
       }
     }
     return arrays;

@@ -50,6 +50,7 @@ final class JsonValue {
             "source",
             "scale",
             "value",
+            FlattenedUpdates.OPERATION_FIELD,
             Wrappers.DELETED_FIELD);
 
     private final Map<String, JsonValue> fields = new HashMap<>();

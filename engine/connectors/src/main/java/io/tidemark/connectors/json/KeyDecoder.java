@@ -3,6 +3,7 @@ package io.tidemark.connectors.json;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.json.JsonValue.Envelope;
+import io.tidemark.plan.IdType;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Utf8;
@@ -68,6 +69,7 @@ public final class KeyDecoder {
    */
   public @Nullable String add(byte[] bytes, int from, int length, boolean bareValue) {
     surplusField = null;
+    mongo.forgetId();
     if (length < 0) {
       rows.addNulls();
       return null;
@@ -111,6 +113,11 @@ public final class KeyDecoder {
     return problem != null && isBinary(bytes, from, end)
         ? "it is binary, and only a bytea column takes a key's own bytes"
         : problem;
+  }
+
+  /** Returns the type of the id in the record's key that was just added. */
+  public IdType idType() {
+    return mongo.idType();
   }
 
   /** Returns the quoted name of a field that the key just added has beside the key's columns. */

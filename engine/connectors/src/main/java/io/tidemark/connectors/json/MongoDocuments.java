@@ -3,6 +3,7 @@ package io.tidemark.connectors.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.connectors.decoding.DecodingRules;
+import io.tidemark.plan.IdType;
 import io.tidemark.types.Column;
 import io.tidemark.types.JsonParser;
 import io.tidemark.types.SqlType;
@@ -10,7 +11,6 @@ import io.tidemark.types.Utf8;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Base64;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -37,11 +37,22 @@ final class MongoDocuments {
   /** Whether the source calls its key as the record's key does, and not as the document does. */
   private final boolean renamesId;
 
+  private IdType idType = IdType.NONE;
+
   MongoDocuments(List<Column> columns, DecodingRules rules) {
     this.columns = columns;
     this.rules = rules;
     names = new ColumnNames(columns, rules);
     renamesId = isKey(KEY_FIELD) && !isKey(ID);
+  }
+
+  /** Returns the type of the last id that was read since {@link #forgetId}. */
+  IdType idType() {
+    return idType;
+  }
+
+  void forgetId() {
+    idType = IdType.NONE;
   }
 
   private boolean isKey(String field) {
@@ -110,14 +121,29 @@ final class MongoDocuments {
   }
 
   /** In a column of JSON, an id keeps the name of its type if it would otherwise be a string. */
-  private static String forId(JsonValue id, SqlType column) throws UnreadableEvent {
+  private String forId(JsonValue id, SqlType column) throws UnreadableEvent {
+    idType = typeOfId(id);
     String scalar = ValueParser.takesJson(column) ? unwrapped(id, column) : null;
     if (scalar == null || !scalar.startsWith("\"")) {
       return forColumn(id, column);
     }
-    // Only "$binary" can have a second field, which is "$type".
-    String type = Collections.min(fewFieldsOf(id).keySet());
-    return quoted("{" + quoted(type) + ":" + scalar + "}");
+    return quoted("{" + quoted(wrapperOf(id)) + ":" + scalar + "}");
+  }
+
+  /** Only "$binary" can have a second field, which is "$type". */
+  private static String wrapperOf(JsonValue value) {
+    return fewFieldsOf(value).keySet().stream().min(String::compareTo).orElse("");
+  }
+
+  private static IdType typeOfId(JsonValue id) {
+    return switch (wrapperOf(id)) {
+      case "$oid" -> IdType.OBJECT_ID;
+      case "$symbol" -> IdType.STRING;
+      case "$numberInt", "$numberLong", "$numberDouble", "$numberDecimal" -> IdType.NUMBER;
+      case "$binary", "$uuid" -> IdType.BINARY;
+      case "$date" -> IdType.DATE;
+      default -> id.startsWith('"') ? IdType.STRING : id.isNumber() ? IdType.NUMBER : IdType.OTHER;
+    };
   }
 
   /** A change event has the JSON for a json or jsonb column in a string. */

@@ -42,6 +42,10 @@ final class UnsentArrays {
     return before.isNull() || countFields(before) < countFields(after) ? unsent : UnsentValues.NONE;
   }
 
+  UnsentValues withoutOldRow() {
+    return unsent;
+  }
+
   private static int countFields(JsonValue row) {
     int[] count = {0};
     row.forEachField((_, _) -> count[0]++);

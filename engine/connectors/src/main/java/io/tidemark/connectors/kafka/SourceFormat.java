@@ -106,7 +106,8 @@ final class SourceFormat {
     if (keyColumn != null) {
       keyColumns.add(keyColumn.name());
     }
-    DecodingRules rules = DecodingRules.of(options, columns, keyColumns, debezium, keyVersion);
+    DecodingRules rules =
+        DecodingRules.of(options, columns, keyColumns, !primaryKey.isEmpty(), debezium, keyVersion);
     // A source of an earlier release goes on reading the events that it has always read.
     parser = new ValueParser(rules, defaults, added, decimalsAreText, keyVersion >= 3);
     registry = format.equals("avro") ? new SchemaRegistry(options, rules.rejectsAmbiguous()) : null;

@@ -2,13 +2,16 @@ package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.decoding.ArrayFields;
+import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.connectors.json.ChangeEvents;
 import io.tidemark.connectors.json.FlattenedPosition;
+import io.tidemark.connectors.json.FlattenedUpdates;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.UnreadableEvent;
 import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.plan.ChangePosition;
+import io.tidemark.plan.IdType;
 import io.tidemark.plan.OtherFields;
 import io.tidemark.plan.RecordNote;
 import io.tidemark.plan.Upserts;
@@ -39,6 +42,7 @@ final class UpsertDecoder implements RecordDecoder {
   private final int addedColumns;
   private final KeyDecoder keys;
   private final JsonDecoder values;
+  private final FlattenedUpdates flattened;
 
   /** Null if each value is the row itself. */
   private final @Nullable ChangeEvents changes;
@@ -59,6 +63,7 @@ final class UpsertDecoder implements RecordDecoder {
     all.set(0, columns.size());
     keys = new KeyDecoder(primaryKey.stream().map(columns::get).toList(), true, keyStyle, parser);
     values = new JsonDecoder(columns, all, primaryKey, parser);
+    flattened = new FlattenedUpdates(columns, parser.rules());
   }
 
   @Override
@@ -67,14 +72,27 @@ final class UpsertDecoder implements RecordDecoder {
     if (record.valueLength < 0) {
       return null;
     }
-    return changes == null
-        ? values.reasonToStop(record.bytes, record.valueStart, end)
-        : changes.reasonToStop(record.bytes, record.valueStart, end, contextOf(record));
+    if (changes != null) {
+      return changes.reasonToStop(record.bytes, record.valueStart, end, contextOf(record));
+    }
+    String doubt = doubtAboutRow(OnDoubt.STOP, record);
+    return doubt != null
+        ? OnDoubt.reasonToStop(doubt)
+        : values.reasonToStop(record.bytes, record.valueStart, end);
+  }
+
+  private @Nullable String doubtAboutRow(OnDoubt answer, RecordCursor record) {
+    return flattened.doubtThatCallsFor(
+        answer,
+        record.bytes,
+        record.valueStart,
+        record.valueStart + record.valueLength,
+        record.arrays);
   }
 
   @Override
   public boolean mayStopAtNull(ArrayFields arrays) {
-    return changes != null && changes.mayStopAtNull(arrays);
+    return changes == null ? flattened.mayStopAtNull(arrays) : changes.mayStopAtNull(arrays);
   }
 
   private static ChangeEvents.Context contextOf(RecordCursor record) {
@@ -191,14 +209,24 @@ final class UpsertDecoder implements RecordDecoder {
         new RecordNote(
             record.keyHash(),
             addedColumns,
-            unread ? OtherFields.ANY : deletes ? OtherFields.NONE : otherFields(),
+            unread ? OtherFields.ANY : deletes ? OtherFields.NONE : otherFields(record),
             positionOf(record, unread));
-    ((BytesVector) positions[Upserts.NOTE]).add(note.toBytes());
+    ((BytesVector) positions[Upserts.NOTE]).add(note.toBytes(idTypeOf(record)));
   }
 
-  private OtherFields otherFields() {
+  private IdType idTypeOf(RecordCursor record) {
+    return keys.idType() == IdType.NONE && changes != null && record.valueLength >= 0
+        ? changes.idType()
+        : keys.idType();
+  }
+
+  private OtherFields otherFields(RecordCursor record) {
     OtherFields fields = values.otherFields();
-    return changes == null ? fields : fields.ofChange(changes::unsentValues);
+    return changes == null
+        ? fields.ofChange(() ->
+            flattened.unsentValues(
+                record.bytes, record.valueStart, record.valueStart + record.valueLength))
+        : fields.ofChange(changes::unsentValues);
   }
 
   private @Nullable ChangePosition positionOf(RecordCursor record, boolean unread) {
@@ -237,6 +265,7 @@ final class UpsertDecoder implements RecordDecoder {
   private boolean addValue(RecordCursor record, int row) throws UnreadableEvent {
     int end = record.valueStart + record.valueLength;
     if (record.valueLength >= 0 && changes == null) {
+      check(record.wasCounted ? null : doubtAboutRow(OnDoubt.REJECT, record));
       String problem = values.add(record.bytes, record.valueStart, end);
       if (!JsonDecoder.NULL_EVENT.equals(problem)) {
         check(problem);

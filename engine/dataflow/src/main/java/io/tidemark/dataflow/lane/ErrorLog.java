@@ -3,6 +3,7 @@ package io.tidemark.dataflow.lane;
 import static io.tidemark.dataflow.layout.RowReader.FailedRow.shortened;
 
 import io.tidemark.dataflow.schedule.StageSchedule;
+import io.tidemark.plan.CostlyRetractions;
 import io.tidemark.plan.EventNotes;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.Batch;
@@ -25,7 +26,6 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import io.tidemark.plan.CostlyRetractions;
 
 /**
  * Counts the rows whose errors cannot be kept under a key of their view, or sets them aside if the

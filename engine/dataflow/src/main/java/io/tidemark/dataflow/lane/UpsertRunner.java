@@ -10,6 +10,7 @@ import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.layout.Flaw;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredNotes;
+import io.tidemark.plan.IdType;
 import io.tidemark.plan.RecordNote;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
@@ -56,6 +57,7 @@ final class UpsertRunner implements NodeRunner {
 
   private final OperatorNode.Upserting node;
   private final PartialUpdates partialUpdates;
+  private final MixedIds mixedIds;
   private final RowReader reader;
 
   private final CountedRows events;
@@ -76,6 +78,7 @@ final class UpsertRunner implements NodeRunner {
   UpsertRunner(
       OperatorNode.Upserting node, Relation source, RowReader reader, Consumer<Batch> rejections) {
     partialUpdates = new PartialUpdates(source, rejections);
+    mixedIds = new MixedIds((Relation.Source) source);
     this.node = node;
     this.reader = reader;
     List<SqlType> types = node.input().types();
@@ -130,6 +133,12 @@ final class UpsertRunner implements NodeRunner {
                 Flaw.after(known, key, format.endOf(key)),
                 before,
                 tombstones)));
+    IdType[] idTypes = mixedIds.typesAfter(batch, numbers, notes);
+    for (int row = 0; row < batch.size(); row++) {
+      if (idTypes[numbers[row]] == IdType.MIXED) {
+        outcomes.put(numbers[row], mixedIds.outcomeOf(batch, row));
+      }
+    }
     BytesVector merged = new BytesVector();
     // The format lends out one vector for all its encodings, so these are copied first.
     for (int key = 0; !outcomes.isEmpty() && key < keys.size; key++) {
@@ -138,11 +147,11 @@ final class UpsertRunner implements NodeRunner {
       if (outcome == null || record == null) {
         merged.addFrom(known, key);
       } else {
-        BytesVector rest = encode(record, outcome.note());
+        BytesVector rest = encode(record, outcome.note(), idTypes[key]);
         merged.addFrom(outcome.flaw() == null ? rest : outcome.flaw().appendedTo(rest), 0);
       }
     }
-    BytesVector after = winners(batch, stored, known, changes);
+    BytesVector after = winners(batch, stored, known, changes, idTypes);
     BytesVector beside = new BytesVector();
     for (int key = 0; key < keys.size; key++) {
       PartialUpdates.Outcome outcome = outcomes.isEmpty() ? null : outcomes.get(key);
@@ -170,20 +179,21 @@ final class UpsertRunner implements NodeRunner {
     new ValueChanges(keys, before, after).apply(turn.state(), node.table(), reader, activeRoutes);
   }
 
-  private BytesVector encode(Vector[] record, @Nullable RecordNote note) {
+  private BytesVector encode(Vector[] record, @Nullable RecordNote note, IdType idType) {
     BytesVector rest = format.encodeRests(record, null, 1);
     BytesVector joined = new BytesVector();
-    addWithNote(joined, rest, 0, note);
+    addWithNote(joined, rest, 0, note, idType);
     return joined;
   }
 
-  private void addWithNote(BytesVector to, BytesVector rests, int row, @Nullable RecordNote note) {
+  private void addWithNote(
+      BytesVector to, BytesVector rests, int row, @Nullable RecordNote note, IdType idType) {
     if (note == null) {
       to.addFrom(rests, row);
       return;
     }
     encodedNote.clear();
-    encodedNote.add(note.toBytes());
+    encodedNote.add(note.toBytes(idType));
     StoredNotes.addJoined(to, rests, row, encodedNote, 0);
   }
 
@@ -267,7 +277,11 @@ final class UpsertRunner implements NodeRunner {
 
   /** Returns each key's last record, new or stored. */
   private BytesVector winners(
-      Batch batch, Vector[] stored, BytesVector known, Map<Integer, RepeatedChanges> changes) {
+      Batch batch,
+      Vector[] stored,
+      BytesVector known,
+      Map<Integer, RepeatedChanges> changes,
+      IdType[] idTypes) {
     int keyCount = known.size;
     findOwners(batch, stored, known);
 
@@ -294,7 +308,7 @@ final class UpsertRunner implements NodeRunner {
       if (latest[key] == STORED) {
         winners.addFrom(known, key);
       } else if (followed != null) {
-        addWithNote(winners, rests, key, followed.noteToStore());
+        addWithNote(winners, rests, key, followed.noteToStore(), idTypes[key]);
       } else {
         StoredNotes.addJoined(winners, rests, key, notes, latest[key]);
       }

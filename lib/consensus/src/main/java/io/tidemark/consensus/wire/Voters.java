@@ -7,9 +7,9 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
-import java.util.Set;
 
 /** The voters of one era, as one run of one of them reaches them. */
 public final class Voters {
@@ -21,11 +21,7 @@ public final class Voters {
   private boolean left;
 
   public Voters(
-      Era era,
-      Network network,
-      long run,
-      IntSupplier incidentsOver,
-      Supplier<Set<Long>> marks) {
+      Era era, Network network, long run, IntSupplier incidentsOver, Supplier<Set<Long>> marks) {
     this.marks = marks;
     this.incidentsOver = incidentsOver;
     this.era = era;
