@@ -24,8 +24,9 @@ public final class CostlyRetractions {
 
   /** Returns a view's new version, in which the operators that it keeps are still watched. */
   static Relation inheriting(Relation version, Catalog catalog) {
+    KeptState state = version instanceof Relation.View heir ? heir.inheritance() : null;
     if (!(version instanceof Relation.View view
-        && view.inheritance() instanceof KeptState state
+        && state != null
         && catalog.find(state.predecessor()).orElse(null) instanceof Relation.View old)) {
       return version;
     }
