@@ -161,7 +161,7 @@ public sealed interface Rel {
   }
 
   /**
-   * The input's columns and then one for each call, in queries only.
+   * The input's columns and then one for each call.
    *
    * @param peerKeys how many of the sort keys tell peers apart. The others only break ties.
    */

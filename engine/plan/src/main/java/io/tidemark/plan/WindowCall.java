@@ -1,5 +1,6 @@
 package io.tidemark.plan;
 
+import io.tidemark.types.codec.KeyCodec;
 import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -44,6 +45,11 @@ public record WindowCall(Function function, List<Expr> arguments, Frame frame, S
             new Bound(Side.UNBOUNDED_PRECEDING, List.of()),
             new Bound(Side.CURRENT_ROW, List.of()),
             Exclusion.NO_OTHERS);
+
+    private boolean splitsPeers() {
+      return unit == Unit.ROWS
+          && (start.side != Side.UNBOUNDED_PRECEDING || end.side != Side.UNBOUNDED_FOLLOWING);
+    }
   }
 
   /** What a frame's offsets count. */
@@ -76,6 +82,17 @@ public record WindowCall(Function function, List<Expr> arguments, Frame frame, S
     CURRENT_ROW,
     GROUP,
     TIES
+  }
+
+  /** Returns whether its results depend on the order among peers. */
+  public boolean seesTies() {
+    return switch (function) {
+      case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST, PERCENTILE_CONT, PERCENTILE_DISC, MODE -> false;
+      case COUNT, SUM -> frame.splitsPeers();
+      // Of 1.0 and 1.00, the later one is the result.
+      case MIN, MAX -> frame.splitsPeers() || !KeyCodec.isLossless(arguments.getFirst().type());
+      case ROW_NUMBER, NTILE, LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE, COLLECT -> true;
+    };
   }
 
   public Stream<Expr> expressions() {

@@ -173,18 +173,22 @@ class AnalyticsAgreeTest {
       for (int i = 1; i <= description.getColumnCount(); i++) {
         columns.add(description.getColumnLabel(i) + " " + description.getColumnTypeName(i));
       }
+      return table(columns, rowsOf(result));
+    } catch (SQLException e) {
+      return List.of(e.getSQLState());
+    }
+  }
+
+  static List<String> rowsOf(ResultSet result) throws SQLException {
       List<String> rows = new ArrayList<>();
       while (result.next()) {
         List<String> values = new ArrayList<>();
-        for (int i = 1; i <= columns.size(); i++) {
+        for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
           values.add(result.getString(i));
         }
         rows.add(values.stream().map(String::valueOf).collect(Collectors.joining("|")));
       }
-      return table(columns, rows);
-    } catch (SQLException e) {
-      return List.of(e.getSQLState());
-    }
+      return rows;
   }
 
   private static List<String> table(List<String> columns, List<String> rows) {

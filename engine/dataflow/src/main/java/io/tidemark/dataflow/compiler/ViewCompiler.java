@@ -330,8 +330,7 @@ public final class ViewCompiler {
       case Rel.Unnest unnest -> List.of(unnesting(unnest));
       case Rel.TopN topN ->
           List.of(new RankingCompiler(this, view, nodes, tables, shardCount).compile(topN));
-      case Rel.Window _ ->
-          throw SqlException.unsupported("this window function in a materialized view");
+      case Rel.Window window -> List.of(new WindowCompiler(this, window).compile());
       case Rel.Sort _ ->
           throw SqlException.unsupported("OFFSET or LIMIT of this form in a materialized view");
     };

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.dataflow.window.WindowOperator;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
@@ -121,6 +122,21 @@ public sealed interface OperatorNode {
 
   /** Repeats each row for the elements of its arrays. Its table is its backlog. */
   record Unnesting(NodeInput input, Rel.Unnest unnest, TableId table) implements Unary {}
+
+  /**
+   * The functions of one window.
+   *
+   * @param input has all columns as its key, in the order of the window
+   * @param limitsRise whether the limits of its ranges are known to be in the order of their rows
+   */
+  record Windowing(
+      NodeInput input, Rel.Window window, boolean limitsRise, WindowOperator.Tables tables)
+      implements Unary {
+    @Override
+    public TableId table() {
+      return tables.nodes();
+    }
+  }
 
   /** Lets through the rows of each shard that have a chance in a top-N over all shards. */
   record PartialTopN(NodeInput input, Rel.TopN topN, TableId table) implements Top {

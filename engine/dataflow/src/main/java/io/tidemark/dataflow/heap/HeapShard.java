@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class HeapShard implements ShardWriter {
   private final Map<TableId, NavigableMap<byte[], byte[]>> tables = new HashMap<>();
   private long scannedRows;
+  private long readKeys;
   private int largestGetBytes;
 
   @Override
@@ -31,6 +32,7 @@ public final class HeapShard implements ShardWriter {
         values.add(value);
       }
     }
+    readKeys += keys.size;
     largestGetBytes = Math.max(largestGetBytes, values.used - before);
   }
 
@@ -79,6 +81,11 @@ public final class HeapShard implements ShardWriter {
   /** Returns how many rows all scans have read. */
   public long scannedRows() {
     return scannedRows;
+  }
+
+  /** Returns how many keys all calls of {@link #get} have asked for. */
+  public long readKeys() {
+    return readKeys;
   }
 
   /** Returns the most that one call of {@link #get} has read. */

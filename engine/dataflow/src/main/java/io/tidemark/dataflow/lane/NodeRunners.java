@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.window.WindowOperator;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.aggregate.FailedGroups;
@@ -96,6 +97,7 @@ record NodeRunners(
           node.hasLostRows()
               ? refusal(node)
               : overKeptRows(task, node, kept -> ranking(task.view(), node, kept));
+      case OperatorNode.Windowing node -> windowing(task.view(), node);
       case OperatorNode.Bounding node -> bounding(task.view(), node);
       case OperatorNode.Unnesting node -> unnesting(task.view(), node);
       case OperatorNode.Expanding node -> expanding(task.view(), node);
@@ -141,6 +143,7 @@ record NodeRunners(
       case OperatorNode.Joining join -> Backlog.exists(join.backlog(), state);
       case OperatorNode.Bounding bounding ->
           Lag.exists(ViewGraph.lagTable(bounding.tables().rows()), state);
+      case OperatorNode.Windowing window -> Lag.exists(ViewGraph.lagTable(window.table()), state);
       case OperatorNode.SmallTopN lists ->
           task.addsUpWhileHeld() && Lag.exists(ViewGraph.lagTable(lists.table()), state);
       case OperatorNode.Ranking _, OperatorNode.Expanding _, OperatorNode.Unnesting _ ->
@@ -301,15 +304,36 @@ record NodeRunners(
             node.unnest(),
             node.table(),
             new TurnBudget(scheduler, view),
-            (rows, row, error) ->
-                errors.add(
-                    view, error, () -> ErrorLog.describe(types, rows, row), rows.weight(row)));
+            failedRows(view, types));
     Lag lag = lagOf(node.table());
     return (turn, inputs, activeRoutes) ->
         lag.note(
             unnest.process(inputs.getFirst(), turn.state(), activeRoutes::publish),
             turn.timeMicros(),
             turn.state());
+  }
+
+  private NodeRunner windowing(RelationId view, OperatorNode.Windowing node) {
+    WindowOperator window =
+        new WindowOperator(
+            node.window(),
+            node.input().key(),
+            node.limitsRise(),
+            node.tables(),
+            new TurnBudget(scheduler, view),
+            failedRows(view, node.input().types()));
+    Lag lag = lagOf(node.table());
+    return (turn, inputs, activeRoutes) -> {
+      boolean wasBehind = lag.exists(turn.state());
+      boolean isBehind =
+          window.process(inputs.getFirst(), wasBehind, turn.state(), activeRoutes::publish);
+      lag.note(wasBehind, isBehind, turn.timeMicros(), turn.state());
+    };
+  }
+
+  private JoinOperator.FailedPairs failedRows(RelationId view, List<SqlType> types) {
+    return (rows, row, error) ->
+        errors.add(view, error, () -> ErrorLog.describe(types, rows, row), rows.weight(row));
   }
 
   /** Makes a runner that reads the rows of an edge again. */

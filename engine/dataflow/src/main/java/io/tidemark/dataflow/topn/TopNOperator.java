@@ -48,16 +48,7 @@ public final class TopNOperator implements Operator {
 
   /** Returns the order, from the partition on, in which only rows equal in every column tie. */
   public static List<SortKey> totalOrder(Rel.TopN topN) {
-    List<SortKey> order = new ArrayList<>(SortKey.ascending(topN.partition()));
-    order.addAll(topN.order());
-    Set<Integer> used = order.stream().map(SortKey::column).collect(Collectors.toSet());
-    order.addAll(
-        SortKey.ascending(
-            IntStream.range(0, topN.input().types().size())
-                .filter(column -> !used.contains(column))
-                .boxed()
-                .toList()));
-    return order;
+    return SortKey.total(topN.partition(), topN.order(), topN.input().types().size());
   }
 
   static long lastPlace(Rel.TopN topN) {

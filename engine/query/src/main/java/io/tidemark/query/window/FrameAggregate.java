@@ -1,5 +1,6 @@
 package io.tidemark.query.window;
 
+import io.tidemark.dataflow.window.SumTerms;
 import io.tidemark.plan.WindowCall;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A count, sum, minimum or maximum over a moving frame. It combines each row at most twice, however
- * wide the frame is, and never subtracts one, which neither extremes nor floats would allow.
+ * wide the frame is, and never subtracts one, which extremes would not allow.
  *
  * @param <T> a partial result
  */
@@ -75,60 +76,17 @@ final class FrameAggregate<T> implements WindowFunction {
           value::copy,
           null);
     }
-    return switch (call.type().kind()) {
-      case BIGINT ->
-          new FrameAggregate<>(value, frame, meter, value::integer, Long::sum, asLong, null);
-      case NUMERIC ->
-          new FrameAggregate<BigDecimal>(
-              value,
-              frame,
-              meter,
-              value.values instanceof DecimalVector decimals
-                  ? position -> decimals.getOrStandIn(value.row(position))
-                  : position -> BigDecimal.valueOf(value.integer(position)),
-              NonFinite::add,
-              (total, out) ->
-                  ((DecimalVector) out)
-                      .add(total.scale() == NonFinite.SCALE ? total : Decimals.checked(total)),
-              null);
-      case REAL, DOUBLE ->
-          new FrameAggregate<Double>(
-              value,
-              frame,
-              meter,
-              position -> ((DoubleVector) value.values).values[value.row(position)],
-              (a, b) -> addFloats(a, b, call.type()),
-              (total, out) -> ((DoubleVector) out).add(total),
-              null);
-      default ->
-          new FrameAggregate<Interval>(
-              value,
-              frame,
-              meter,
-              position -> (Interval) ((ObjectVector) value.values).values[value.row(position)],
-              FrameAggregate::addIntervals,
-              (total, out) -> ((ObjectVector) out).add(total),
-              null);
-    };
-  }
-
-  private static double addFloats(double a, double b, SqlType type) {
-    double sum = type.kind() == SqlType.Kind.REAL ? (float) (a + b) : a + b;
-    if (Double.isInfinite(sum) && Double.isFinite(a) && Double.isFinite(b)) {
-      throw new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: overflow");
+    if (call.type().kind() == SqlType.Kind.BIGINT) {
+      return new FrameAggregate<>(value, frame, meter, value::integer, Long::sum, asLong, null);
     }
-    return sum;
-  }
-
-  private static Interval addIntervals(Interval a, Interval b) {
-    try {
-      return new Interval(
-          Math.addExact(a.months(), b.months()),
-          Math.addExact(a.days(), b.days()),
-          Math.addExact(a.micros(), b.micros()));
-    } catch (ArithmeticException _) {
-      throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "interval out of range");
-    }
+    return new FrameAggregate<BigDecimal>(
+        value,
+        frame,
+        meter,
+        position -> SumTerms.of(value.values, value.row(position)),
+        NonFinite::add,
+        (total, out) -> SumTerms.append(total, call.type(), out),
+        null);
   }
 
   @Override

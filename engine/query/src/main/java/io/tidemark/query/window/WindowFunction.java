@@ -1,5 +1,6 @@
 package io.tidemark.query.window;
 
+import io.tidemark.dataflow.window.Tile;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.WindowCall;
 import io.tidemark.types.BytesVector;
@@ -115,11 +116,7 @@ public interface WindowFunction {
     }
     int buckets = positive(count, rows.start(), SqlState.INVALID_ARGUMENT_FOR_NTILE, "ntile");
     int size = rows.end() - rows.start();
-    int small = size / buckets;
-    int larger = size % buckets;
-    int row = rows.position() - rows.start();
-    ((LongVector) out)
-        .add(1L + (row < larger * (small + 1) ? row / (small + 1) : (row - larger) / small));
+    ((LongVector) out).add(Tile.bucketOf(rows.position() - rows.start(), size, buckets));
   }
 
   private static int positive(

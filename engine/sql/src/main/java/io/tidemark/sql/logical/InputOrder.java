@@ -1,5 +1,6 @@
 package io.tidemark.sql.logical;
 
+import io.tidemark.plan.WindowCall;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -121,7 +122,15 @@ public final class InputOrder {
         yield new LogicalNode.Sort(rows.node(), rows.order(), sort.offset(), sort.limit());
       }
       case LogicalNode.Window(var input, var partition, var order, int peerKeys, var calls)
-          when !arrivesInOrder(input) -> {
+          when calls.values().stream().anyMatch(WindowCall::seesTies)
+              && (Sorts.readsTable(input) || !arrivesInOrder(input)) -> {
+        // Views and queries break ties alike: by all of the given order, and then by value.
+        Rows rows = new InputOrder(catalog, ids, false, read).given(input, Reach.ALL);
+        List<Order> ties = deciding(rows.order(), Stream.concat(partition.stream(), order.stream().map(Order::column)).toList());
+        yield new LogicalNode.Window(rows.node(), partition, joined(order, ties), peerKeys, calls);
+      }
+      case LogicalNode.Window(var input, var partition, var order, int peerKeys, var calls)
+          when !inView && !arrivesInOrder(input) -> {
         Rows rows = continued(input, partition, order);
         yield new LogicalNode.Window(rows.node(), partition, rows.order(), peerKeys, calls);
       }

@@ -239,7 +239,7 @@ public final class Sorts {
     return !readsTable(node) && LogicalNodes.correlations(node).isEmpty();
   }
 
-  static boolean readsTable(LogicalNode node) {
+  public static boolean readsTable(LogicalNode node) {
     return node instanceof LogicalNode.Scan
         || LogicalNodes.inputs(node).stream().anyMatch(Sorts::readsTable);
   }

@@ -1,5 +1,6 @@
 package io.tidemark.sql.optimize;
 
+import java.util.Comparator;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -193,12 +194,19 @@ final class Lowering {
                 window.partition().stream(),
                 window.order().stream().map(LogicalNode.Order::column),
                 Exprs.columns(calls.values().stream().flatMap(WindowCall::expressions).toList())
-                    .stream()));
+                    .stream())
+            // Ties go by the columns as their relations have them, whatever the select list's order.
+            .sorted(Comparator.comparingInt(ColumnRef::index)));
+    List<Integer> partition = input.positionsOf(window.partition());
+    List<SortKey> order = sortKeys(input, window.order());
+    if (calls.values().stream().anyMatch(WindowCall::seesTies) && Sorts.readsTable(window)) {
+      order = SortKey.total(partition, order, input.values().size()).stream().skip(partition.size()).toList();
+    }
     return new PlanLayout(
         new Rel.Window(
             input.rel(),
-            input.positionsOf(window.partition()),
-            sortKeys(input, window.order()),
+            partition,
+            order,
             window.peerKeys(),
             calls.values().stream().map(call -> call.map(input::resolve)).toList()),
         Exprs.concat(input.values(), calls.keySet()));

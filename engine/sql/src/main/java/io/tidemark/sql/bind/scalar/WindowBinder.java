@@ -65,11 +65,7 @@ final class WindowBinder {
       if (call.filter != null || call.distinct != null || call.orderBy() != null) {
         throw SqlException.unsupported("FILTER, DISTINCT or ORDER BY in a call of " + name);
       }
-      WindowCall bound = function(name, arguments, frame);
-      if (!Windows.RANKINGS.containsKey(bound.function())) {
-        refuseInView(name);
-      }
-      return windows.add(window, bound);
+      return windows.add(window, function(name, arguments, frame));
     }
     boolean collects = name.equals("array_agg") || name.equals("string_agg");
     if (!(collects || Aggregates.isKnown(name))
@@ -80,7 +76,6 @@ final class WindowBinder {
               + name
               + (Aggregates.isKnown(name) ? " with DISTINCT or ORDER BY" : ""));
     }
-    refuseInView(name);
     Expr filter = call.filter == null ? null : typing.condition(inner.bind(call.filter), "FILTER");
     if (collects) {
       return collect(name, arguments, filter == null ? Exprs.TRUE : filter, window, frame);
@@ -120,12 +115,6 @@ final class WindowBinder {
                 typing.implicit(arguments.getLast(), SqlType.TEXT),
                 new Expr.Literal("", SqlType.TEXT)))
         : array;
-  }
-
-  private void refuseInView(String name) {
-    if (binding.definesView()) {
-      throw SqlException.unsupported("the window function " + name + " in a materialized view");
-    }
   }
 
   private Windows.Window windowOf(WindowDefinitionContext definition) {

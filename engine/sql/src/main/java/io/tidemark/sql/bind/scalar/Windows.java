@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The window function calls of one SELECT. Each stands for a new column. */
 public final class Windows {
-  /** The functions that materialized views have too. */
+  /** The functions that can become a top-N. */
   static final Map<WindowCall.Function, Rel.Ranking> RANKINGS =
       Map.of(
           WindowCall.Function.ROW_NUMBER, Rel.Ranking.ROW_NUMBER,

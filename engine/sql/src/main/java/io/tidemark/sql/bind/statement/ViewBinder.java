@@ -70,7 +70,6 @@ final class ViewBinder {
     Map<String, String> options = ViewOptions.checked(Options.of(create.withOptions()));
     String name = DefinitionBinder.userName(create.qualifiedName());
     Statement.Query query = query(name, create.nameList(), create.query(), binding);
-    refuseUnboundedRankings(query.plan());
     return new Relation.View(
         DefinitionBinder.UNASSIGNED,
         name,
@@ -114,30 +113,5 @@ final class ViewBinder {
             new BoundQuery(bound.node(), outputs).description());
     binding.inputs().refuseLostColumns(planned.plan());
     return planned;
-  }
-
-  /** One new row could renumber all others. */
-  private static void refuseUnboundedRankings(Rel plan) {
-    if (plan instanceof Rel.TopN top
-        && top.emitsPlace()
-        && top.limit() == LogicalNode.Rank.UNBOUNDED
-        && !isShort(top.input(), top.partition().size())) {
-      throw SqlException.unsupported(
-          "a window function without a filter such as place <= 10, or beside a row_number() in"
-              + " another order, in a materialized view,");
-    }
-    plan.inputs().forEach(ViewBinder::refuseUnboundedRankings);
-  }
-
-  /** Tells whether rows are the leaders of a ranking whose partitions are no finer than this. */
-  private static boolean isShort(Rel rows, int partitionColumns) {
-    return switch (rows) {
-      case Rel.TopN top when top.limit() != LogicalNode.Rank.UNBOUNDED ->
-          top.offset() + top.limit() != LogicalNode.Rank.UNBOUNDED
-              && top.partition().size() <= partitionColumns;
-      case Rel.TopN _, Rel.Filter _, Rel.Project _ ->
-          isShort(rows.inputs().getFirst(), partitionColumns);
-      default -> false;
-    };
   }
 }

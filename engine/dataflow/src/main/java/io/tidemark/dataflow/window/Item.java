@@ -1,0 +1,65 @@
+package io.tidemark.dataflow.window;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/** A run of a partition's rows in a {@link RowTree}. */
+abstract sealed class Item {
+  /** No row of the run sorts before this, and no earlier row after it. */
+  final byte[] key;
+
+  long size;
+
+  /** How many rows need their results computed. If all do, the items below may not say so yet. */
+  long stale;
+
+  /** One for each {@link Measure}, or null until they are needed. */
+  Summary @Nullable [] summaries;
+
+  private Item(byte[] key) {
+    this.key = key;
+  }
+
+  /** One copy of a row. Its key has all of its columns that follow the partition's. */
+  static final class Row extends Item {
+    static final byte[] NOT_SHOWN = {};
+
+    /** The results that the output has for it. */
+    byte[] shown;
+
+    /** The start of its key that it shares with its peers, or null until that is needed. */
+    byte @Nullable [] peerKey;
+
+    Row(byte[] key, byte[] shown, long stale) {
+      super(key);
+      this.shown = shown;
+      this.stale = stale;
+      size = 1;
+    }
+  }
+
+  /** Rows, or else further nodes. It is stored as one value. */
+  static final class Node extends Item {
+    final long id;
+
+    /** Null until it is read. */
+    @Nullable List<Item> items;
+
+    boolean changed;
+
+    Node(byte[] key, long id) {
+      super(key);
+      this.id = id;
+    }
+
+    void hold(List<Item> content) {
+      items = content;
+      summaries = null;
+      size = 0;
+      stale = 0;
+      for (Item item : content) {
+        size += item.size;
+        stale += item.stale;
+      }
+    }
+  }
+}

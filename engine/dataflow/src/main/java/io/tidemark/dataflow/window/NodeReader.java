@@ -1,0 +1,51 @@
+package io.tidemark.dataflow.window;
+
+import java.util.Arrays;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import io.tidemark.types.BytesVector;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.types.codec.Varints;
+/** Reads what a {@link NodeWriter} wrote. */
+final class NodeReader {
+  private final byte[] data;
+  private final int end;
+  private int at;
+
+  NodeReader(BytesVector values, int row) {
+    data = values.data;
+    at = values.starts[row];
+    end = at + values.lengths[row];
+  }
+
+  boolean hasMore() {
+    return at < end;
+  }
+
+  long number() {
+    long value = Varints.read(data, at);
+    at = Varints.skip(data, at);
+    return value;
+  }
+
+  boolean flag() {
+    return number() != 0;
+  }
+
+  byte[] bytes() {
+    int length = (int) number();
+    at += length;
+    return Arrays.copyOfRange(data, at - length, at);
+  }
+
+  @Nullable BigDecimal decimal() {
+    long form = number();
+    if (form == NodeWriter.NULL) {
+      return null;
+    }
+    int scale = (int) number();
+    return form == NodeWriter.NARROW
+        ? BigDecimal.valueOf(number(), scale)
+        : new BigDecimal(new BigInteger(bytes()), scale);
+  }
+}

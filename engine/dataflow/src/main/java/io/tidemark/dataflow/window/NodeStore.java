@@ -1,0 +1,170 @@
+package io.tidemark.dataflow.window;
+
+import java.util.ArrayList;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.InvariantViolation;
+import java.util.List;
+import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import static java.util.Objects.requireNonNull;
+/**
+ * The nodes of all partitions' trees, in a hashed table. A root's key is its partition, and its
+ * value starts with the last id in use. Another node's key is its partition and its id.
+ */
+final class NodeStore {
+  static final long ROOT = 0;
+
+  // The kinds of item.
+  private static final int CURRENT_ROW = 0;
+  private static final int STALE_ROW = 1;
+  private static final int NODE = 2;
+
+  private final TableId table;
+  private final List<Measure> measures = new ArrayList<>();
+  private final Records read = new Records();
+  private final Records written = new Records();
+  private final NodeWriter out = new NodeWriter(written.values);
+
+  NodeStore(TableId table) {
+    this.table = table;
+  }
+
+  /** Adds a measure before any tree is read, and returns its number. */
+  int add(Measure measure) {
+    measures.add(measure);
+    return measures.size() - 1;
+  }
+
+  /** Reads a node's items, and returns how many bytes they took. */
+  int load(byte[] partition, Item.Node node, ShardReader state) {
+    read.clear();
+    addKey(partition, node, read.keys);
+    state.get(table, read.keys, read.values);
+    if (read.values.isNull(0)) {
+      throw new InvariantViolation("%s lacks node %d of a partition".formatted(table, node.id));
+    }
+    node.items = itemsOf(new NodeReader(read.values, 0));
+    return read.values.lengths[0];
+  }
+
+  List<Item> itemsOf(NodeReader in) {
+    List<Item> items = new ArrayList<>(RowTree.MAX_ITEMS + 1);
+    while (in.hasMore()) {
+      long kind = in.number();
+      byte[] key = in.bytes();
+      items.add(
+          kind == NODE
+              ? summarized(new Item.Node(key, in.number()), in)
+              : new Item.Row(key, in.bytes(), kind == STALE_ROW ? 1 : 0));
+    }
+    return items;
+  }
+
+  private Item summarized(Item item, NodeReader in) {
+    item.size = in.number();
+    item.stale = in.number();
+    Summary[] summaries = new Summary[measures.size()];
+    for (int i = 0; i < summaries.length; i++) {
+      summaries[i] = measures.get(i).reader().apply(in);
+    }
+    item.summaries = summaries;
+    return item;
+  }
+
+  Summary[] summariesOf(Item item) {
+    if (item.summaries == null) {
+      Summary[] summaries = new Summary[measures.size()];
+      for (int i = 0; i < summaries.length; i++) {
+        summaries[i] = summarize(item, i);
+      }
+      item.summaries = summaries;
+    }
+    return item.summaries;
+  }
+
+  private Summary summarize(Item item, int measure) {
+    if (item instanceof Item.Row row) {
+      return measures.get(measure).ofRow().apply(row);
+    }
+    Summary all = null;
+    for (Item part : requireNonNull(((Item.Node) item).items)) {
+      all = Summary.join(all, summariesOf(part)[measure]);
+    }
+    return requireNonNull(all);
+  }
+
+  /** Writes what has changed of a node and of those below it, by the next {@link #flush}. */
+  void save(byte[] partition, Item.Node node, long lastId) {
+    if (!node.changed) {
+      return;
+    }
+    node.changed = false;
+    List<Item> items = requireNonNull(node.items);
+    if (items.isEmpty()) {
+      delete(partition, node);
+      return;
+    }
+    addKey(partition, node, written.keys);
+    if (node.id == ROOT) {
+      out.number(lastId);
+    }
+    items.forEach(this::write);
+    out.end();
+    for (Item item : items) {
+      if (item instanceof Item.Node child) {
+        save(partition, child, lastId);
+      }
+    }
+  }
+
+  private void write(Item item) {
+    switch (item) {
+      case Item.Row row -> {
+        out.number(row.stale > 0 ? STALE_ROW : CURRENT_ROW);
+        out.bytes(row.key);
+        out.bytes(row.shown);
+      }
+      case Item.Node node -> {
+        out.number(NODE);
+        out.bytes(node.key);
+        out.number(node.id);
+        writeSummaries(node);
+      }
+    }
+  }
+
+  private void writeSummaries(Item item) {
+    out.number(item.size);
+    out.number(item.stale);
+    for (Summary summary : summariesOf(item)) {
+      summary.write(out);
+    }
+  }
+
+  void delete(byte[] partition, Item.Node node) {
+    addKey(partition, node, written.keys);
+    written.values.addNull();
+  }
+
+  int unflushedBytes() {
+    return written.keys.used + written.values.used;
+  }
+
+  void flush(ShardWriter state) {
+    if (written.size() > 0) {
+      state.put(table, written.keys, written.values);
+      written.clear();
+    }
+  }
+
+  private static void addKey(byte[] partition, Item.Node node, BytesVector keys) {
+    NodeWriter key = new NodeWriter(keys);
+    key.raw(partition);
+    if (node.id != ROOT) {
+      key.number(node.id);
+    }
+    key.end();
+  }
+}

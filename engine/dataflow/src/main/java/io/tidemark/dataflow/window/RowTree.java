@@ -1,0 +1,366 @@
+package io.tidemark.dataflow.window;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.InvariantViolation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.dataflow.budget.TurnBudget;
+import io.tidemark.types.Vector;
+import static java.util.Objects.requireNonNull;
+/**
+ * The sorted rows of one partition at a time, as a B+ tree whose nodes are read when needed. A node
+ * knows each child's size, summaries and number of stale rows. So it takes a logarithm to find a
+ * position, to sum up a range of positions, and to mark a range as stale.
+ *
+ * <p>Ranges leave out their end, and may reach beyond the partition.
+ */
+final class RowTree {
+  static final int MAX_ITEMS = 16;
+
+  /** A leaf with several rows is split beyond this, since each change writes all of it. */
+  private static final int MAX_LEAF_BYTES = 2 << 10;
+
+  private static final byte[] LEAST_KEY = {};
+
+  final RowColumns columns;
+  private final NodeStore store;
+  private @Nullable ShardWriter state;
+  private byte[] partition = {};
+  private Item.Node root = new Item.Node(LEAST_KEY, NodeStore.ROOT);
+  private long lastId;
+  private long heldBytes;
+  private long version;
+
+  RowTree(NodeStore store, RowColumns columns) {
+    this.store = store;
+    this.columns = columns;
+  }
+
+  /** Has all nodes summed up in one more way, and returns the number for {@link #summary}. */
+  int measureBy(Measure measure) {
+    return store.add(measure);
+  }
+
+  /** Turns to a partition, given its stored root, which is NULL if it has no rows. */
+  void open(byte[] partitionKey, BytesVector roots, int row, ShardWriter shard) {
+    state = shard;
+    partition = partitionKey;
+    columns.enter(partitionKey);
+    root = new Item.Node(LEAST_KEY, NodeStore.ROOT);
+    NodeReader stored = roots.isNull(row) ? null : new NodeReader(roots, row);
+    lastId = stored == null ? NodeStore.ROOT : stored.number();
+    root.hold(stored == null ? new ArrayList<>() : store.itemsOf(stored));
+    heldBytes = 0;
+    version++;
+  }
+
+  /** Hands the changes to the store, which must be flushed before the partition is opened again. */
+  void close() {
+    store.save(partition, root, lastId);
+    if (store.unflushedBytes() > ShardWriter.PAGE_BYTES) {
+      store.flush(requireNonNull(state));
+    }
+  }
+
+  /** Counts bytes that a row has gained, and lets go of the nodes once they take much memory. */
+  void trim(int gainedBytes) {
+    heldBytes += gainedBytes + TurnBudget.ROW_OVERHEAD_BYTES;
+    if (heldBytes > ShardWriter.PAGE_BYTES) {
+      close();
+      store.flush(requireNonNull(state));
+      for (Item item : read(root)) {
+        if (item instanceof Item.Node child) {
+          child.items = null;
+        }
+      }
+      heldBytes = 0;
+    }
+  }
+
+  long size() {
+    return root.size;
+  }
+
+  long staleRows() {
+    return root.stale;
+  }
+
+  /** Returns a number that changes whenever positions do. */
+  long version() {
+    return version;
+  }
+
+  private List<Item> read(Item.Node node) {
+    if (node.items == null) {
+      heldBytes += store.load(partition, node, requireNonNull(state));
+    }
+    return requireNonNull(node.items);
+  }
+
+  /** Returns a node's items for a change. All nodes above it must be changing too. */
+  private List<Item> edit(Item.Node node) {
+    List<Item> items = read(node);
+    if (node.stale == node.size) {
+      for (Item item : items) {
+        item.stale = item.size;
+      }
+    }
+    node.changed = true;
+    return items;
+  }
+
+  Item.Row rowAt(long position) {
+    Item item = root;
+    for (long left = position; item instanceof Item.Node node; ) {
+      List<Item> items = read(node);
+      int index = 0;
+      for (; left >= items.get(index).size; index++) {
+        left -= items.get(index).size;
+      }
+      item = items.get(index);
+    }
+    return (Item.Row) item;
+  }
+
+  /** Returns a vector with one value, which lasts until another row is asked for. */
+  Vector valueAt(long position, int column) {
+    return columns.column(rowAt(position), column);
+  }
+
+  long peerStart(long position) {
+    return countBefore(columns.peerKey(rowAt(position)), false);
+  }
+
+  long peerEnd(long position) {
+    return countBefore(columns.peerKey(rowAt(position)), true);
+  }
+
+  /** Counts the rows whose keys sort before a prefix, and perhaps those that start with it. */
+  long countBefore(byte[] prefix, boolean inclusive) {
+    long count = 0;
+    for (List<Item> items = read(root); ; ) {
+      int index = search(items, prefix, inclusive);
+      count += sizeOf(items, index);
+      if (isLeaf(items)) {
+        return count;
+      }
+      items = read((Item.Node) items.get(index));
+    }
+  }
+
+  /** Returns the first row of a leaf that is not before a prefix, or the child that leads there. */
+  private static int search(List<Item> items, byte[] prefix, boolean inclusive) {
+    int first = isLeaf(items) ? 0 : 1;
+    int low = first;
+    for (int high = items.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      byte[] key = items.get(middle).key;
+      int order =
+          Arrays.compareUnsigned(
+              key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length);
+      if (order < 0 || (order == 0 && inclusive)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low - first;
+  }
+
+  private static boolean isLeaf(List<Item> items) {
+    return items.isEmpty() || !(items.getFirst() instanceof Item.Node);
+  }
+
+  private static long sizeOf(List<Item> items, int count) {
+    long size = 0;
+    for (int i = 0; i < count; i++) {
+      size += items.get(i).size;
+    }
+    return size;
+  }
+
+  /** Returns a measure's summary of a range, or null if that has no rows. */
+  @Nullable Summary summary(int measure, long from, long to) {
+    return from < to ? summary(root, measure, from, to) : null;
+  }
+
+  private @Nullable Summary summary(Item.Node node, int measure, long from, long to) {
+    Summary all = null;
+    long start = 0;
+    for (Item item : read(node)) {
+      long end = start + item.size;
+      if (from <= start && end <= to) {
+        all = Summary.join(all, store.summariesOf(item)[measure]);
+      } else if (from < end && start < to) {
+        all = Summary.join(all, summary((Item.Node) item, measure, from - start, to - start));
+      }
+      start = end;
+    }
+    return all;
+  }
+
+  void markStale(long from, long to) {
+    if (!isStale(from, to)) {
+      markStale(root, from, to);
+    }
+  }
+
+  private void markStale(Item.Node node, long from, long to) {
+    long start = 0;
+    long stale = 0;
+    for (Item item : edit(node)) {
+      long end = start + item.size;
+      if (from <= start && end <= to) {
+        item.stale = item.size;
+      } else if (from < end && start < to && item.stale < item.size) {
+        markStale((Item.Node) item, from - start, to - start);
+      }
+      stale += item.stale;
+      start = end;
+    }
+    node.stale = stale;
+  }
+
+  /** Returns whether all rows of a range are stale. */
+  boolean isStale(long from, long to) {
+    return from >= Math.min(to, size()) || isStale(root, from, to);
+  }
+
+  private boolean isStale(Item item, long from, long to) {
+    if (item.stale == item.size || to <= 0 || from >= item.size) {
+      return true;
+    }
+    if (item.stale < Math.min(to, item.size) - Math.max(from, 0)) {
+      return false;
+    }
+    long start = 0;
+    for (Item part : read((Item.Node) item)) {
+      if (!isStale(part, from - start, to - start)) {
+        return false;
+      }
+      start += part.size;
+    }
+    return true;
+  }
+
+  /** Returns the position of the first stale row, whose results the caller must then set. */
+  long takeStale() {
+    long position = 0;
+    Item item = root;
+    while (item instanceof Item.Node node) {
+      List<Item> items = edit(node);
+      node.stale--;
+      int index = 0;
+      for (; items.get(index).stale == 0; index++) {
+        position += items.get(index).size;
+      }
+      item = items.get(index);
+    }
+    item.stale = 0;
+    return position;
+  }
+
+  /** Adds a stale row after its copies, and returns its position. */
+  long insert(byte[] key) {
+    version++;
+    long position = insert(root, new Item.Row(key, Item.Row.NOT_SHOWN, 1), 0);
+    if (isOverfull(root)) {
+      List<Item> halves = new ArrayList<>(List.of(newNode(LEAST_KEY, read(root))));
+      split(halves, 0, position);
+      root.hold(halves);
+    }
+    return position;
+  }
+
+  private long insert(Item.Node node, Item.Row row, long nodeStart) {
+    List<Item> items = edit(node);
+    node.size++;
+    node.stale++;
+    node.summaries = null;
+    int index = search(items, row.key, true);
+    long start = nodeStart + sizeOf(items, index);
+    if (isLeaf(items)) {
+      items.add(index, row);
+      return start;
+    }
+    Item.Node child = (Item.Node) items.get(index);
+    long position = insert(child, row, start);
+    if (isOverfull(child)) {
+      split(items, index, position);
+    }
+    return position;
+  }
+
+  private boolean isOverfull(Item.Node node) {
+    List<Item> items = read(node);
+    long bytes = 0;
+    for (Item item : items) {
+      bytes += item instanceof Item.Row row ? row.key.length + row.shown.length : 0;
+    }
+    return items.size() > (bytes > MAX_LEAF_BYTES ? 1 : MAX_ITEMS);
+  }
+
+  /** Splits in the middle, unless the new row is the last, so that rows in order fill their nodes. */
+  private void split(List<Item> siblings, int index, long newPosition) {
+    Item.Node node = (Item.Node) siblings.get(index);
+    List<Item> items = edit(node);
+    int kept = newPosition == size() - 1 ? items.size() - 1 : items.size() / 2;
+    byte[] key = items.get(kept).key;
+    int common = isLeaf(items) ? Arrays.mismatch(items.get(kept - 1).key, key) : -1;
+    siblings.add(
+        index + 1,
+        newNode(
+            common < 0 ? key : Arrays.copyOf(key, common + 1),
+            new ArrayList<>(items.subList(kept, items.size()))));
+    items.subList(kept, items.size()).clear();
+    node.hold(items);
+  }
+
+  private Item.Node newNode(byte[] key, List<Item> items) {
+    Item.Node node = new Item.Node(key, ++lastId);
+    node.hold(items);
+    node.changed = true;
+    return node;
+  }
+
+  /** Returns the position of a row's last copy. */
+  long positionOf(byte[] key) {
+    long position = countBefore(key, true) - 1;
+    if (position < 0 || !Arrays.equals(rowAt(position).key, key)) {
+      throw new InvariantViolation("a window is to lose a row that it does not have");
+    }
+    return position;
+  }
+
+  /** Removes a row. Nodes go once they are empty, and are never merged. */
+  void remove(long position) {
+    version++;
+    remove(root, position);
+    while (read(root).size() == 1 && read(root).getFirst() instanceof Item.Node only) {
+      root.hold(edit(only));
+      store.delete(partition, only);
+    }
+  }
+
+  private void remove(Item.Node node, long position) {
+    List<Item> items = edit(node);
+    long left = position;
+    int index = 0;
+    for (; left >= items.get(index).size; index++) {
+      left -= items.get(index).size;
+    }
+    if (items.get(index) instanceof Item.Node child) {
+      remove(child, left);
+      if (child.size == 0) {
+        store.delete(partition, child);
+        items.remove(index);
+      }
+    } else {
+      items.remove(index);
+    }
+    node.hold(items);
+  }
+}

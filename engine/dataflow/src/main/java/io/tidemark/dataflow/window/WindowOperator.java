@@ -1,0 +1,277 @@
+package io.tidemark.dataflow.window;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.types.codec.Field;
+import java.util.function.IntToLongFunction;
+import io.tidemark.dataflow.join.JoinOperator;
+import io.tidemark.types.codec.KeyCodec;
+import io.tidemark.storage.KeyRange;
+import java.util.List;
+import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.plan.Rel;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.plan.SortKey;
+import io.tidemark.types.SqlType;
+import io.tidemark.storage.TableId;
+import io.tidemark.dataflow.budget.TurnBudget;
+/**
+ * The functions of one window, kept up to date.
+ *
+ * <p>Each partition is a {@link RowTree}, in which every row has the results that the output has
+ * for it. A change goes into the tree at once, and marks the rows that it affects as stale. Those
+ * are computed again for as long as the budget lasts, so many changes share one rewrite.
+ */
+public final class WindowOperator {
+  /** How many partitions' roots are read together, and how much put-off work. */
+  private static final int PAGE_ROWS = 64;
+
+  private final Tables tables;
+  private final TurnBudget budget;
+  private final KeyCodec partitions;
+  private final NodeStore store;
+  private final RowTree tree;
+  private final List<Call> calls;
+  private final WindowOutput results;
+  private final Records roots = new Records();
+
+  /**
+   * Where the state lies.
+   *
+   * @param nodes is hashed, and has the trees
+   * @param stale is ordered, and has the partitions with stale rows
+   * @param copies is ordered, and has the rows of which many copies have yet to come or go
+   */
+  public record Tables(TableId nodes, TableId stale, TableId copies) {}
+
+  /** So many copies of a row are to come or go. With none, its partition is only visited. */
+  private record Change(byte[] partition, byte[] key, long weight) {
+    static final Comparator<Change> ORDER =
+        (a, b) -> {
+          int order = Arrays.compareUnsigned(a.partition, b.partition);
+          return order != 0 ? order : Arrays.compareUnsigned(a.key, b.key);
+        };
+  }
+
+  /**
+   * Makes an operator for one lane.
+   *
+   * @param key how the input is encoded: by the partition, the window's order, and all the rest
+   * @param limitsRise as for {@link RangeFrames}
+   * @param failures hears of the rows whose results are out of range
+   */
+  public WindowOperator(
+      Rel.Window plan,
+      List<SortKey> key,
+      boolean limitsRise,
+      Tables tables,
+      TurnBudget budget,
+      JoinOperator.FailedPairs failures) {
+    this.tables = tables;
+    this.budget = budget;
+    List<SqlType> types = plan.input().types();
+    List<Field> order = SortKey.fields(plan.order(), types);
+    partitions = KeyCodec.of(types, plan.partition());
+    store = new NodeStore(tables.nodes);
+    tree = new RowTree(store, new RowColumns(types, key, order.subList(0, plan.peerKeys())));
+    calls = plan.calls().stream().map(new Calls(tree, order, limitsRise)::of).toList();
+    results = new WindowOutput(plan, key, failures);
+  }
+
+  /**
+   * Takes some changes, and returns whether work is left for later.
+   *
+   * @param wasBehind what the last call for this shard returned
+   */
+  public boolean process(
+      Records input, boolean wasBehind, ShardWriter state, Consumer<Batch> output) {
+    budget.beginTurn();
+    budget.countInput(TurnBudget.bytesOf(input.keys));
+    Turn turn = new Turn(state, output, wasBehind);
+    turn.apply(changesOf(input.keys, row -> Counts.read(input.values, row)));
+    boolean isBehind =
+        turn.mayBeBehind && !(turn.workOff(tables.copies) && turn.workOff(tables.stale));
+    results.flush(output);
+    return isBehind;
+  }
+
+  /** Returns each row once, in order. */
+  private List<Change> changesOf(BytesVector rows, IntToLongFunction weights) {
+    int[] lengths = new int[rows.size];
+    partitions.measure(rows, lengths);
+    Change[] sorted = new Change[rows.size];
+    for (int row = 0; row < rows.size; row++) {
+      int start = rows.starts[row];
+      sorted[row] =
+          new Change(
+              Arrays.copyOfRange(rows.data, start, start + lengths[row]),
+              Arrays.copyOfRange(rows.data, start + lengths[row], start + rows.lengths[row]),
+              weights.applyAsLong(row));
+    }
+    Arrays.sort(sorted, Change.ORDER);
+    List<Change> changes = new ArrayList<>(sorted.length);
+    for (Change change : sorted) {
+      boolean repeats = !changes.isEmpty() && Change.ORDER.compare(changes.getLast(), change) == 0;
+      changes.add(
+          repeats
+              ? new Change(
+                  change.partition,
+                  change.key,
+                  Math.addExact(changes.removeLast().weight, change.weight))
+              : change);
+    }
+    return changes;
+  }
+
+  /** One call for one shard. */
+  private final class Turn {
+    private final ShardWriter state;
+    private final Consumer<Batch> output;
+
+    /** While this is false, the tables of put-off work are known to be empty. */
+    private boolean mayBeBehind;
+
+    private boolean hasBudget = budget.isLeft();
+    private long unpaidBytes;
+
+    Turn(ShardWriter state, Consumer<Batch> output, boolean wasBehind) {
+      this.state = state;
+      this.output = output;
+      mayBeBehind = wasBehind;
+    }
+
+    /** Visits what a table of put-off work lists, and returns whether it is empty now. */
+    boolean workOff(TableId table) {
+      Records page = new Records();
+      for (byte[] after = null; ; after = page.keys.bytes(page.size() - 1)) {
+        // A page is left unfinished only when the budget ends.
+        state.scanPage(
+            table, KeyRange.ALL, hasBudget ? after : null, PAGE_ROWS, page.keys, page.values);
+        if (page.size() == 0 || !hasBudget) {
+          return page.size() == 0;
+        }
+        apply(changesOf(page.keys, _ -> 0));
+      }
+    }
+
+    void apply(List<Change> changes) {
+      List<List<Change>> page = new ArrayList<>();
+      for (int from = 0, to = 1; from < changes.size(); to++) {
+        boolean isLast = to == changes.size();
+        if (isLast || !Arrays.equals(changes.get(from).partition, changes.get(to).partition)) {
+          page.add(changes.subList(from, to));
+          from = to;
+        }
+        if (isLast || page.size() == PAGE_ROWS) {
+          applyToPartitions(page);
+          page.clear();
+        }
+      }
+    }
+
+    private void applyToPartitions(List<List<Change>> page) {
+      roots.clear();
+      page.forEach(changes -> roots.keys.add(changes.getFirst().partition));
+      state.get(tables.nodes, roots.keys, roots.values);
+      for (int i = 0; i < page.size(); i++) {
+        byte[] partition = page.get(i).getFirst().partition;
+        tree.open(partition, roots.values, i, state);
+        boolean wasStale = tree.staleRows() > 0;
+        page.get(i).forEach(this::applyCopies);
+        refresh(partition);
+        tree.close();
+        if (wasStale != (tree.staleRows() > 0)) {
+          putOff(tables.stale, new Change(partition, new byte[0], wasStale ? 0 : 1));
+        }
+      }
+      store.flush(state);
+    }
+
+    /** Each copy has its own results, so one change can be any amount of work. */
+    private void applyCopies(Change change) {
+      long owed = mayBeBehind ? owedCopies(change) : 0;
+      long left = Math.addExact(change.weight, owed);
+      for (boolean isFirst = true; left != 0 && (isFirst || hasBudget); isFirst = false) {
+        if (left > 0) {
+          invalidate(tree.insert(change.key));
+        } else {
+          remove(change);
+        }
+        left -= Long.signum(left);
+        tree.trim(change.key.length);
+        if (!isFirst) {
+          pay(change.partition.length + change.key.length);
+        }
+      }
+      if (left != owed) {
+        putOff(tables.copies, new Change(change.partition, change.key, left));
+      }
+    }
+
+    private void remove(Change change) {
+      long position = tree.positionOf(change.key);
+      results.add(change.partition, tree.rowAt(position), -1, output);
+      invalidate(position);
+      tree.remove(position);
+    }
+
+    private void invalidate(long position) {
+      for (int i = 0; i < calls.size() && tree.staleRows() < tree.size(); i++) {
+        calls.get(i).invalidate(position);
+      }
+    }
+
+    private void refresh(byte[] partition) {
+      while (tree.staleRows() > 0 && hasBudget) {
+        long position = tree.takeStale();
+        Item.Row row = tree.rowAt(position);
+        byte[] current = results.compute(calls, position);
+        int bytes = partition.length + row.key.length;
+        if (!Arrays.equals(current, row.shown)) {
+          if (row.shown.length > 0) {
+            results.add(partition, row, -1, output);
+            pay(bytes + row.shown.length);
+          }
+          row.shown = current;
+          results.add(partition, row, 1, output);
+        }
+        pay(bytes + current.length);
+        tree.trim(current.length);
+      }
+    }
+
+    /** Pays for a row. That reads the clock, so small amounts add up first. */
+    private void pay(int rowBytes) {
+      unpaidBytes += rowBytes + TurnBudget.ROW_OVERHEAD_BYTES;
+      if (unpaidBytes >= PAGE_ROWS * TurnBudget.ROW_OVERHEAD_BYTES) {
+        hasBudget &= budget.pay(unpaidBytes);
+        unpaidBytes = 0;
+      }
+    }
+
+    private long owedCopies(Change change) {
+      BytesVector count = new BytesVector();
+      state.get(tables.copies, keyOf(change), count);
+      return Counts.read(count, 0);
+    }
+
+    /** Stores a change for later, or deletes it if it has no weight. */
+    private void putOff(TableId table, Change change) {
+      BytesVector count = new BytesVector();
+      Counts.append(count, change.weight);
+      state.put(table, keyOf(change), count);
+      mayBeBehind = true;
+    }
+
+    private static BytesVector keyOf(Change change) {
+      BytesVector key = new BytesVector();
+      RowColumns.appendWhole(key, change.partition, change.key);
+      return key;
+    }
+  }
+}
