@@ -1,13 +1,11 @@
 package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,6 +26,7 @@ class SharedRankingsTest {
         "rank() OVER (PARTITION BY g ORDER BY a)|row_number() OVER (PARTITION BY g ORDER BY a, b)|WHERE p < 3 AND g > 0",
         "rank() OVER (PARTITION BY g ORDER BY a)|row_number() OVER (PARTITION BY g ORDER BY a, b)|WHERE q < 4",
         "rank() OVER (ORDER BY a + b)|rank() OVER (PARTITION BY g ORDER BY a + b)|WHERE p <= 6 AND g <> 1",
+        "rank() OVER (ORDER BY a)|rank() OVER (ORDER BY b)|WHERE q <= 3",
         "rank() OVER (ORDER BY a)|dense_rank() OVER (ORDER BY -b)|WHERE p <= 9 AND q <= 3",
         "row_number() OVER (ORDER BY a, b, g)|rank() OVER (PARTITION BY g ORDER BY b)|WHERE p <= 9 AND q <= 5",
         "rank() OVER (ORDER BY a)|dense_rank() OVER (ORDER BY a)|ORDER BY a, b, g LIMIT 7 OFFSET 2",
@@ -55,14 +54,6 @@ class SharedRankingsTest {
             .isEqualTo(Rows.print(new NaiveRel(engine).rows(plain)));
       }
     }
-  }
-
-  @Test
-  void aRankingInAnotherOrderNeedsItsOwnBound() {
-    String query = queryOf("rank() OVER (ORDER BY a)|rank() OVER (ORDER BY b)|WHERE q <= 3");
-    assertThatThrownBy(
-            () -> engine.create("CREATE MATERIALIZED VIEW v AS " + query.formatted("bag")))
-        .hasMessageContaining("without a filter");
   }
 
   private static String queryOf(String parts) {

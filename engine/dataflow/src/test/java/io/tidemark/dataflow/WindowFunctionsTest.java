@@ -1,19 +1,21 @@
 package io.tidemark.dataflow;
 
-import java.util.Collections;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
-import java.util.function.IntUnaryOperator;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.OperatorNode;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.Collections;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.tidemark.dataflow.compiler.ViewGraphs;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 /** What window functions cost, how they yield, and what they refuse. */
 class WindowFunctionsTest {
   private final Engine engine =
@@ -75,7 +77,9 @@ class WindowFunctionsTest {
   @ValueSource(strings = {"e", "u", "t"})
   void anEarlyRowRewritesARunningTotalInStepsWhileOthersCome(String input) {
     engine.limitFanOut(64 << 10);
-    view("SELECT count(*), sum(s), max(s) FROM (SELECT sum(x) OVER (ORDER BY id) s FROM %s) r".formatted(input));
+    view(
+        "SELECT count(*), sum(s), max(s) FROM (SELECT sum(x) OVER (ORDER BY id) s FROM %s) r"
+            .formatted(input));
     engine.insert(input, rows(10_000, _ -> 1)).catchUp();
     assertThat(engine.read("v")).containsExactly("10000,50005000,10000");
     engine.insert(input, "1,1").step();
@@ -129,8 +133,14 @@ class WindowFunctionsTest {
   @CsvSource({"1 minute, true", "30 days, true", "1 month, false"})
   void onlyLimitsThatCanFallAreSummarized(String offset, boolean rise) {
     engine.create("CREATE TABLE timed (ts timestamptz)");
-    view("SELECT count(*) OVER (ORDER BY ts RANGE INTERVAL '%s' PRECEDING) FROM timed".formatted(offset));
-    assertThat(new ViewGraphs(engine.catalog(), 2).of((Relation.View) engine.relation("v")).nodes().getFirst())
+    view(
+        "SELECT count(*) OVER (ORDER BY ts RANGE INTERVAL '%s' PRECEDING) FROM timed"
+            .formatted(offset));
+    assertThat(
+            new ViewGraphs(engine.catalog(), 2)
+                .of((Relation.View) engine.relation("v"))
+                .nodes()
+                .getFirst())
         .isInstanceOfSatisfying(
             OperatorNode.Windowing.class, node -> assertThat(node.limitsRise()).isEqualTo(rise));
   }
@@ -149,6 +159,7 @@ class WindowFunctionsTest {
   void refuses(String call) {
     assertThatThrownBy(() -> view("SELECT %s FROM t".formatted(call)))
         .isInstanceOfSatisfying(
-            SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED));
+            SqlException.class,
+            e -> assertThat(e.state()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED));
   }
 }

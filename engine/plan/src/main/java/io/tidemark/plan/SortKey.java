@@ -1,12 +1,12 @@
 package io.tidemark.plan;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.Set;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.codec.Field;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** One column of an ordering. */
 public record SortKey(int column, boolean descending, boolean nullsFirst) {
@@ -22,7 +22,8 @@ public record SortKey(int column, boolean descending, boolean nullsFirst) {
     keys.addAll(order);
     Set<Integer> used = keys.stream().map(SortKey::column).collect(Collectors.toSet());
     keys.addAll(
-        ascending(IntStream.range(0, width).filter(column -> !used.contains(column)).boxed().toList()));
+        ascending(
+            IntStream.range(0, width).filter(column -> !used.contains(column)).boxed().toList()));
     return List.copyOf(keys);
   }
 

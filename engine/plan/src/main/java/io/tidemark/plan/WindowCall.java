@@ -1,7 +1,7 @@
 package io.tidemark.plan;
 
-import io.tidemark.types.codec.KeyCodec;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.codec.KeyCodec;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -87,7 +87,8 @@ public record WindowCall(Function function, List<Expr> arguments, Frame frame, S
   /** Returns whether its results depend on the order among peers. */
   public boolean seesTies() {
     return switch (function) {
-      case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST, PERCENTILE_CONT, PERCENTILE_DISC, MODE -> false;
+      case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST, PERCENTILE_CONT, PERCENTILE_DISC, MODE ->
+          false;
       case COUNT, SUM -> frame.splitsPeers();
       // Of 1.0 and 1.00, the later one is the result.
       case MIN, MAX -> frame.splitsPeers() || !KeyCodec.isLossless(arguments.getFirst().type());

@@ -180,15 +180,15 @@ class AnalyticsAgreeTest {
   }
 
   static List<String> rowsOf(ResultSet result) throws SQLException {
-      List<String> rows = new ArrayList<>();
-      while (result.next()) {
-        List<String> values = new ArrayList<>();
-        for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
-          values.add(result.getString(i));
-        }
-        rows.add(values.stream().map(String::valueOf).collect(Collectors.joining("|")));
+    List<String> rows = new ArrayList<>();
+    while (result.next()) {
+      List<String> values = new ArrayList<>();
+      for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
+        values.add(result.getString(i));
       }
-      return rows;
+      rows.add(values.stream().map(String::valueOf).collect(Collectors.joining("|")));
+    }
+    return rows;
   }
 
   private static List<String> table(List<String> columns, List<String> rows) {

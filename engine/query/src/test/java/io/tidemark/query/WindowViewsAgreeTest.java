@@ -1,21 +1,24 @@
 package io.tidemark.query;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.testkit.PostgresServer;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import java.util.stream.Collectors;
-import java.sql.Connection;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidemark.testkit.PostgresServer;
-import java.util.Random;
-import java.sql.ResultSet;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /**
  * Random views with window functions, under random writes, equal their query here and on
  * PostgreSQL. {@code -Dseeds} gives more of them.
@@ -80,8 +83,10 @@ class WindowViewsAgreeTest {
           List<String> view = sorted(client.query("SELECT * FROM v" + i));
           assertThat(view).as(query).isEqualTo(sorted(client.query(query)));
           // The key that settles ties for PostgreSQL would also give it other peers.
-if (step % 5 == 0 && !(query.contains(TIES) && SEES_PEERS.matcher(query).find())) {
-            assertThat(view).as("PostgreSQL's " + query).isEqualTo(expected(query.replace(TIES, ", id")));
+          if (step % 5 == 0 && !(query.contains(TIES) && SEES_PEERS.matcher(query).find())) {
+            assertThat(view)
+                .as("PostgreSQL's " + query)
+                .isEqualTo(expected(query.replace(TIES, ", id")));
           }
         }
       }
@@ -99,7 +104,8 @@ if (step % 5 == 0 && !(query.contains(TIES) && SEES_PEERS.matcher(query).find())
 
   private String insert(int rows) {
     return INSERT.replace(
-        "@", random.ints(rows, 0, 800).mapToObj(Integer::toString).collect(Collectors.joining(",")));
+        "@",
+        random.ints(rows, 0, 800).mapToObj(Integer::toString).collect(Collectors.joining(",")));
   }
 
   /** Most have one call, since the rows that one marks as stale could hide another's miss. */
@@ -118,7 +124,10 @@ if (step % 5 == 0 && !(query.contains(TIES) && SEES_PEERS.matcher(query).find())
             .mapToObj(i ->
                 "%s OVER w AS c%d"
                     .formatted(
-                        aggregates ? aggregate(value) : isRange ? peerBlind(value) : function(value), i))
+                        aggregates
+                            ? aggregate(value)
+                            : isRange ? peerBlind(value) : function(value),
+                        i))
             .collect(Collectors.joining(", "));
     return "SELECT id, %s FROM m WINDOW w AS (%s ORDER BY %s %s %s %s %s %s)"
         .formatted(
@@ -159,7 +168,8 @@ if (step % 5 == 0 && !(query.contains(TIES) && SEES_PEERS.matcher(query).find())
         peerBlind(value),
         pick("row_number()", "ntile(3)", "ntile(7)", "ntile(500)"),
         "%s(%s%s)"
-            .formatted(pick("lag", "lead"), value, pick("", ", 0", ", -2", ", 30", ", 3, " + value)));
+            .formatted(
+                pick("lag", "lead"), value, pick("", ", 0", ", -2", ", 30", ", 3, " + value)));
   }
 
   private String frame(boolean isTime) {

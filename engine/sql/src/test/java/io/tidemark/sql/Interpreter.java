@@ -60,7 +60,17 @@ final class Interpreter {
       case Rel.Unnest unnest ->
           run(unnest.input()).stream().flatMap(row -> unnest(unnest, row).stream()).toList();
       case Rel.TopN top -> topN(top);
-      case Rel.Window _ -> throw new IllegalArgumentException("only queries are tested with this");
+      // Only a view's unbounded rankings are tested with this.
+      case Rel.Window(Rel input, var partition, var order, _, var calls) ->
+          topN(
+              new Rel.TopN(
+                  input,
+                  partition,
+                  order,
+                  Rel.Ranking.valueOf(calls.getFirst().function().name()),
+                  0,
+                  Long.MAX_VALUE,
+                  true));
       case Rel.Sort sort ->
           run(sort.input()).stream()
               .sorted(comparator(sort.types(), sort.order()))

@@ -8,11 +8,15 @@ import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.protocol.RestorePoint;
+import io.tidemark.query.BackupPages;
 import io.tidemark.router.Snapshot;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.storage.node.BulkLoader;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -128,8 +132,29 @@ class RestoreTest {
     return Codec.decode(snapshot.origin(), RestorePoint.class).restored();
   }
 
+  /** Backs an epoch up, and starts the cluster anew from it. */
+  static void restoreWithRows(Simulation simulation, Snapshot epoch) {
+    Map<Integer, List<byte[]>> pages = new HashMap<>();
+    try (Snapshot.Hold _ = epoch.hold()) {
+      for (int shard = 0; shard < epoch.shardCount(); shard++) {
+        for (byte[] position = {}; position != null; ) {
+          CompletableFuture<byte[]> page = epoch.read(shard, BackupPages.request(position), true);
+          simulation.await("a page", Duration.ofSeconds(30), page::isDone);
+          pages.computeIfAbsent(shard, _ -> new ArrayList<>()).add(page.join());
+          position = BackupPages.next(page.join());
+        }
+      }
+    }
+    restore(simulation, originOf(epoch), pages, 0, 1, 2);
+  }
+
   /** Starts the cluster anew, with the backup on these nodes. Its views have no rows. */
   private static void restore(Simulation simulation, RestorePoint origin, int... filled) {
+    restore(simulation, origin, Map.of(), filled);
+  }
+
+  private static void restore(
+      Simulation simulation, RestorePoint origin, Map<Integer, List<byte[]>> pages, int... filled) {
     List<SimulatedNode> nodes = simulation.nodes();
     nodes.forEach(SimulatedNode::kill);
     simulation.runFor(Duration.ofSeconds(1));
@@ -142,7 +167,11 @@ class RestoreTest {
       RestorePointFile.write(nodes.get(number).disk().root(), origin);
       BulkLoader loader = new BulkLoader(nodes.get(number).disk().root());
       for (int shard = 0; shard < origin.shards(); shard++) {
-        loader.load(shard, origin.epoch().stamp(), _ -> {});
+        List<byte[]> own = pages.getOrDefault(shard, List.of());
+        loader.load(
+            shard,
+            origin.epoch().stamp(),
+            rows -> own.forEach(page -> BackupPages.load(page, rows)));
       }
       loader.finish();
     }

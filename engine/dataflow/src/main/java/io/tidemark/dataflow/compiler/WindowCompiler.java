@@ -1,31 +1,31 @@
 package io.tidemark.dataflow.compiler;
 
-import java.util.ArrayList;
 import io.tidemark.dataflow.graph.Edge;
-import io.tidemark.expression.Evaluator;
-import io.tidemark.plan.Expr;
-import io.tidemark.dataflow.pipeline.ExprTrees;
-import java.util.stream.IntStream;
-import io.tidemark.types.Interval;
-import java.util.List;
-import java.util.Locale;
-import io.tidemark.types.LongVector;
 import io.tidemark.dataflow.graph.NodeInput;
-import io.tidemark.types.ObjectVector;
 import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.Traits;
+import io.tidemark.dataflow.pipeline.ExprTrees;
+import io.tidemark.dataflow.time.TimeCondition;
+import io.tidemark.dataflow.window.WindowOperator;
+import io.tidemark.expression.Evaluator;
+import io.tidemark.expression.function.Zoning;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
+import io.tidemark.plan.WindowCall;
+import io.tidemark.plan.WindowCall.Bound;
+import io.tidemark.plan.WindowCall.Frame;
+import io.tidemark.types.Interval;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.tidemark.dataflow.time.TimeCondition;
-import io.tidemark.dataflow.graph.Traits;
-import io.tidemark.plan.WindowCall;
-import io.tidemark.dataflow.window.WindowOperator;
-import io.tidemark.expression.function.Zoning;
-import io.tidemark.plan.WindowCall.Bound;
-import io.tidemark.plan.WindowCall.Frame;
 
 /** Makes the node of one window, for a {@link ViewCompiler}. */
 final class WindowCompiler {
@@ -84,7 +84,9 @@ final class WindowCompiler {
               List.of(
                   column(given.getFirst()),
                   count(given.get(1)),
-                  given.getLast() instanceof Expr.Literal ? given.getLast() : column(given.getLast()));
+                  given.getLast() instanceof Expr.Literal
+                      ? given.getLast()
+                      : column(given.getLast()));
           case FIRST_VALUE, LAST_VALUE -> List.of(picked(call));
           case NTH_VALUE ->
               List.of(picked(call), positive(call, SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE));
@@ -114,7 +116,8 @@ final class WindowCompiler {
     }
     return new Bound(
         bound.side(),
-        Expr.map(bound.values(), unit == WindowCall.Unit.ROWS ? WindowCompiler::count : this::column));
+        Expr.map(
+            bound.values(), unit == WindowCall.Unit.ROWS ? WindowCompiler::count : this::column));
   }
 
   private Expr picked(WindowCall call) {
@@ -145,7 +148,8 @@ final class WindowCompiler {
   private static Expr positive(WindowCall call, SqlState otherwise) {
     Expr.Literal count = count(call.arguments().getLast());
     if (count.text() != null && Long.parseLong(count.text()) <= 0) {
-      throw new SqlException(otherwise, "argument of " + nameOf(call) + " must be greater than zero");
+      throw new SqlException(
+          otherwise, "argument of " + nameOf(call) + " must be greater than zero");
     }
     return count;
   }

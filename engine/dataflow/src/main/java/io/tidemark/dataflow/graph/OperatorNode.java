@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.graph;
 
-import io.tidemark.dataflow.window.WindowOperator;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.join.BoundFilter;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.time.TimeRule;
+import io.tidemark.dataflow.window.WindowOperator;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.SqlType;

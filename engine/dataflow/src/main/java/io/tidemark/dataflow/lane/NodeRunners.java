@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.window.WindowOperator;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.aggregate.FailedGroups;
@@ -38,6 +37,7 @@ import io.tidemark.dataflow.topn.Refilling;
 import io.tidemark.dataflow.topn.SharedThreshold;
 import io.tidemark.dataflow.topn.Shortlists;
 import io.tidemark.dataflow.topn.TopNOperator;
+import io.tidemark.dataflow.window.WindowOperator;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
@@ -301,10 +301,7 @@ record NodeRunners(
     List<SqlType> types = node.input().types();
     PacedUnnest unnest =
         new PacedUnnest(
-            node.unnest(),
-            node.table(),
-            new TurnBudget(scheduler, view),
-            failedRows(view, types));
+            node.unnest(), node.table(), new TurnBudget(scheduler, view), failedRows(view, types));
     Lag lag = lagOf(node.table());
     return (turn, inputs, activeRoutes) ->
         lag.note(

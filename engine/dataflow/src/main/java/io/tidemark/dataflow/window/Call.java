@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.window;
 
 import io.tidemark.types.Vector;
+
 /** One window function over the open partition of a {@link RowTree}. */
 interface Call {
   /** Appends a row's result. */

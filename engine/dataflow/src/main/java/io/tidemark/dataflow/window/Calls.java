@@ -2,20 +2,22 @@ package io.tidemark.dataflow.window;
 
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Expr;
-import io.tidemark.types.codec.Field;
-import io.tidemark.types.InvariantViolation;
-import java.util.List;
-import java.util.function.LongFunction;
-import io.tidemark.types.LongVector;
-import java.util.OptionalLong;
-import io.tidemark.types.Vector;
 import io.tidemark.plan.WindowCall;
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.Vector;
+import io.tidemark.types.codec.Field;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
+
 /** Makes the calls of one window. The measures that they add to its tree are stored, in order. */
 record Calls(RowTree tree, List<Field> order, boolean limitsRise) {
   Call of(WindowCall call) {
     List<Expr> arguments = call.arguments();
     return switch (call.function()) {
-      case ROW_NUMBER, RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> new Place(tree, call.function());
+      case ROW_NUMBER, RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST ->
+          new Place(tree, call.function());
       case NTILE -> withCount(arguments.getFirst(), count -> new Tile(tree, count));
       case LAG -> withCount(arguments.get(1), count -> new Neighbour(tree, arguments, -count));
       case LEAD -> withCount(arguments.get(1), count -> new Neighbour(tree, arguments, count));

@@ -1,10 +1,11 @@
 package io.tidemark.dataflow.window;
 
-import java.util.Arrays;
 import io.tidemark.types.codec.Field;
 import io.tidemark.types.codec.KeyCodec;
-import java.util.List;
 import io.tidemark.types.codec.RowCodec;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * The value with the greatest key. Of equal ones it is the last, as in PostgreSQL.
  *

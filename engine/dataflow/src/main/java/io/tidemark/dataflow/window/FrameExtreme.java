@@ -1,12 +1,13 @@
 package io.tidemark.dataflow.window;
 
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.WindowCall;
+import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Field;
+import io.tidemark.types.codec.RowCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.tidemark.types.codec.RowCodec;
-import io.tidemark.types.Vector;
-import io.tidemark.plan.WindowCall;
+
 /** {@code min} and {@code max}. */
 final class FrameExtreme extends FrameSummary<Extreme> {
   private final int measure;

@@ -1,11 +1,12 @@
 package io.tidemark.dataflow.window;
 
-import java.math.BigDecimal;
 import io.tidemark.plan.Expr;
-import org.jspecify.annotations.Nullable;
+import io.tidemark.plan.WindowCall;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
-import io.tidemark.plan.WindowCall;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
 /** {@code count} and {@code sum}. */
 final class FrameSum extends FrameSummary<Total> {
   /** A count of all rows needs only their positions. */

@@ -1,11 +1,12 @@
 package io.tidemark.dataflow.window;
 
+import io.tidemark.plan.WindowCall;
+import io.tidemark.types.Vector;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.tidemark.types.Vector;
-import io.tidemark.plan.WindowCall;
+
 /**
  * An aggregate over a frame.
  *
@@ -17,7 +18,9 @@ import io.tidemark.plan.WindowCall;
  */
 abstract sealed class FrameSummary<S extends Summary> implements Call
     permits FrameSum, FrameExtreme {
-  /** Halving cannot yield. If a change needs more than this, the remaining rows are all computed. */
+  /**
+   * Halving cannot yield. If a change needs more than this, the remaining rows are all computed.
+   */
   private static final int MAX_HALVINGS = 512;
 
   final RowTree tree;
@@ -159,7 +162,10 @@ abstract sealed class FrameSummary<S extends Summary> implements Call
         lost.equals(ofNull)
             && !ignores(
                 new Effect<>(
-                    edge(position, position), lost, orNull(without(position, hullStart, hullEnd)), hull))
+                    edge(position, position),
+                    lost,
+                    orNull(without(position, hullStart, hullEnd)),
+                    hull))
             && frames.start(last) <= position
             && position < frames.end(rows.from);
     if (changesAll) {

@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.window;
 
 import io.tidemark.types.Vector;
+
 /**
  * The value of one row of a frame. A new row changes it by coming before that row in the frame. In
  * {@code ROWS} it may also shift the frame, or lengthen one that the partition's end has cut short.

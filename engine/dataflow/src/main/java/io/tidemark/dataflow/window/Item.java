@@ -2,6 +2,7 @@ package io.tidemark.dataflow.window;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** A run of a partition's rows in a {@link RowTree}. */
 abstract sealed class Item {
   /** No row of the run sorts before this, and no earlier row after it. */

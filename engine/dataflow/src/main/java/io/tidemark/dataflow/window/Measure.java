@@ -1,4 +1,5 @@
 package io.tidemark.dataflow.window;
+
 import java.util.function.Function;
 
 /** One way to sum rows up. A {@link RowTree} stores its summary of each node. */

@@ -2,9 +2,10 @@ package io.tidemark.dataflow.window;
 
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Expr;
+import io.tidemark.types.Vector;
 import java.util.List;
 import java.util.function.LongFunction;
-import io.tidemark.types.Vector;
+
 /** {@code lag} and {@code lead}. */
 final class Neighbour implements Call {
   private final RowTree tree;

@@ -1,11 +1,12 @@
 package io.tidemark.dataflow.window;
 
-import java.util.Arrays;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.codec.Varints;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import io.tidemark.types.BytesVector;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import io.tidemark.types.codec.Varints;
+
 /** Reads what a {@link NodeWriter} wrote. */
 final class NodeReader {
   private final byte[] data;

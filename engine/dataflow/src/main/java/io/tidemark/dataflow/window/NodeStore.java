@@ -1,14 +1,16 @@
 package io.tidemark.dataflow.window;
 
-import java.util.ArrayList;
-import io.tidemark.types.BytesVector;
-import io.tidemark.types.InvariantViolation;
-import java.util.List;
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
-import static java.util.Objects.requireNonNull;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.InvariantViolation;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The nodes of all partitions' trees, in a hashed table. A root's key is its partition, and its
  * value starts with the last id in use. Another node's key is its partition and its id.

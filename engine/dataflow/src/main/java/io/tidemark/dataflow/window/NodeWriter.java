@@ -1,10 +1,11 @@
 package io.tidemark.dataflow.window;
 
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.codec.Varints;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import io.tidemark.types.BytesVector;
 import org.jspecify.annotations.Nullable;
-import io.tidemark.types.codec.Varints;
+
 /** Writes one string of a vector after another, field by field. */
 final class NodeWriter {
   // The forms of a decimal.

@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.window;
 
 import java.util.Arrays;
+
 /** How many groups of peers a run of rows has, with the keys of the outer ones. */
 record PeerGroups(byte[] first, byte[] last, long count) implements Summary {
   static Measure of(RowColumns rows) {

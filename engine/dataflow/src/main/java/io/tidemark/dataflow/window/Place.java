@@ -1,10 +1,12 @@
 package io.tidemark.dataflow.window;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.WindowCall;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
-import io.tidemark.plan.WindowCall;
-import static java.util.Objects.requireNonNull;
+
 /** The rankings: a row's place in its partition, as a number or a fraction. */
 final class Place implements Call {
   private final RowTree tree;
@@ -30,7 +32,8 @@ final class Place implements Call {
         ((LongVector) out).add(((PeerGroups) groups).count());
       }
       case PERCENT_RANK ->
-          ((DoubleVector) out).add((double) tree.peerStart(position) / Math.max(1, tree.size() - 1));
+          ((DoubleVector) out)
+              .add((double) tree.peerStart(position) / Math.max(1, tree.size() - 1));
       default -> ((DoubleVector) out).add((double) tree.peerEnd(position) / tree.size());
     }
   }

@@ -1,14 +1,16 @@
 package io.tidemark.dataflow.window;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.WindowCall;
 import io.tidemark.types.codec.Field;
 import io.tidemark.types.codec.KeyCodec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
-import io.tidemark.plan.WindowCall;
-import static java.util.Objects.requireNonNull;
+
 /** Frames of a {@code RANGE}. Each row has the limits of its own as columns. */
 final class RangeFrames implements Frames {
   private final RowTree tree;

@@ -1,16 +1,17 @@
 package io.tidemark.dataflow.window;
 
-import java.util.Arrays;
-import io.tidemark.types.BytesVector;
-import io.tidemark.types.codec.Field;
-import io.tidemark.types.codec.KeyCodec;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.plan.SortKey;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.codec.TupleCodec;
 import io.tidemark.types.Vector;
+import io.tidemark.types.codec.Field;
+import io.tidemark.types.codec.KeyCodec;
+import io.tidemark.types.codec.TupleCodec;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Decodes the rows of one partition at a time, one by one. */
 final class RowColumns {
   private final RowFormat format;
@@ -32,7 +33,8 @@ final class RowColumns {
 
   /** Appends a row as the operator's input has it. */
   static void appendWhole(BytesVector rows, byte[] partition, byte[] key) {
-    rows.addWritten(rows.append(rows.append(0, partition, 0, partition.length), key, 0, key.length));
+    rows.addWritten(
+        rows.append(rows.append(0, partition, 0, partition.length), key, 0, key.length));
   }
 
   void enter(byte[] partitionKey) {

@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.window;
 
 import io.tidemark.plan.WindowCall;
+
 /** Frames of {@code ROWS}, given how far their first and last row lie after the current one. */
 record RowFrames(RowTree tree, long first, long last) implements Frames {
   /** More than any partition has rows. */

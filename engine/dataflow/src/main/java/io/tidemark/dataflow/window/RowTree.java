@@ -1,15 +1,17 @@
 package io.tidemark.dataflow.window;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.dataflow.budget.TurnBudget;
+import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.tidemark.storage.ShardWriter;
-import io.tidemark.dataflow.budget.TurnBudget;
-import io.tidemark.types.Vector;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The sorted rows of one partition at a time, as a B+ tree whose nodes are read when needed. A node
  * knows each child's size, summaries and number of stale rows. So it takes a logarithm to find a
@@ -303,7 +305,9 @@ final class RowTree {
     return items.size() > (bytes > MAX_LEAF_BYTES ? 1 : MAX_ITEMS);
   }
 
-  /** Splits in the middle, unless the new row is the last, so that rows in order fill their nodes. */
+  /**
+   * Splits in the middle, unless the new row is the last, so that rows in order fill their nodes.
+   */
   private void split(List<Item> siblings, int index, long newPosition) {
     Item.Node node = (Item.Node) siblings.get(index);
     List<Item> items = edit(node);

@@ -1,7 +1,5 @@
 package io.tidemark.dataflow.window;
 
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
 import io.tidemark.types.DoubleVector;
@@ -13,9 +11,12 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+
 /**
- * The values that a window adds up, as numerics for {@link NonFinite#add}. Their sum is exact, so it
- * does not depend on how the rows were grouped, and views and queries agree on it.
+ * The values that a window adds up, as numerics for {@link NonFinite#add}. Their sum is exact, so
+ * it does not depend on how the rows were grouped, and views and queries agree on it.
  */
 public final class SumTerms {
   /** An interval is one number with so many bits for each part, which no sum outgrows. */

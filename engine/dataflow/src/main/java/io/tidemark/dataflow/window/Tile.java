@@ -2,6 +2,7 @@ package io.tidemark.dataflow.window;
 
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
+
 /** {@code ntile}. The first buckets take one more row each, until the rest divide evenly. */
 public final class Tile implements Call {
   /** A row moves a bucket's edge by at most one position, and the other rows too. */

@@ -1,9 +1,10 @@
 package io.tidemark.dataflow.window;
 
-import java.math.BigDecimal;
 import io.tidemark.types.NonFinite;
-import org.jspecify.annotations.Nullable;
+import java.math.BigDecimal;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The sum of some {@linkplain SumTerms terms}.
  *
@@ -11,6 +12,7 @@ import java.util.Objects;
  * @param isUniform whether all rows have the same term
  * @param term that term
  */
+@SuppressWarnings("BigDecimalEquals") // A sum shows its scale, so 1.0 and 1.00 differ.
 record Total(@Nullable BigDecimal sum, boolean isUniform, @Nullable BigDecimal term)
     implements Summary {
   static final Total NULL = of(null);

@@ -1,25 +1,26 @@
 package io.tidemark.dataflow.window;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.tidemark.dataflow.budget.TurnBudget;
+import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.join.JoinOperator;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.SortKey;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
-import java.util.Comparator;
-import java.util.function.Consumer;
-import io.tidemark.dataflow.bytes.Counts;
-import io.tidemark.types.codec.Field;
-import java.util.function.IntToLongFunction;
-import io.tidemark.dataflow.join.JoinOperator;
-import io.tidemark.types.codec.KeyCodec;
-import io.tidemark.storage.KeyRange;
-import java.util.List;
-import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.plan.Rel;
-import io.tidemark.storage.ShardWriter;
-import io.tidemark.plan.SortKey;
 import io.tidemark.types.SqlType;
-import io.tidemark.storage.TableId;
-import io.tidemark.dataflow.budget.TurnBudget;
+import io.tidemark.types.codec.Field;
+import io.tidemark.types.codec.KeyCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+
 /**
  * The functions of one window, kept up to date.
  *

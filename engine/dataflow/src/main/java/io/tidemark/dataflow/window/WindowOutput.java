@@ -1,22 +1,23 @@
 package io.tidemark.dataflow.window;
 
-import java.util.Arrays;
+import io.tidemark.dataflow.bytes.RowFormat;
+import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.join.JoinOperator;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.SortKey;
+import io.tidemark.plan.WindowCall;
+import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
-import java.util.function.Consumer;
-import io.tidemark.dataflow.join.JoinOperator;
-import java.util.List;
-import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.plan.Rel;
-import io.tidemark.types.codec.RowCodec;
-import io.tidemark.dataflow.bytes.RowFormat;
-import io.tidemark.storage.ShardWriter;
-import io.tidemark.plan.SortKey;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import java.nio.charset.StandardCharsets;
 import io.tidemark.types.Vector;
-import io.tidemark.plan.WindowCall;
+import io.tidemark.types.codec.RowCodec;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
 /** Encodes the results that a row shows, and gathers rows with such results into batches. */
 final class WindowOutput {
   private static final int BATCH_ROWS = 1024;

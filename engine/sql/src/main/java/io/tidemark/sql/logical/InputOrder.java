@@ -1,6 +1,5 @@
 package io.tidemark.sql.logical;
 
-import io.tidemark.plan.WindowCall;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -10,6 +9,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.WindowCall;
 import io.tidemark.sql.logical.LogicalNode.Order;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
@@ -126,7 +126,10 @@ public final class InputOrder {
               && (Sorts.readsTable(input) || !arrivesInOrder(input)) -> {
         // Views and queries break ties alike: by all of the given order, and then by value.
         Rows rows = new InputOrder(catalog, ids, false, read).given(input, Reach.ALL);
-        List<Order> ties = deciding(rows.order(), Stream.concat(partition.stream(), order.stream().map(Order::column)).toList());
+        List<Order> ties =
+            deciding(
+                rows.order(),
+                Stream.concat(partition.stream(), order.stream().map(Order::column)).toList());
         yield new LogicalNode.Window(rows.node(), partition, joined(order, ties), peerKeys, calls);
       }
       case LogicalNode.Window(var input, var partition, var order, int peerKeys, var calls)

@@ -1,6 +1,5 @@
 package io.tidemark.sql.optimize;
 
-import java.util.Comparator;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -15,6 +14,7 @@ import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.sql.logical.Sorts;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -190,17 +190,21 @@ final class Lowering {
         narrowed(
             window.input(),
             Streams.concat(
-                needed.stream().filter(column -> !calls.containsKey(column)),
-                window.partition().stream(),
-                window.order().stream().map(LogicalNode.Order::column),
-                Exprs.columns(calls.values().stream().flatMap(WindowCall::expressions).toList())
-                    .stream())
-            // Ties go by the columns as their relations have them, whatever the select list's order.
-            .sorted(Comparator.comparingInt(ColumnRef::index)));
+                    needed.stream().filter(column -> !calls.containsKey(column)),
+                    window.partition().stream(),
+                    window.order().stream().map(LogicalNode.Order::column),
+                    Exprs.columns(calls.values().stream().flatMap(WindowCall::expressions).toList())
+                        .stream())
+                // Ties go by the columns as their relations have them, whatever the select list's
+                // order.
+                .sorted(Comparator.comparingInt(ColumnRef::index)));
     List<Integer> partition = input.positionsOf(window.partition());
     List<SortKey> order = sortKeys(input, window.order());
     if (calls.values().stream().anyMatch(WindowCall::seesTies) && Sorts.readsTable(window)) {
-      order = SortKey.total(partition, order, input.values().size()).stream().skip(partition.size()).toList();
+      order =
+          SortKey.total(partition, order, input.values().size()).stream()
+              .skip(partition.size())
+              .toList();
     }
     return new PlanLayout(
         new Rel.Window(

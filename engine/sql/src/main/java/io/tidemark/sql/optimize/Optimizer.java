@@ -26,8 +26,9 @@ public final class Optimizer {
    * it is compiled, since they depend on the release that made the view.
    */
   public static Rel optimizeView(LogicalNode node, List<Expr> outputs, ColumnIds ids) {
-    return UnboundedRankings.asWindows(Lowering.lower(
-        SharedRankings.bound(pushed(node), ids), Expr.map(outputs, ConstantFolding::fold)));
+    return UnboundedRankings.asWindows(
+        Lowering.lower(
+            SharedRankings.bound(pushed(node), ids), Expr.map(outputs, ConstantFolding::fold)));
   }
 
   private static LogicalNode pushed(LogicalNode node) {

@@ -1,11 +1,12 @@
 package io.tidemark.sql.optimize;
 
-import java.util.List;
-import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
-import io.tidemark.types.SqlType;
 import io.tidemark.plan.WindowCall;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.types.SqlType;
+import java.util.List;
+
 /** Makes windows of a view's rankings that number all their rows, which a top-N is not made for. */
 final class UnboundedRankings {
   private UnboundedRankings() {}

@@ -19,7 +19,6 @@ import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.NameListContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
-import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.optimize.Optimizer;
 import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.SqlException;

@@ -1,0 +1,202 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.fakes.Simulation;
+import io.tidemark.router.Snapshot;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** At every epoch a view with window functions equals its query, whatever has failed before. */
+@Tag("slow")
+class WindowsUnderFaultsTest {
+  private static final String RECENT =
+      """
+      SELECT payer, payee, amount, lag(payee) OVER w AS previous, max(payee) OVER (w ROWS 40 PRECEDING) AS top,
+        sum(payee) OVER (w RANGE 3 PRECEDING) AS near
+      FROM wires WINDOW w AS (PARTITION BY payer / 10 ORDER BY amount)\
+      """;
+  private static final String REVISED =
+      RECENT.replace("AS near", "AS near, count(*) OVER w AS so_far");
+  private static final String STANDINGS =
+      """
+      SELECT payer, rank() OVER w AS place, sum(sum(amount)) OVER w AS ahead
+      FROM wires GROUP BY payer WINDOW w AS (ORDER BY count(*) DESC)\
+      """;
+
+  private final Bank bank = new Bank();
+  private final EventLog log = bank.logs.get("wires");
+  private final Referee referee = new Referee(bank);
+  private Simulation simulation;
+  private SimulatedCluster cluster;
+  private int checks;
+
+  static LongStream seeds() {
+    long first = Long.getLong("firstSeed", 0);
+    return LongStream.range(first, first + Math.ceilDiv(Integer.getInteger("seeds", 200), 100));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void throughFaultsMovesAPinAReplacementAndARestore(long seed) {
+    start(seed);
+    define(Bank.SCHEMA.getFirst());
+    define("CREATE MATERIALIZED VIEW kept AS SELECT * FROM wires");
+    define("CREATE MATERIALIZED VIEW recent AS " + RECENT);
+    define("CREATE MATERIALIZED VIEW standings AS " + STANDINGS);
+    load(3);
+    RestoreTest.restoreWithRows(simulation, eventually(Session::latest));
+    load(1);
+    Snapshot pinned =
+        eventually(
+            session -> session.latest().thenCompose(at -> session.pin(at).thenApply(_ -> at)));
+
+    Nemesis nemesis = new Nemesis(simulation, cluster, bank);
+    nemesis.keepWorkMoving();
+    nemesis.start();
+    load(10);
+    String replacement = "CREATE OR REPLACE MATERIALIZED VIEW recent AS " + REVISED;
+    Session any = cluster.anySession();
+    // It may die with its gateway, and is then made again below.
+    var _ = any == null ? null : any.define(replacement);
+    load(20);
+    nemesis.heal();
+    simulation.runFor(Duration.ofSeconds(40));
+    if (!isRevised(eventually(Session::latest))) {
+      define(replacement);
+    }
+    load(2);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    long all = eventually(session -> session.latest().thenCompose(at -> check(session, at)));
+    assertThat(all)
+        .isEqualTo(
+            IntStream.range(0, log.partitionCount())
+                .mapToLong(partition -> events(partition, Long.MAX_VALUE).count())
+                .sum());
+    long atPin =
+        eventually(session ->
+            session.cluster().pinned(pinned.epoch()).thenCompose(at -> check(session, at)));
+    assertThat(atPin).isStrictlyBetween(0L, all);
+    assertThat(checks).isGreaterThan(20);
+  }
+
+  @Test
+  void aRewriteThatIsUnderWayOutlastsAPowerCut() {
+    start(1);
+    define("CREATE TABLE t (n bigint, pad text)");
+    define(
+        """
+        CREATE MATERIALIZED VIEW v AS SELECT count(pad), sum(place)
+        FROM (SELECT pad, row_number() OVER (ORDER BY n) AS place FROM t) AS numbered\
+        """);
+    for (long part = 1; part <= 8; part++) {
+      long n = part;
+      eventually(session ->
+          session.write(
+              "INSERT INTO t SELECT $1 * 1000 + i, repeat('p', 2000) FROM generate_series(1, 500) i",
+              n));
+    }
+    eventually(session -> session.write("INSERT INTO t VALUES ($1, '')", 0));
+    assertThat(eventually(Session::latest).whyUnfinished()).isPresent();
+    simulation.nodes().forEach(SimulatedNode::crash);
+    simulation.nodes().forEach(SimulatedNode::start);
+    List<String> rows =
+        eventually(session -> session.latest().thenCompose(at -> session.query("TABLE v", at)));
+    assertThat(rows).containsExactly("4001 8006001");
+  }
+
+  private void start(long seed) {
+    simulation = new Simulation(seed);
+    cluster = new SimulatedCluster(simulation, 4, bank.logs);
+    simulation.afterEveryStep(referee::rule);
+    simulation.runFor(Duration.ofSeconds(3));
+  }
+
+  private void define(String sql) {
+    eventually(session -> session.define(sql));
+  }
+
+  private void load(int seconds) {
+    for (int step = 0; step < 5 * seconds; step++) {
+      IntStream.range(0, 6).forEach(_ -> log.append(simulation.random(), 0));
+      Session session = cluster.anySession();
+      if (session != null) {
+        referee.allowOnly(
+            session.latest().thenCompose(at -> check(session, at)),
+            SqlState.CANNOT_CONNECT_NOW,
+            SqlState.SNAPSHOT_TOO_OLD);
+      }
+      simulation.runFor(Duration.ofMillis(200));
+    }
+  }
+
+  /** Returns how many events the epoch has. */
+  private CompletableFuture<Long> check(Session session, Snapshot epoch) {
+    Snapshot.Hold hold = epoch.hold();
+    List<CompletableFuture<List<String>>> reads =
+        Stream.of(
+                "TABLE recent",
+                isRevised(epoch) ? REVISED : RECENT,
+                "TABLE standings",
+                STANDINGS,
+                "TABLE kept",
+                Bank.OFFSETS)
+            .map(query -> session.query(query.replace("wires", "kept"), epoch))
+            .toList();
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, _) -> hold.close())
+        .thenApply(_ -> {
+          List<List<String>> rows = reads.stream().map(CompletableFuture::join).toList();
+          assertThat(rows.get(0)).isEqualTo(rows.get(1));
+          assertThat(rows.get(2)).isEqualTo(rows.get(3));
+          assertThat(rows.get(4))
+              .isEqualTo(
+                  rows.get(5).stream()
+                      .map(offset -> offset.split(" ", -1))
+                      .flatMap(
+                          offset -> events(Integer.parseInt(offset[1]), Long.parseLong(offset[2])))
+                      .sorted()
+                      .toList());
+          checks++;
+          return (long) rows.get(4).size();
+        });
+  }
+
+  private Stream<String> events(int partition, long end) {
+    return log.before(partition, end).stream()
+        .filter(event -> event.amount() != null)
+        .map(event -> event.payer() + " " + event.payee() + " " + event.amount());
+  }
+
+  private static boolean isRevised(Snapshot epoch) {
+    return epoch.catalog().find("recent").orElseThrow().columns().getLast().name().equals("so_far");
+  }
+
+  /** Repeats an operation for as long as it fails with the code that says to try again. */
+  private <T> T eventually(Function<Session, CompletableFuture<T>> operation) {
+    for (int attempt = 1; ; attempt++) {
+      CompletableFuture<T> result = operation.apply(cluster.anySession());
+      simulation.await("a statement", Duration.ofSeconds(60), result::isDone);
+      if (attempt == 60
+          || !(result.isCompletedExceptionally()
+              && result.exceptionNow() instanceof SqlException e
+              && e.state() == SqlState.CANNOT_CONNECT_NOW)) {
+        return result.join();
+      }
+      simulation.runFor(Duration.ofMillis(500));
+    }
+  }
+}
