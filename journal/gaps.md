@@ -11,8 +11,10 @@ Yet Redpanda's transactions, an endless `delete.retention.ms` and tiered storage
 | The first view of a compacted topic of events | It needs `history = 'available'`. | Passing the gaps from before the source was created. The view would count less in silence, and the source would have to store where the log then ended. |
 | Settings during an outage ([K1](bug-K1-missed-compacted-deletes.md)) | After 5 s in which no leader saw them, any delete may be gone (`SettingsWatch`). A reader trusted a setting for that long already. | Reading the topic again and dropping the keys that it lacks. That needs no operator, but a pass over all stored keys, and was not built. |
 | A delete that expires during a first read | The survey counts the deletes in up to 16,384 batches of a partition, and a fetch with gaps must still have them. A checksum of them is committed, so another reader can survey them again. Beyond those batches, or if the checksum differs, the read must be younger than `delete.retention.ms`. | Only that age. A first read under a short or hidden setting would always stop. |
-| Redpanda's fences | A missing offset for each transaction that follows, if the topic was never seen compacted. | Any gap under `cleanup.policy = delete`, which hides a lost segment and a policy that was changed back. One offset just before a transaction's first batch, which two producers at once break. |
-| A truncation that the broker does not report | When the leader epoch rises, fetch the record before the position, and compare its epoch. That is one fetch for each change of leader, with code that was there. | `OffsetForLeaderEpoch`. It also works if compaction has removed that record, but is a further kind of request. |
+| Redpanda's fences | A missing offset for each transaction that follows, if the topic was never seen compacted. The cluster's id must be Redpanda's, or the topic must have been watched since the offset was written. | The same on any broker: compaction that was on only during an outage made Kafka's gap pass (K45). Only the watch, which stops Redpanda's sources after each outage. Only the id, which a proxy may replace. Any gap under `cleanup.policy = delete`, which hides a lost segment and a policy that was changed back. One offset just before a transaction's first batch, which two producers at once break. |
+| A truncation that the broker does not report | Ask each later leader `OffsetForLeaderEpoch` before fetching from it (`LeaderEpochCheck`). The record before the position must not be of an earlier epoch either, since a log that never had ours names the end of an earlier one. | Only comparing that record's epoch. It missed a record that compaction had removed (K46), and a log that had grown back to the same end. |
+| A move, if the log cannot be read at the old source's offsets | Refuse, after 15 s if a broker only fails to answer. A check that was made while the old source stood and the new one was behind is made again. | Taking every failure but a truncation for a pass (K46). |
+| A raised `delete.retention.ms` | Each value holds for the deletes of its time, and is committed with the time of its end. | Forgetting it at the raise. The cleaner stamps a delete's end when it first meets it: a delete went 12 s later although the setting was then an hour, and the source ran on. Guessing the old value after a failover, which needs no stored field but stops sources needlessly. |
 | "Out of range" | Ask for the log's end and start, and fetch again if the offset lies between them (`RangeCheck`). | A number of retries, which would delay every true stop. |
 | `wait_for_offset` without brokers ([Q22](bug-Q22-wait-for-offset-without-the-event.md)) | `57P03`, 3 s after one leader's offsets were first seen to be past the event. | Counting from the call. A failover would then fail waits whose brokers are well. |
 
@@ -26,10 +28,19 @@ Yet Redpanda's transactions, an endless `delete.retention.ms` and tiered storage
 
 ## What cannot be known
 
-The known issues list these as K45 to K47.
+The known issues list the needless stops as K47.
 
 An aborted batch that the cleaner has removed whole looks like any other gap. The broker's list names where the transaction began, but another
 producer's records may have lain between there and the marker. Sequence numbers could count the producer's own, but they start again with
 each transaction since Kafka 4.0. So a source that only appends stops there. An upsert source goes by its time, as for any gap.
 
-A topic that is compacted only while nobody watches, and that loses no more than one whole batch of one record before each transaction, passes for one with fences.
+In the cases below the source goes on, and [the guarantees](../docs/guarantees.md#conditions) state a condition.
+
+| What the source sees | Harmless | A loss | A stop would hit |
+| --- | --- | --- | --- |
+| The same settings at two looks, and a gap | The cleaner removed an overwritten value. | `delete.retention.ms` was low between the looks, and a delete went. Kafka gives settings no version. | Every upsert source that trails the cleaner. |
+| Missing offsets before a transaction, in a topic never seen compacted | Redpanda's fences, also of transactions whose records come in a later fetch. | Events that went by unwatched compaction, or that the broker lost. | Every topic with transactions on Redpanda. |
+| A new replica of a compacted log, whose next epoch begins at or after the position | That epoch did begin there. | It began earlier, over a lost tail, and compaction removed its first records before the copy. | Every source whose compacted partition moves to a new broker during a pause. |
+
+Fences are counted within one fetch. Counting them on to the log's end would find some of those losses later, but open transactions blur that count,
+and it would have to be committed. It was not built.

@@ -2,6 +2,8 @@ package io.tidemark.protocol;
 
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param beganMillis the wall time before which nothing was read, or 0 if that is not known
  * @param deletesGoneMillis compaction has been free to remove the deletes from before this wall
  *     time. It is 0 if the topic was never seen to be compacted.
+ * @param deleteRetentions for each value of {@code delete.retention.ms} that may still remove a
+ *     delete, the wall time until which the topic had it
  * @param sightedMillis the source's name still stood for this log at this wall time, or 0
  * @param rejected null if an earlier release has read the source and the list is yet to be made
  * @param holes null if there have been none
@@ -30,6 +34,7 @@ public record SourceProgress(
     long currentMillis,
     long beganMillis,
     long deletesGoneMillis,
+    SortedMap<Long, Long> deleteRetentions,
     long sightedMillis,
     @Nullable RejectedOffsets rejected,
     @Nullable LogHoles holes,
@@ -53,6 +58,7 @@ public record SourceProgress(
         currentMillis,
         beganMillis,
         deletesGoneMillis,
+        new TreeMap<>(),
         0,
         null,
         null,

@@ -108,6 +108,7 @@ final class OldCluster {
             0,
             release == 1 ? 0 : 1000,
             0,
+            new TreeMap<>(),
             0,
             rejected,
             null,

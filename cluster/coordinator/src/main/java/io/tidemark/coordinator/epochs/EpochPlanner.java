@@ -212,7 +212,8 @@ final class EpochPlanner {
                 starts,
                 completeMillis(progress, state.history().latest(), stamp, clock.wallMillis()),
                 clock.wallMillis())
-            .unwatchedUntil(unwatchedMillis(source)),
+            .unwatchedUntil(unwatchedMillis(source))
+            .with(watch.settings(source).uncompacted()),
         knownHoles((Relation.Source) catalog.get(source), committed),
         RejectionLists.isMissing(committed),
         replays);
@@ -333,7 +334,9 @@ final class EpochPlanner {
     SourceProgress latest = committed == null ? known : committed;
     // While nobody watched, a compacted topic may have kept its deletes for no time at all.
     long unwatchedMillis = unwatchedMillis(source);
-    long goneMillis = deletesGoneMillis(known.deletesGoneMillis(), found, clock.wallMillis());
+    SettingsWatch settings = watch.settings(source);
+    settings.inherit(latest.deleteRetentions());
+    long goneMillis = deletesGoneMillis(known.deletesGoneMillis(), settings, clock.wallMillis());
     sources.put(
         source,
         new SourceProgress(
@@ -356,7 +359,10 @@ final class EpochPlanner {
   /** See {@link NeededRecords#unwatchedMillis}. */
   private long unwatchedMillis(RelationId source) {
     SourceProgress committed = state.history().latest().sources().get(source);
-    long millis = watch.unwatchedMillis(source, committed == null ? 0 : committed.sightedMillis());
+    long millis =
+        watch
+            .settings(source)
+            .unwatchedMillis(committed == null ? 0 : committed.sightedMillis(), clock.wallMillis());
     return Math.min(millis, clock.wallMillis());
   }
 
@@ -377,13 +383,8 @@ final class EpochPlanner {
    * It is noted all the time, since a setting that is raised again brings no delete back. It never
    * lies in the future, where a clock that was ahead would have left it.
    */
-  static long deletesGoneMillis(
-      long earlierMillis, SourceMonitor.@Nullable Found found, long nowMillis) {
-    long millis =
-        found != null && found.cleanup().known() && found.cleanup().compacts()
-            ? Math.max(1, found.askedMillis() - found.cleanup().deleteRetentionMillis())
-            : 0;
-    return Math.min(nowMillis, Math.max(earlierMillis, millis));
+  static long deletesGoneMillis(long earlierMillis, SettingsWatch settings, long nowMillis) {
+    return Math.min(nowMillis, Math.max(earlierMillis, settings.deletesGoneMillis(nowMillis)));
   }
 
   private boolean isUnread(RelationId source, SourceProgress progress) {

@@ -76,6 +76,7 @@ final class EpochSummary {
               reached.currentMillis(),
               known.beganMillis(),
               known.deletesGoneMillis(),
+              watch.deleteRetentions(feed.source()),
               watch.sightedMillis(feed.source(), feed.identity(), wallMillis),
               rejected == null ? null : withCuts(rejected, feed, offsets, builds),
               holes(feed, offsets),

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.epochs.Coverage.Move;
+import io.tidemark.coordinator.epochs.TruncationChecks.Answer;
+import io.tidemark.coordinator.epochs.TruncationChecks.Unreadable;
 import io.tidemark.coordinator.epochs.TruncationChecks.Verdict;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.Build;
@@ -99,11 +101,15 @@ final class Handovers {
           standstill(catalog, move, epoch).ifPresent(losses::add);
           holes(catalog, move, epoch).ifPresent(losses::add);
           Verdict verdict = truncation(catalog, build, move, epoch);
-          awaitsLog |= verdict == Verdict.PENDING;
-          if (verdict == Verdict.TRUNCATED) {
+          awaitsLog |= verdict == Answer.PENDING;
+          if (verdict == Answer.TRUNCATED) {
             losses.add(
                 "the log was truncated, and has lost events that source %s had read"
                     .formatted(catalog.get(move.from()).name()));
+          } else if (verdict instanceof Unreadable(String cause)) {
+            losses.add(
+                "nothing shows that the log has kept what source %s read, until that source has been resumed and reads again (%s)"
+                    .formatted(catalog.get(move.from()).name(), cause));
           }
           if (hasUnknownRows(catalog, view.id(), move.to(), epoch)) {
             knowingLess.add(view.id());
@@ -162,11 +168,16 @@ final class Handovers {
   private Verdict truncation(Catalog catalog, Build build, Move move, CommittedEpoch epoch) {
     SourceFailure known = state.failureOf(move.from());
     if (known != null && known.kind() == SourceFailure.Kind.TRUNCATED) {
-      return Verdict.TRUNCATED;
+      return Answer.TRUNCATED;
     }
     Relation.Source fresh = (Relation.Source) catalog.get(move.to());
     SourceProgress read = requireNonNull(epoch.sources().get(move.from()));
-    return watch.truncations.check(build.id(), move, () -> watch.newTrial(fresh, read));
+    boolean early = stands(catalog, move.from()) && Handover.isBehind(move, epoch, epoch);
+    return watch.truncations.check(build.id(), move, early, () -> watch.trialAt(fresh, read));
+  }
+
+  private boolean stands(Catalog catalog, RelationId source) {
+    return ((Relation.Source) catalog.get(source)).paused() || state.whyStopped(source) != null;
   }
 
   /** Says why a new source may not have read every record. Kafka does not tell what one held. */
@@ -197,7 +208,7 @@ final class Handovers {
         state.whyStopped(move.from()) != null
             && log != null
             && !Offsets.behind(log.ends(), needed).isEmpty();
-    boolean stands = source.paused() || state.whyStopped(move.to()) != null;
+    boolean stands = stands(catalog, move.to());
     return Optional.of(
             "source %s %s before events that source %s has read"
                 .formatted(

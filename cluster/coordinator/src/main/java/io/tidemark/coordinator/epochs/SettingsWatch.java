@@ -1,9 +1,14 @@
 package io.tidemark.coordinator.epochs;
 
 import io.tidemark.connectors.SourceMonitor.Cleanup;
+import io.tidemark.connectors.SourceMonitor.Found;
+import io.tidemark.plan.NeededRecords.Uncompacted;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
- * Finds the times in which no leader saw a topic's settings, so that they may have been anything.
+ * Keeps what a topic's settings have been, and finds the times in which no leader saw them, so that
+ * they may have been anything.
  */
 final class SettingsWatch {
   private long firstSeenMillis;
@@ -11,6 +16,60 @@ final class SettingsWatch {
   private long unwatchedMillis;
   private long inheritedMillis = -1;
   private boolean hasBridged;
+  private Uncompacted uncompacted = Uncompacted.NONE;
+  private Cleanup last = Cleanup.UNKNOWN;
+
+  /** For each value that {@code delete.retention.ms} has had, until when it may have held. */
+  private final SortedMap<Long, Long> retentions = new TreeMap<>();
+
+  /** Notes what a look at the topic has found. */
+  void see(Found found) {
+    long millis = found.askedMillis();
+    long[] starts =
+        areApart(uncompacted.seenMillis(), millis) ? found.ends() : uncompacted.starts();
+    uncompacted = found.cleanup().compacts() ? Uncompacted.NONE : new Uncompacted(starts, millis);
+    heldUntil(last, millis);
+    last = found.cleanup();
+    heldUntil(last, millis);
+    see(millis);
+  }
+
+  private void heldUntil(Cleanup settings, long millis) {
+    if (settings.known() && settings.compacts()) {
+      retentions.put(settings.deleteRetentionMillis(), millis);
+    }
+  }
+
+  Uncompacted uncompacted() {
+    return uncompacted;
+  }
+
+  /** Adds the values that earlier leaders have committed. */
+  void inherit(SortedMap<Long, Long> committed) {
+    committed.forEach(retentions::putIfAbsent);
+  }
+
+  /** Returns the values to commit. */
+  SortedMap<Long, Long> retentions() {
+    return new TreeMap<>(retentions);
+  }
+
+  /**
+   * Returns the wall time before which deletes may be gone, or 0 if the topic was not seen
+   * compacted. The cleaner fixes a delete's end when it first meets it, so a setting that has been
+   * raised still holds for the deletes of its time.
+   */
+  long deletesGoneMillis(long nowMillis) {
+    // A clock that was ahead must not keep an old setting in force.
+    retentions.replaceAll((_, untilMillis) -> Math.min(untilMillis, nowMillis));
+    long goneMillis =
+        retentions.entrySet().stream()
+            .mapToLong(held -> Math.max(1, Math.min(held.getValue(), nowMillis - held.getKey())))
+            .max()
+            .orElse(0);
+    retentions.values().removeIf(untilMillis -> untilMillis < goneMillis);
+    return goneMillis;
+  }
 
   /** Notes that the settings were seen at a wall time. */
   void see(long millis) {

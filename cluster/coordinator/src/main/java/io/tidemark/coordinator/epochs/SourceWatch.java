@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.SourceProgress;
@@ -29,7 +30,7 @@ public final class SourceWatch implements AutoCloseable {
   private static final Duration FIRST_ANSWER = Duration.ofSeconds(3);
 
   /** A busy machine or an election among the brokers makes a source unreachable for less long. */
-  private static final Duration OUTAGE = Duration.ofSeconds(15);
+  static final Duration OUTAGE = Duration.ofSeconds(15);
 
   /**
    * A leader that has never had an answer waits longer, or the lead would race round in an outage.
@@ -39,7 +40,7 @@ public final class SourceWatch implements AutoCloseable {
   /** A monitor's finding outlives the log by more than a reader takes to give up. */
   private static final long RECENT_MILLIS = 1000;
 
-  final TruncationChecks truncations = new TruncationChecks();
+  final TruncationChecks truncations;
 
   private final Clock clock;
   private final Connectors connectors;
@@ -73,6 +74,7 @@ public final class SourceWatch implements AutoCloseable {
   public SourceWatch(Clock clock, Connectors connectors) {
     this.clock = clock;
     this.connectors = connectors;
+    truncations = new TruncationChecks(clock);
   }
 
   /** Returns the sources that users created. */
@@ -142,16 +144,18 @@ public final class SourceWatch implements AutoCloseable {
         .values()
         .forEach(entry -> {
           if (entry.monitor.latest() instanceof SourceMonitor.Found found) {
-            entry.settings.see(found.askedMillis());
+            entry.settings.see(found);
           }
         });
   }
 
-  /** See {@link SettingsWatch#unwatchedMillis}. */
-  long unwatchedMillis(RelationId source, long committedMillis) {
-    return requireNonNull(watched.get(source))
-        .settings
-        .unwatchedMillis(committedMillis, clock.wallMillis());
+  /** Returns a source's {@link SourceProgress#deleteRetentions}. */
+  SortedMap<Long, Long> deleteRetentions(RelationId source) {
+    return watched.containsKey(source) ? settings(source).retentions() : new TreeMap<>();
+  }
+
+  SettingsWatch settings(RelationId source) {
+    return requireNonNull(watched.get(source)).settings;
   }
 
   @Nullable LogEnds ends(RelationId source) {
@@ -161,12 +165,23 @@ public final class SourceWatch implements AutoCloseable {
 
   /** Returns the source's trial, and begins one if none is under way. */
   TrialRead trial(Relation.Source source, SourceProgress progress) {
-    return trials.computeIfAbsent(source.id(), _ -> newTrial(source, progress));
+    return trials.computeIfAbsent(
+        source.id(),
+        id -> {
+          long[] starts = source.gaps().past(progress.offsets());
+          NeededRecords needs =
+              EpochPlanner.neededRecords(
+                  source, true, progress, starts, progress.completeMillis(), clock.wallMillis());
+          return new TrialRead(
+              connectors, source, progress, starts, needs.with(settings(id).uncompacted()));
+        });
   }
 
-  /** Begins a trial that the caller has to close. */
-  TrialRead newTrial(Relation.Source source, SourceProgress progress) {
-    return new TrialRead(connectors, source, progress, clock.wallMillis());
+  /**
+   * Begins a trial at another source's offsets, which needs no record. The caller has to close it.
+   */
+  TrialRead trialAt(Relation.Source source, SourceProgress other) {
+    return new TrialRead(connectors, source, other, other.offsets(), NeededRecords.NONE);
   }
 
   void endTrial(RelationId source) {

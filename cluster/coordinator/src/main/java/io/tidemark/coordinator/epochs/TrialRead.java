@@ -2,6 +2,7 @@ package io.tidemark.coordinator.epochs;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.protocol.SourceProgress;
@@ -16,12 +17,14 @@ final class TrialRead implements SourceReader.Sink, AutoCloseable {
   private final long[] starts;
 
   TrialRead(
-      Connectors connectors, Relation.Source source, SourceProgress progress, long nowMillis) {
+      Connectors connectors,
+      Relation.Source source,
+      SourceProgress progress,
+      long[] starts,
+      NeededRecords needs) {
+    this.starts = starts;
     reader = connectors.reader(source, new BitSet());
-    starts = source.gaps().past(progress.offsets());
-    reader.needs(
-        EpochPlanner.neededRecords(
-            source, true, progress, starts, progress.completeMillis(), nowMillis));
+    reader.needs(needs);
     int[] marks = EpochPlanner.marksAt(progress, starts);
     for (int partition = 0; partition < starts.length; partition++) {
       reader.seek(progress.identity(), partition, starts[partition]);
@@ -42,6 +45,19 @@ final class TrialRead implements SourceReader.Sink, AutoCloseable {
         || (answered
             && IntStream.range(0, Math.min(starts.length, ends.length))
                 .allMatch(p -> reader.position(p) >= Math.min(ends[p], starts[p] + 1)));
+  }
+
+  /** Returns whether every partition's log has answered a fetch. It decodes no record. */
+  boolean hasAnswers() {
+    var _ = reader.poll(0, SourceReader.UNLIMITED, this);
+    // The backlog leaves out a partition with an obstacle, which may come or go meanwhile.
+    return obstacle() == null
+        && reader.backlog().oldestMillis() != SourceReader.Backlog.UNKNOWN
+        && obstacle() == null;
+  }
+
+  @Nullable String obstacle() {
+    return reader.obstacle().orElse(null);
   }
 
   @Nullable SourceFailure failure() {

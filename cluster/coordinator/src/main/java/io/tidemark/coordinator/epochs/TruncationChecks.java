@@ -2,6 +2,7 @@ package io.tidemark.coordinator.epochs;
 
 import io.tidemark.coordinator.epochs.Coverage.Move;
 import io.tidemark.plan.SourceFailure;
+import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,43 +16,70 @@ import java.util.function.Supplier;
  * a hole, and yet lack what a view has counted.
  */
 final class TruncationChecks {
-  enum Verdict {
+  sealed interface Verdict {}
+
+  enum Answer implements Verdict {
     PENDING,
     PASSED,
     TRUNCATED
   }
 
-  private record Check(RelationId build, Move move) {}
+  /** The log cannot be read at the old source's offsets, so nothing is known. */
+  record Unreadable(String cause) implements Verdict {}
 
-  private final Map<Check, TrialRead> trials = new LinkedHashMap<>();
+  private record Check(RelationId build, Move move, boolean early) {}
+
+  private record Trial(TrialRead read, long beganNanos) {}
+
+  private final Clock clock;
+  private final Map<Check, Trial> trials = new LinkedHashMap<>();
   private final Map<Check, Verdict> verdicts = new HashMap<>();
+
+  TruncationChecks(Clock clock) {
+    this.clock = clock;
+  }
 
   /**
    * Takes a move's check a step further.
    *
+   * @param early whether neither source would notice a truncation yet. The check is made again once
+   *     that has changed.
    * @param begin opens a read at the old source's offsets and marks
    */
-  Verdict check(RelationId build, Move move, Supplier<TrialRead> begin) {
-    Check check = new Check(build, move);
+  Verdict check(RelationId build, Move move, boolean early, Supplier<TrialRead> begin) {
+    Check check = new Check(build, move, early);
     if (!verdicts.containsKey(check)) {
-      TrialRead trial = trials.computeIfAbsent(check, _ -> begin.get());
-      // The log's first answer tells, so no record has to be read.
-      if (trial.isOver(new long[0])) {
-        SourceFailure failure = trial.failure();
-        boolean truncated = failure != null && failure.kind() == SourceFailure.Kind.TRUNCATED;
-        verdicts.put(check, truncated ? Verdict.TRUNCATED : Verdict.PASSED);
+      Trial trial = trials.computeIfAbsent(check, _ -> new Trial(begin.get(), clock.nanos()));
+      Verdict verdict = verdictOf(trial);
+      if (verdict != Answer.PENDING) {
+        verdicts.put(check, verdict);
         trials.remove(check);
-        trial.close();
+        trial.read.close();
       }
     }
-    return verdicts.getOrDefault(check, Verdict.PENDING);
+    return verdicts.getOrDefault(check, Answer.PENDING);
+  }
+
+  private Verdict verdictOf(Trial trial) {
+    boolean answered = trial.read.hasAnswers();
+    SourceFailure failure = trial.read.failure();
+    if (failure != null) {
+      return failure.kind() == SourceFailure.Kind.TRUNCATED
+          ? Answer.TRUNCATED
+          : new Unreadable(failure.message());
+    }
+    String obstacle = trial.read.obstacle();
+    if (obstacle != null && clock.nanos() - trial.beganNanos > SourceWatch.OUTAGE.toNanos()) {
+      return new Unreadable(obstacle);
+    }
+    return answered ? Answer.PASSED : Answer.PENDING;
   }
 
   /** Ends the checks of all other builds. */
   void retain(List<RelationId> builds) {
     trials.entrySet().stream()
         .filter(trial -> !builds.contains(trial.getKey().build))
-        .forEach(trial -> trial.getValue().close());
+        .forEach(trial -> trial.getValue().read.close());
     trials.keySet().removeIf(check -> !builds.contains(check.build));
     verdicts.keySet().removeIf(check -> !builds.contains(check.build));
   }

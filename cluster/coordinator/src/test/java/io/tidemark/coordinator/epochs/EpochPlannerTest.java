@@ -52,6 +52,8 @@ class EpochPlannerTest {
     Found found =
         new Found("log", new long[1], new long[1], now)
             .with(new Cleanup(false, true, true, retention));
-    return EpochPlanner.deletesGoneMillis(earlier, found, now);
+    SettingsWatch settings = new SettingsWatch();
+    settings.see(found);
+    return EpochPlanner.deletesGoneMillis(earlier, settings, now);
   }
 }

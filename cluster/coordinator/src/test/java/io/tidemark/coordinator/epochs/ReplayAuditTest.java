@@ -49,7 +49,20 @@ class ReplayAuditTest {
         new EpochPlan.Judging(planned, allAt(10), planned.knownFrom(allAt(start), ORIGINS));
     RejectedOffsets list = planned.plus(inEachPartition(rejectedInFlight));
     SourceProgress progress =
-        new SourceProgress("log", ORIGINS, allAt(20), new int[64], 0, 0, 0, 0, 0, list, null, null);
+        new SourceProgress(
+            "log",
+            ORIGINS,
+            allAt(20),
+            new int[64],
+            0,
+            0,
+            0,
+            0,
+            new TreeMap<>(),
+            0,
+            list,
+            null,
+            null);
     CommittedEpoch previous =
         new CommittedEpoch(
             Stamp.ORIGIN,

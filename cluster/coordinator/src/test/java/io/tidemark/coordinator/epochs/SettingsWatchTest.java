@@ -2,6 +2,10 @@ package io.tidemark.coordinator.epochs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.connectors.SourceMonitor.Cleanup;
+import io.tidemark.connectors.SourceMonitor.Found;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class SettingsWatchTest {
@@ -35,5 +39,41 @@ class SettingsWatchTest {
     watch.see(101_000);
     watch.see(130_000);
     assertThat(watch.unwatchedMillis(COMMITTED, 130_100)).isEqualTo(130_000);
+  }
+
+  @Test
+  void offsetsAreKnownToBeUncompactedOnlySinceTheLastBreakInTheWatch() {
+    watch.see(endingAt(5, 101_000));
+    watch.see(endingAt(7, 102_000));
+    assertThat(watch.uncompacted().start(0)).isEqualTo(5);
+    watch.see(endingAt(9, 130_000));
+    assertThat(watch.uncompacted().start(0)).isEqualTo(9);
+  }
+
+  @Test
+  void aSettingThatOnlyOneLookSawHoldsForTheDeletesOfItsTime() {
+    seeRetention(101_000, 90_000);
+    seeRetention(101_200, 3000);
+    seeRetention(101_400, 90_000);
+    seeRetention(101_600, 90_000);
+    assertThat(watch.deletesGoneMillis(102_000)).isEqualTo(99_000);
+    assertThat(watch.deletesGoneMillis(105_000)).isEqualTo(101_400);
+  }
+
+  @Test
+  void soDoesOneThatOnlyAnEarlierLeaderSaw() {
+    seeRetention(101_000, 90_000);
+    watch.inherit(new TreeMap<>(Map.of(3000L, COMMITTED, 5000L, 50_000L)));
+    assertThat(watch.deletesGoneMillis(101_000)).isEqualTo(98_000);
+    assertThat(watch.retentions()).containsOnlyKeys(3000L, 90_000L);
+    assertThat(watch.deletesGoneMillis(105_000)).isEqualTo(COMMITTED);
+  }
+
+  private void seeRetention(long millis, long retentionMillis) {
+    watch.see(endingAt(0, millis).with(new Cleanup(false, true, true, retentionMillis)));
+  }
+
+  private static Found endingAt(long end, long millis) {
+    return new Found("log", new long[1], new long[] {end}, millis);
   }
 }

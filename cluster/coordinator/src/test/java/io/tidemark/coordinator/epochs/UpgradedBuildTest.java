@@ -67,7 +67,8 @@ class UpgradedBuildTest implements Connectors, SourceMonitor {
     long[] none = {};
     Stamp before = state.history().latest().stamp();
     SourceProgress read =
-        new SourceProgress("log", none, none, new int[0], 0, 0, 0, 0, 0, list, null, null);
+        new SourceProgress(
+            "log", none, none, new int[0], 0, 0, 0, 0, new TreeMap<>(), 0, list, null, null);
     BackfillProgress build =
         new BackfillProgress(
             0, new TreeMap<>(Map.of(source, none)), new TreeMap<>(), new TreeMap<>());

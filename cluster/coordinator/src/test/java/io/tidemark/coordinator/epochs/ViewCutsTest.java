@@ -7,6 +7,7 @@ import io.tidemark.plan.RejectedOffsets.Cut;
 import io.tidemark.plan.RejectedOffsets.Tally;
 import io.tidemark.protocol.SourceProgress;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +29,19 @@ class ViewCutsTest {
   private static boolean canCheck(RejectedOffsets list) {
     return ViewCuts.canCheck(
         new SourceProgress(
-            "log", new long[1], new long[] {10_001}, new int[1], 0, 0, 0, 0, 0, list, null, null),
+            "log",
+            new long[1],
+            new long[] {10_001},
+            new int[1],
+            0,
+            0,
+            0,
+            0,
+            new TreeMap<>(),
+            0,
+            list,
+            null,
+            null),
         START);
   }
 

@@ -66,6 +66,7 @@ final class FetchAnswers {
 
   final HoleFinder holes = new HoleFinder();
   final RangeCheck ranges;
+  final LeaderEpochCheck leaderEpochs;
 
   private final TopicLink link;
   private final Partitions partitions;
@@ -83,6 +84,7 @@ final class FetchAnswers {
     this.budget = budget;
     this.gapRule = gapRule;
     ranges = new RangeCheck(link, partitions, this::isCurrent);
+    leaderEpochs = new LeaderEpochCheck(link, partitions, this::isCurrent);
   }
 
   void needsAllBefore(long[] offsets) {
@@ -111,17 +113,14 @@ final class FetchAnswers {
       return outOfRange(layout, asked);
     }
     if (error != Errors.NONE) {
-      partitions.trouble(
-          partition,
-          "the broker at %s:%d refuses to serve topic \"%s\": %s"
-              .formatted(leader.host(), leader.port(), link.topic(), error.message()));
+      partitions.trouble(partition, link.refusal(leader, error));
       return Next.RETRY;
     }
     if (FetchResponse.isDivergingEpoch(data)) {
       return diverged(asked, data.divergingEpoch().endOffset());
     }
     try {
-      return append(leader, sent, asked, data);
+      return append(layout, leader, sent, asked, data);
     } catch (KafkaException e) {
       if (damagedFetches.merge(partition.index, 1, Integer::sum) >= MAX_DAMAGED_FETCHES) {
         throw new UnreadableLog("a batch from offset " + asked.offset() + " on is damaged", e);
@@ -209,7 +208,7 @@ final class FetchAnswers {
     return Next.GO_ON;
   }
 
-  private Next append(Node leader, Moment sent, Asked asked, PartitionData data)
+  private Next append(Layout layout, Node leader, Moment sent, Asked asked, PartitionData data)
       throws UnreadableLog {
     PartitionBuffer partition = asked.partition();
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
@@ -221,8 +220,12 @@ final class FetchAnswers {
     try {
       FetchedBatches fetched =
           gapRule.withoutFences(
-              asked.offset(), FetchedBatches.of(data, granted), data.highWatermark());
-      if (fetched == null || mustLookBack(asked, fetched)) {
+              partition.index,
+              asked.offset(),
+              FetchedBatches.of(data, granted),
+              data.highWatermark(),
+              layout.isRedpanda());
+      if (fetched == null) {
         return Next.GO_ON;
       }
       requireWhole(asked, fetched);
@@ -260,12 +263,6 @@ final class FetchAnswers {
       if (granted > 0) {
         budget.fetched.giveBack(granted);
       }
-    }
-  }
-
-  private boolean mustLookBack(Asked asked, FetchedBatches fetched) {
-    synchronized (partitions) {
-      return isCurrent(asked) && asked.partition().looksBackBefore(fetched);
     }
   }
 

@@ -85,6 +85,9 @@ final class Fetcher {
     /** Whether the last fetch looked for gaps or markers. Those for events take turns with such. */
     boolean searched;
 
+    /** Whether the last request was a {@link LeaderEpochCheck}. Fetches take turns with such. */
+    boolean checked;
+
     Line(long nowNanos) {
       pausedUntilNanos = nowNanos;
       sentNanos = nowNanos - PACE_NANOS;
@@ -253,17 +256,27 @@ final class Fetcher {
       } else if (gapRule.wantsSetting() && link.brokers().ready(leader)) {
         gapRule.ask(leader);
       } else if (link.brokers().ready(leader)) {
-        if (line.searched) {
-          send(layout, leader, line, led, byLeader.size());
-        }
-        line.searched = !line.inFlight && search(layout, leader, line, led);
-        if (!line.inFlight) {
-          send(layout, leader, line, led, byLeader.size());
-        }
+        sendNext(layout, leader, line, led, byLeader.size());
       } else {
         wakeAt(clock.nanos() + TopicLink.RETRY_NANOS);
       }
     });
+  }
+
+  private void sendNext(
+      Layout layout, Node leader, Line line, List<PartitionBuffer> led, int leaders) {
+    line.checked =
+        !line.checked && answers.leaderEpochs.ask(layout, leader, led, () -> retryLater(line));
+    if (line.checked) {
+      return;
+    }
+    if (line.searched) {
+      send(layout, leader, line, led, leaders);
+    }
+    line.searched = !line.inFlight && search(layout, leader, line, led);
+    if (!line.inFlight) {
+      send(layout, leader, line, led, leaders);
+    }
   }
 
   private long pacedNanos(Line line) {
@@ -317,7 +330,9 @@ final class Fetcher {
       led.sort(Comparator.comparingLong(partition -> partition.servedAt));
       for (PartitionBuffer partition : led) {
         int bytes = Math.max(chunkBytes, Math.min(fetchBytes, 2 * partition.batchBytes));
-        if (partition.wantsMore(bytes, partitions.horizonMillis())) {
+        if (partition.needsCheckUnder(layout.leaderEpoch(partition.index))) {
+          wakeAt(clock.nanos());
+        } else if (partition.wantsMore(bytes, partitions.horizonMillis())) {
           caughtUp &= partition.isCaughtUp();
           asked.put(partition.index, Asked.forEvents(partition));
           wanted.put(

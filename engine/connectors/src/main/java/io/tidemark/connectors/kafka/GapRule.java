@@ -70,14 +70,18 @@ final class GapRule {
   /**
    * Returns the batches, without their gaps if those are {@linkplain FetchedBatches#gapsFitFences
    * fences}. Compaction can leave the same gaps, so the topic must never have been seen compacted.
-   * It returns null if its settings are not known yet, and the batches have to be fetched again.
+   * Unless the brokers are known to write fences, it must also have been watched ever since those
+   * offsets were written. It returns null if the settings are not known yet, and the batches have
+   * to be fetched again.
    */
-  @Nullable FetchedBatches withoutFences(long offset, FetchedBatches fetched, long logEnd) {
+  @Nullable FetchedBatches withoutFences(
+      int partition, long offset, FetchedBatches fetched, long logEnd, boolean writesFences) {
     metTransactions = metTransactions || fetched.hasTransactions();
     if (!metTransactions
         || needed.deletes.wasEverCompacted()
         || !fetched.hasGapFrom(offset)
-        || !fetched.gapsFitFences(offset, logEnd)) {
+        || !(writesFences || wasWatched(partition, offset))
+        || !fetched.gapsFitFences(offset, writesFences ? logEnd : offset)) {
       return fetched;
     }
     Cleanup settings = settings();
@@ -85,6 +89,12 @@ final class GapRule {
       return null;
     }
     return settings.compacts() ? fetched : fetched.asGapless();
+  }
+
+  private boolean wasWatched(int partition, long offset) {
+    NeededRecords.Uncompacted watched = needed.deletes.uncompacted();
+    return offset >= watched.start(partition)
+        && Math.abs(clock.wallMillis() - watched.seenMillis()) <= Cleanup.LASTS.toMillis();
   }
 
   /** Returns the topic's settings as last seen, and has them asked for if that is due. */

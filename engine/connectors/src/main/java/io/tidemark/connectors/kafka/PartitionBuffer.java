@@ -98,8 +98,8 @@ final class PartitionBuffer {
   /** Whether the record before the fetch offset has to be looked at again before any other. */
   private boolean looksBack;
 
-  /** Whether it has been looked at since the last fetch was taken. */
-  private boolean hasLookedBack;
+  /** The epoch of the latest leader whose log is known to have all that was fetched. */
+  private int checkedEpoch = SourceReader.NO_MARK;
 
   PartitionBuffer(Object lock, FetchBudget budget, String identity, int index, long offset) {
     this.lock = lock;
@@ -146,10 +146,34 @@ final class PartitionBuffer {
     return heldBytes;
   }
 
-  /** Returns the leader epoch under which the record before the fetch offset was written. */
+  /** Returns the leader epoch under which the record before the fetch offset was written, or -1. */
+  int lastEpoch() {
+    return Marks.leaderEpoch(fetchedMark);
+  }
+
+  /** Returns that epoch, if a fetch is to name it. */
   Optional<Integer> lastFetchedEpoch() {
-    return Optional.of(Marks.leaderEpoch(fetchedMark))
-        .filter(epoch -> epoch >= 0 && leastNextEpoch < 0 && !looksBack);
+    return Optional.of(lastEpoch()).filter(epoch -> epoch >= 0 && leastNextEpoch < 0 && !looksBack);
+  }
+
+  /**
+   * Returns whether a leader has to pass the {@link LeaderEpochCheck} before the next fetch for
+   * events. A search comes first, since its end may move the fetch offset.
+   */
+  boolean needsCheckUnder(int leaderEpoch) {
+    return lastEpoch() >= 0
+        && leaderEpoch > Math.max(lastEpoch(), checkedEpoch)
+        && searchOffset() < 0;
+  }
+
+  /** Takes where the {@link #lastEpoch} ends in a leader's log, or -1 if that has no such place. */
+  void checkUnder(int leaderEpoch, long endOffset) throws UnreadableLog {
+    if (Math.max(0, endOffset) < fetchOffset) {
+      throw endOffset < 0 ? truncation() : UnreadableLog.truncated(endOffset, fetchOffset);
+    }
+    checkedEpoch = leaderEpoch;
+    // A log that never had that epoch names the end of an earlier one.
+    beginLookBack();
   }
 
   /**
@@ -157,7 +181,11 @@ final class PartitionBuffer {
    * batches on both sides of the fetch offset then have to show that the log is the same.
    */
   void hideLastEpoch() {
-    leastNextEpoch = Marks.leaderEpoch(fetchedMark);
+    leastNextEpoch = lastEpoch();
+    beginLookBack();
+  }
+
+  private void beginLookBack() {
     looksBack = Marks.isExact(fetchedMark) && fetchOffset > 0;
   }
 
@@ -165,29 +193,11 @@ final class PartitionBuffer {
     return looksBack;
   }
 
-  /**
-   * Returns whether batches have to wait for a look at the record before them, because they are a
-   * later leader's. That one may have replaced the log's tail, which Redpanda does not report.
-   */
-  boolean looksBackBefore(FetchedBatches fetched) {
-    looksBack =
-        !hasLookedBack
-            && fetchedMark != SourceReader.NO_MARK
-            && fetchOffset > 0
-            && !fetched.all().isEmpty()
-            && fetched.all().getFirst().partitionLeaderEpoch() > Marks.leaderEpoch(fetchedMark);
-    return looksBack;
-  }
-
   /** Takes the batch that now holds or follows the last record read, or null if there is none. */
   void lookedBack(@Nullable RecordBatch batch) throws UnreadableLog {
-    if (batch != null
-        && (batch.partitionLeaderEpoch() < leastNextEpoch
-            || (batch.baseOffset() < fetchOffset
-                && batch.partitionLeaderEpoch() > Marks.leaderEpoch(fetchedMark)))) {
+    if (batch != null && batch.partitionLeaderEpoch() < lastEpoch()) {
       throw truncation();
     }
-    hasLookedBack = true;
     looksBack = false;
   }
 
@@ -246,7 +256,6 @@ final class PartitionBuffer {
         && fetched.all().getFirst().partitionLeaderEpoch() < leastNextEpoch) {
       throw truncation();
     }
-    hasLookedBack = false;
     heldBytes += fetched.heapBytes();
     // It falls if an unread tail is lost. Kept higher, it would stand for an endless backlog.
     stableEnd = lastStableOffset < 0 ? stableEnd : lastStableOffset;
@@ -333,7 +342,6 @@ final class PartitionBuffer {
     fetchedMark = deliveredMark;
     leastNextEpoch = SourceReader.NO_MARK;
     looksBack = false;
-    hasLookedBack = false;
     undecided = false;
     parked = true;
   }
@@ -411,8 +419,7 @@ final class PartitionBuffer {
   private void passGap() {
     if (Math.min(limit, fetchOffset) > position) {
       position = Math.min(limit, fetchOffset);
-      deliveredMark =
-          position == fetchOffset ? fetchedMark : Marks.atMost(Marks.leaderEpoch(fetchedMark));
+      deliveredMark = position == fetchOffset ? fetchedMark : Marks.atMost(lastEpoch());
     }
   }
 

@@ -34,13 +34,20 @@ final class TopicLink implements AutoCloseable {
    * @param leaders by partition; one that has no leader is absent
    * @param leaderEpochs by partition; each rises when its leader changes
    * @param replicas the live brokers that hold a partition, and so could come to lead it
+   * @param isRedpanda whether the cluster's id says so
    */
   record Layout(
       Uuid id,
       int partitions,
       Map<Integer, Node> leaders,
       Map<Integer, Integer> leaderEpochs,
-      Set<Node> replicas) {
+      Set<Node> replicas,
+      boolean isRedpanda) {
+    /** Returns -1 if the broker has named none. */
+    int leaderEpoch(int partition) {
+      return leaderEpochs.getOrDefault(partition, -1);
+    }
+
     String identity() {
       return id.toString();
     }
@@ -85,6 +92,12 @@ final class TopicLink implements AutoCloseable {
 
   Brokers brokers() {
     return brokers;
+  }
+
+  /** Describes a broker's error for one of the partitions. */
+  String refusal(Node broker, Errors error) {
+    return "the broker at %s:%d refuses to serve topic \"%s\": %s"
+        .formatted(broker.host(), broker.port(), topic(), error.message());
   }
 
   /** Returns the latest layout, if there is one. Each refresh gives a new object. */
@@ -194,7 +207,7 @@ final class TopicLink implements AutoCloseable {
     } else if (topic.topicId().equals(Uuid.ZERO_UUID)) {
       return "the brokers have no topic ids; Kafka 3.1 or later is needed";
     }
-    Layout told = layoutOf(topic, metadata.brokersById());
+    Layout told = layoutOf(topic, metadata);
     if (layout != null && told.isOlderThan(layout)) {
       return OUTDATED;
     }
@@ -204,7 +217,8 @@ final class TopicLink implements AutoCloseable {
     return null;
   }
 
-  private static Layout layoutOf(MetadataResponse.TopicMetadata topic, Map<Integer, Node> live) {
+  private static Layout layoutOf(MetadataResponse.TopicMetadata topic, MetadataResponse cluster) {
+    Map<Integer, Node> live = cluster.brokersById();
     Map<Integer, Node> leaders = new TreeMap<>();
     Map<Integer, Integer> epochs = new TreeMap<>();
     Set<Node> replicas = new LinkedHashSet<>();
@@ -213,7 +227,10 @@ final class TopicLink implements AutoCloseable {
       partition.leaderEpoch.ifPresent(epoch -> epochs.put(partition.partition(), epoch));
       partition.replicaIds.stream().map(live::get).filter(Objects::nonNull).forEach(replicas::add);
     }
-    return new Layout(topic.topicId(), topic.partitionMetadata().size(), leaders, epochs, replicas);
+    boolean isRedpanda =
+        Objects.requireNonNullElse(cluster.clusterId(), "").startsWith("redpanda.");
+    return new Layout(
+        topic.topicId(), topic.partitionMetadata().size(), leaders, epochs, replicas, isRedpanda);
   }
 
   private void tryNextContact(String reason) {

@@ -63,7 +63,7 @@ final class TopicQuestions {
             .map(index ->
                 new ListOffsetsPartition()
                     .setPartitionIndex(index)
-                    .setCurrentLeaderEpoch(layout.leaderEpochs().getOrDefault(index, -1))
+                    .setCurrentLeaderEpoch(layout.leaderEpoch(index))
                     .setTimestamp(which))
             .toList();
     return ListOffsetsRequest.Builder.forConsumer(false, seen)

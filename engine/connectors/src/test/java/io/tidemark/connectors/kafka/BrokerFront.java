@@ -8,7 +8,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.function.BiConsumer;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -18,32 +20,56 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 
 /** Stands before a broker, and lets a test change each answer to a request. */
-final class BrokerFront implements AutoCloseable {
+public final class BrokerFront implements AutoCloseable {
   private final ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final int brokerPort;
   volatile BiConsumer<ApiMessage, ApiMessage> change = (_, _) -> {};
 
-  BrokerFront(String broker) throws IOException {
+  private volatile boolean hidesTruncation;
+
+  public BrokerFront(String broker) throws IOException {
     brokerPort = Integer.parseInt(broker.substring(broker.lastIndexOf(':') + 1));
     Thread.startVirtualThread(this::serve);
   }
 
-  String address() {
+  /** Has fetches report no truncation from now on, as Redpanda's do not. */
+  public void hideTruncation() {
+    hidesTruncation = true;
+  }
+
+  public String address() {
     return server.getInetAddress().getHostAddress() + ":" + server.getLocalPort();
   }
 
   private void serve() {
-    try (Socket near = server.accept();
+    try (Socket near = accept();
         Socket far = new Socket(server.getInetAddress(), brokerPort)) {
-      Thread.startVirtualThread(this::serve);
       while (true) {
         ByteBuffer request = receive(near);
-        send(far, request);
+        send(far, hidesTruncation ? withoutLastEpochs(request) : request);
         send(near, changed(request, receive(far)));
       }
     } catch (IOException _) {
       // One side has hung up.
     }
+  }
+
+  private Socket accept() throws IOException {
+    Socket near = server.accept();
+    Thread.startVirtualThread(this::serve);
+    return near;
+  }
+
+  private static ByteBuffer withoutLastEpochs(ByteBuffer request) {
+    ByteBuffer body = request.duplicate();
+    RequestHeader header = RequestHeader.parse(body);
+    if (header.apiKey() != ApiKeys.FETCH) {
+      return request;
+    }
+    var fetch = new FetchRequestData(new ByteBufferAccessor(body), header.apiVersion());
+    fetch.topics().forEach(topic -> topic.partitions().forEach(p -> p.setLastFetchedEpoch(-1)));
+    return RequestUtils.serialize(
+        header.data(), header.headerVersion(), fetch, header.apiVersion());
   }
 
   private ByteBuffer changed(ByteBuffer request, ByteBuffer response) {

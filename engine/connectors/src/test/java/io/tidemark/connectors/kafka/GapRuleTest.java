@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 class GapRuleTest {
   private final ManualClock clock = new ManualClock();
   private long skewMillis;
+  private boolean isRedpanda = true;
   private final Clock readersClock =
       new Clock() {
         @Override
@@ -131,7 +132,7 @@ class GapRuleTest {
 
   @Test
   void eachTransactionMayHaveAFenceUnlessItsTopicWasCompacted() throws UnreadableLog {
-    assertThat(gapRule.withoutFences(0, fetched(event(1, 7)), 2)).isNull();
+    assertThat(gapRule.withoutFences(0, 0, fetched(event(1, 7)), 2, true)).isNull();
     answer("delete", 0);
     assertThat(hasGap(4, event(2, 7), event(3, 8))).isFalse();
     assertThat(hasGap(4, event(2, 7), event(3, 7))).isTrue();
@@ -144,6 +145,29 @@ class GapRuleTest {
     answer("delete", 0);
     gapRule.needs(NeededRecords.events(true, 1, List.of()));
     assertThat(hasGap(2, event(1, 7))).isTrue();
+  }
+
+  @Test
+  void onOtherBrokersOnlyIfTheTopicHasBeenWatchedSinceAndTheTransactionIsThere()
+      throws UnreadableLog {
+    isRedpanda = false;
+    clock.advance(Duration.ofSeconds(20));
+    answer("delete", 0);
+    assertThat(hasGap(2, event(1, 7))).isTrue();
+    watchedFrom(1);
+    assertThat(hasGap(2, event(1, 7))).isTrue();
+    watchedFrom(0);
+    assertThat(hasGap(2, event(1, 7))).isFalse();
+    assertThat(hasGap(9, event(2, 7))).isTrue();
+    clock.advance(Duration.ofSeconds(6));
+    assertThat(hasGap(2, event(1, 7))).isTrue();
+  }
+
+  private void watchedFrom(long offset) {
+    gapRule.needs(
+        NeededRecords.NONE
+            .with(new NeededRecords.Uncompacted(new long[] {offset}, clock.wallMillis()))
+            .forReplay());
   }
 
   @Test
@@ -160,7 +184,7 @@ class GapRuleTest {
   }
 
   private boolean hasGap(long logEnd, MemoryRecords... batches) throws UnreadableLog {
-    return gapRule.withoutFences(0, fetched(batches), logEnd).hasGapFrom(0);
+    return gapRule.withoutFences(0, 0, fetched(batches), logEnd, isRedpanda).hasGapFrom(0);
   }
 
   private static FetchedBatches fetched(MemoryRecords... batches) throws UnreadableLog {

@@ -9,25 +9,36 @@ import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.Sources;
 import io.tidemark.connectors.TestTopic;
+import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MutableRecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Answers that Redpanda or tiered storage give, and a plain Kafka broker does not. */
 class UnusualBrokersTest implements SourceReader.Sink {
@@ -37,8 +48,6 @@ class UnusualBrokersTest implements SourceReader.Sink {
   private final BrokerFront front = new BrokerFront(broker.address());
   private final SourceReader reader =
       source("").reader(surroundings, new WantedColumns(new BitSet()));
-
-  private volatile long handedOverAt = Long.MAX_VALUE;
 
   UnusualBrokersTest() throws IOException {
     broker.flow(600);
@@ -54,33 +63,48 @@ class UnusualBrokersTest implements SourceReader.Sink {
     surroundings.close();
   }
 
-  @Test
-  void aNewLeaderMayGoOnWhereTheOldOneEnded() {
-    long firstOfNewLeader = reader.position(0) + 100;
-    changeFetches(data ->
-        batchesOf(data)
-            .forEach(batch ->
-                batch.setPartitionLeaderEpoch(
-                    batch.baseOffset() < handOver(batch.baseOffset(), firstOfNewLeader) ? 0 : 1)));
+  @ParameterizedTest
+  @CsvSource({"redpanda.1f0c, false", "MkU3OEVBNTcwNTJENDM2Qk, true"})
+  void onlyRedpandaHasFencesAmongOffsetsThatNobodyWatched(String clusterId, boolean stops) {
+    String identity = awaitFound(source("")).identity();
+    var policy = new DescribeConfigsResourceResult().setName("cleanup.policy").setValue("delete");
+    front.change =
+        (_, answer) -> {
+          switch (answer) {
+            case MetadataResponseData metadata -> metadata.setClusterId(clusterId);
+            case DescribeConfigsResponseData settings ->
+                settings.results().add(new DescribeConfigsResult().setConfigs(List.of(policy)));
+            case FetchResponseData fetched ->
+                fetched
+                    .responses()
+                    .getFirst()
+                    .partitions()
+                    .getFirst()
+                    .setRecords(fencedTransaction());
+            default -> {}
+          }
+        };
 
-    readUntil(() -> reader.mark(0) == 1);
-    assertThat(reader.failure()).isEmpty();
-  }
-
-  /** Returns where the first batch began that lay at or after an offset. */
-  private long handOver(long batchOffset, long offset) {
-    if (batchOffset >= offset && handedOverAt == Long.MAX_VALUE) {
-      handedOverAt = batchOffset;
+    try (SourceReader fresh = source("").reader(surroundings, new WantedColumns(new BitSet()))) {
+      fresh.needs(NeededRecords.events(true, 0, List.of()));
+      fresh.seek(identity, 0, 0);
+      TestTopic.await(
+          () -> fresh.poll(1, SourceReader.UNLIMITED, this) > 0 || fresh.failure().isPresent());
+      assertThat(fresh.failure().isPresent()).isEqualTo(stops);
     }
-    return handedOverAt;
   }
 
-  @Test
-  void aTailThatANewLeaderHasReplacedIsNoticedThoughTheBrokerDoesNotSaySo() {
-    changeFetches(data -> batchesOf(data).forEach(batch -> batch.setPartitionLeaderEpoch(1)));
-
-    readUntil(() -> reader.mark(0) == 1);
-    assertThat(reader.failure().orElse("")).contains("truncated");
+  private static MemoryRecords fencedTransaction() {
+    var event = new SimpleRecord("{}".getBytes(UTF_8));
+    var commit = new EndTransactionMarker(ControlRecordType.COMMIT, 0);
+    return MemoryRecords.readableRecords(
+        ByteBuffer.allocate(1000)
+            .put(
+                MemoryRecords.withTransactionalRecords(
+                        1, Compression.NONE, 7, (short) 0, 0, 0, event)
+                    .buffer())
+            .put(MemoryRecords.withEndTransactionMarker(2, 0, 0, 7, (short) 0, commit).buffer())
+            .flip());
   }
 
   @Test
@@ -129,10 +153,6 @@ class UnusualBrokersTest implements SourceReader.Sink {
             fetched.responses().forEach(topic -> topic.partitions().forEach(change));
           }
         };
-  }
-
-  private static Iterable<MutableRecordBatch> batchesOf(FetchResponseData.PartitionData data) {
-    return ((MemoryRecords) data.records()).batches();
   }
 
   private void readUntil(BooleanSupplier done) {

@@ -152,6 +152,59 @@ class KafkaLogTest {
     await(() -> site.source("state", "raised"), "stopped");
   }
 
+  /** The cleaner fixes a delete's end when it first meets it, by the setting of that time. */
+  @Test
+  void soDoesOneThatGoesOnlyAfterTheSettingWasRaised() throws Exception {
+    readTwoKeys("doomed", 12_000);
+    pause("doomed");
+    put("doomed", "a", null);
+    await(
+        () -> {
+          put("doomed", "filler", 0);
+          return keys("doomed").stream().filter("a"::equals).count() < 2;
+        },
+        true);
+    keepDeletes("doomed", 3_600_000);
+    Thread.sleep(12_000);
+    compactUntilGone("doomed", "a");
+
+    site.run("ALTER SOURCE doomed RESUME");
+
+    await(() -> site.source("state", "doomed"), "stopped");
+    assertThat(site.source("error", "doomed")).contains("before that was raised");
+  }
+
+  @Test
+  void compactionDuringAnOutageDoesNotPassForATransactionsFence() throws Exception {
+    createCompacted("fenced", 3_600_000, List.of(1));
+    set("fenced", "cleanup.policy", "delete");
+    put("fenced", "b", 1);
+    site.createSource("fenced", "n INT", site.kafka.address(), "");
+    site.run("CREATE MATERIALIZED VIEW fenced_sum AS SELECT sum(n) FROM fenced");
+    site.cluster.killAll();
+    put("fenced", "a", 10);
+    try (var producer = site.producer(Map.of("transactional.id", "fenced"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("fenced", "a", "{\"n\": 100}")).get();
+      producer.commitTransaction();
+    }
+    set("fenced", "cleanup.policy", "compact");
+    await(
+        () -> {
+          put("fenced", "k" + System.nanoTime(), 0);
+          return keys("fenced").stream().filter("a"::equals).count();
+        },
+        1L);
+    set("fenced", "cleanup.policy", "delete");
+
+    site.restart();
+
+    await(() -> site.source("state", "fenced"), "stopped");
+    site.run("ALTER SOURCE fenced RESUME WITH (history = 'available')");
+    site.await("TABLE fenced_sum", "101");
+  }
+
   @Test
   void aDeleteThatIsCompactedAwayAfterABackupStopsTheRestoredSource() throws Exception {
     readTwoKeys("restored", 100);
@@ -465,6 +518,33 @@ class KafkaLogTest {
     assertThat(site.query("TABLE regrown_sum")).isEqualTo("110");
   }
 
+  @Test
+  void norDoesItIfTheLogCannotBeReadAtTheOldSourcesOffsets() throws Exception {
+    create(new NewTopic("trimmed", Map.of(0, List.of(1))));
+    put("trimmed", "", 1);
+    site.createSource("trimmed", "n INT", site.kafka.address(), "");
+    site.run("CREATE MATERIALIZED VIEW trimmed_sum AS SELECT sum(n) FROM trimmed");
+    pause("trimmed");
+    put("trimmed", "", 10);
+    site.run(
+        "CREATE SOURCE trimmed_anew (n INT) WITH (connector = 'kafka', brokers = '%s', topic = 'trimmed', format = 'json')"
+            .formatted(site.kafka.address()));
+    site.run("CREATE MATERIALIZED VIEW trimmed_all AS SELECT sum(n) FROM trimmed_anew");
+    site.await("TABLE trimmed_all", "11");
+    site.kafka.expire("trimmed", 2);
+    String move = "CREATE OR REPLACE MATERIALIZED VIEW trimmed_sum AS SELECT sum FROM trimmed_all";
+
+    assertThatThrownBy(() -> site.run(move))
+        .hasMessageContainingAll("nothing shows", "offset 1 is not in the log");
+    assertThat(site.query("TABLE trimmed_sum")).isEqualTo("1");
+
+    site.run("ALTER SOURCE trimmed RESUME WITH (history = 'available')");
+    put("trimmed", "", 100);
+    site.await("TABLE trimmed_sum", "101");
+    site.run(move);
+    assertThat(site.query("TABLE trimmed_sum")).isEqualTo("111");
+  }
+
   /**
    * Returns once no worker fetches any more, however slow it is. A table's row commits only after
    * all workers have run an epoch that knows the table, and so the pause.
@@ -498,7 +578,11 @@ class KafkaLogTest {
   }
 
   private static void keepDeletes(String topic, int millis) throws Exception {
-    var change = new AlterConfigOp(new ConfigEntry("delete.retention.ms", "" + millis), OpType.SET);
+    set(topic, "delete.retention.ms", "" + millis);
+  }
+
+  private static void set(String topic, String setting, String value) throws Exception {
+    var change = new AlterConfigOp(new ConfigEntry(setting, value), OpType.SET);
     site.admin
         .incrementalAlterConfigs(
             Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
