@@ -28,6 +28,8 @@ public final class Timestamps {
 
   private static final long YEAR_2000 = LocalDate.of(2000, 1, 1).toEpochDay() * MICROS_PER_DAY;
 
+  private static final int DAYS_PER_CENTURY = 36_525;
+
   private Timestamps() {}
 
   /**
@@ -86,6 +88,18 @@ public final class Timestamps {
   /** Returns the whole days of an interval's span, by which intervals are compared first. */
   public static long spanDays(Interval interval) {
     return (long) interval.months() * DAYS_PER_MONTH + interval.days() + dayOf(interval.micros());
+  }
+
+  /** Returns the length of an interval from zero to a century, in which a day has 24 hours. */
+  public static long fixedMicros(Interval span, String what) {
+    if (span.months() != 0) {
+      throw SqlException.unsupported("an interval with months or years as " + what);
+    }
+    if (spanDays(span) < 0 || spanDays(span) > DAYS_PER_CENTURY) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, what + " must not be negative, or over 100 years");
+    }
+    return span.days() * MICROS_PER_DAY + span.micros();
   }
 
   public static SqlException outOfRange(String typeName) {

@@ -120,9 +120,19 @@ final class FromBinder {
             ? join
             : aliased(join.node(), join.names().columns(), nested.alias());
       }
-      case TableFunctionContext function -> function(function);
+      case TableFunctionContext call ->
+          TimeWindows.of(call)
+              .map(windows -> windowed(windows, call.alias()))
+              .orElseGet(() -> function(call));
       default -> throw Errors.unknownRule(primary);
     };
+  }
+
+  private Bound windowed(TimeWindows windows, @Nullable AliasContext alias) {
+    BoundQuery rows = windows.over(named(windows.table(), null), queries);
+    return new Bound(
+        rows.node(),
+        namespace(Names.parts(windows.table()).getLast(), alias, rows.outputs(), List.of()));
   }
 
   private Bound function(TableFunctionContext call) {
