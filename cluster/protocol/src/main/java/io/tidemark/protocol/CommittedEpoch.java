@@ -63,6 +63,14 @@ public record CommittedEpoch(
           Collections.emptySortedMap(),
           List.of());
 
+  /** Returns a source's watermark, which stays {@link WatermarkProgress#NONE} if it has none. */
+  public WatermarkProgress watermarkOf(RelationId source) {
+    SourceProgress progress = sources.get(source);
+    return progress == null || progress.watermark() == null
+        ? WatermarkProgress.NONE
+        : progress.watermark();
+  }
+
   /** Returns how far a new view has read each partition of a source, if it has begun to. */
   public long[] replayOffsets(RelationId view, RelationId source) {
     BackfillProgress progress = builds.get(view);

@@ -7,7 +7,9 @@ import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.ThrottledViews;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param deadlineNanos how long a worker's stages should take in all; what can wait then does
  * @param freeDiskShare how much of the fullest worker's disk is free
  * @param isReserveLow whether some worker must keep the rest of its reserve for freeing space
+ * @param watermarks for the sources that have one
  */
 public record EpochPlan(
     Stamp stamp,
@@ -28,17 +31,37 @@ public record EpochPlan(
     boolean isReserveLow,
     List<Feed> feeds,
     List<Load> loads,
-    ThrottledViews caution) {
+    ThrottledViews caution,
+    SortedMap<RelationId, WatermarkPlan> watermarks) {
   /** Makes a plan for warming up, which writes nothing to a disk. */
   public EpochPlan(
       Stamp stamp, @Nullable Catalog catalog, int eventBudget, List<Feed> feeds, List<Load> loads) {
-    this(stamp, catalog, eventBudget, Long.MAX_VALUE, 1, false, feeds, loads, ThrottledViews.NONE);
+    this(
+        stamp,
+        catalog,
+        eventBudget,
+        Long.MAX_VALUE,
+        1,
+        false,
+        feeds,
+        loads,
+        ThrottledViews.NONE,
+        Collections.emptySortedMap());
   }
 
   /** Returns this plan for an epoch that will never close, so that readers stay where they are. */
   public EpochPlan withoutEvents() {
     return new EpochPlan(
-        stamp, catalog, 0, deadlineNanos, freeDiskShare, isReserveLow, feeds, loads, caution);
+        stamp,
+        catalog,
+        0,
+        deadlineNanos,
+        freeDiskShare,
+        isReserveLow,
+        feeds,
+        loads,
+        caution,
+        watermarks);
   }
 
   /** Returns the largest {@linkplain Replay#budget budget} of a replay, or 0. */
@@ -60,7 +83,8 @@ public record EpochPlan(
         isReserveLow,
         feeds,
         loads,
-        caution);
+        caution,
+        watermarks);
   }
 
   /**

@@ -44,6 +44,7 @@ public record EpochResult(
    * @param owed how the epoch has changed the audit of a replay
    * @param unmet how it has changed the cut of a replay
    * @param holes those that the reader knows of
+   * @param watermark null if the source has none
    */
   public record Reading(
       RelationId source,
@@ -56,5 +57,6 @@ public record EpochResult(
       RejectedOffsets rejected,
       RejectedOffsets.Tally owed,
       RejectedOffsets.Tally unmet,
-      LogHoles holes) {}
+      LogHoles holes,
+      WatermarkProgress.@Nullable Report watermark) {}
 }

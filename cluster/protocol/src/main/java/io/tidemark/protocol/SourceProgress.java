@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param rejected null if an earlier release has read the source and the list is yet to be made
  * @param holes null if there have been none
  * @param readingChange null if its options list no former way of reading values
+ * @param watermark null if the source has none
  */
 public record SourceProgress(
     String identity,
@@ -38,7 +39,8 @@ public record SourceProgress(
     long sightedMillis,
     @Nullable RejectedOffsets rejected,
     @Nullable LogHoles holes,
-    @Nullable ReadingChange readingChange) {
+    @Nullable ReadingChange readingChange,
+    @Nullable WatermarkProgress watermark) {
   /** Makes the progress that an epoch is planned from. Its summary adds the rest. */
   public SourceProgress(
       String identity,
@@ -60,6 +62,7 @@ public record SourceProgress(
         deletesGoneMillis,
         new TreeMap<>(),
         0,
+        null,
         null,
         null,
         null);

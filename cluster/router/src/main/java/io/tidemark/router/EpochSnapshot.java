@@ -132,6 +132,11 @@ final class EpochSnapshot implements Snapshot {
     if (table.id().equals(SystemRelations.FAILURES.id())) {
       return CompletableFuture.completedFuture(HistoryRows.failures(heard.epoch(), catalog()));
     }
+    if (table.id().equals(SystemRelations.SOURCES.id())) {
+      return client
+          .report()
+          .thenApply(report -> SystemRows.sources(report, heard.epoch(), catalog()));
+    }
     if (table.id().equals(SystemRelations.SESSIONS.id())) {
       return client.sessions().rows();
     }

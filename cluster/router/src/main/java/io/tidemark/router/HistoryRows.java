@@ -8,6 +8,7 @@ import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewError;
+import io.tidemark.plan.Watermark;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.Batch;
@@ -48,12 +49,13 @@ final class HistoryRows {
     for (Relation relation : catalog.userRelations()) {
       Long count = counts.getOrDefault(relation.id(), 0L);
       if (relation instanceof Relation.Source && !relation.building()) {
-        rows.add(row(relation.name(), count, null, null));
+        Long late = Watermark.isIn(relation) ? epoch.watermarkOf(relation.id()).lateEvents() : null;
+        rows.add(row(relation.name(), count, null, null, late));
       } else if (relation instanceof Relation.View view && !view.building() && !view.isIndex()) {
         boolean skips = SkippedRows.areKept(view);
         // Release 0.1.0 did not count all such rows.
         count = count == 0 && view.layoutVersion() == 0 ? null : count;
-        rows.add(row(view.name(), null, skips ? null : count, skips ? count : null));
+        rows.add(row(view.name(), null, skips ? null : count, skips ? count : null, null));
       }
     }
     return SystemRows.batch(SystemRelations.FAILURES, rows);

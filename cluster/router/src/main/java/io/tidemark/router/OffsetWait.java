@@ -1,16 +1,20 @@
 package io.tidemark.router;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.RelationState;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.WatermarkProgress;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Waits until all later queries see an event. A source's offsets may be past the event's because
@@ -39,6 +43,9 @@ final class OffsetWait {
   private long calledMillis = Long.MIN_VALUE;
 
   private long lastCommitMillis = Long.MIN_VALUE;
+
+  /** The source's watermark once it had read the event. */
+  private @Nullable Long dueMicros;
 
   OffsetWait(
       Visibility visibility,
@@ -94,8 +101,10 @@ final class OffsetWait {
       awaitedGeneration = generation;
       awaitedNanos = clock.nanos();
     }
+    WatermarkProgress watermark = epoch.committed().watermarkOf(read.id());
+    dueMicros = requireNonNullElse(dueMicros, watermark.dueMicros());
     if (now.sightedMillis() > calledMillis) {
-      return true;
+      return isInForce(dueMicros, watermark, epoch);
     }
     if (clock.nanos() - awaitedNanos > TIME_TO_NOTICE.toNanos()) {
       throw new SqlException(
@@ -104,6 +113,20 @@ final class OffsetWait {
               .formatted(source));
     }
     return false;
+  }
+
+  /** A view that is being built, or is worse off than in a burst, holds no caller back. */
+  private static boolean isInForce(long micros, WatermarkProgress watermark, EpochSnapshot epoch) {
+    return watermark.micros() >= micros
+        && watermark.views().keySet().stream()
+            .filter(
+                view -> watermark.ofView(view) < micros && !epoch.catalog().get(view).building())
+            .allMatch(view ->
+                epoch.errors().stream()
+                    .anyMatch(error ->
+                        error.view().equals(view)
+                            && !error.isOfRows()
+                            && error.kind() != RelationState.BURSTING));
   }
 
   /**

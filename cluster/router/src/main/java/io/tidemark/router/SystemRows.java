@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SystemRelations;
+import io.tidemark.plan.Watermark;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.ToCoordinator;
@@ -30,8 +31,6 @@ final class SystemRows {
       Map.of(
           SystemRelations.NODES.id(),
           SystemRows::nodes,
-          SystemRelations.SOURCES.id(),
-          SystemRows::sources,
           SystemRelations.PROGRESS.id(),
           SystemRows::progress,
           SystemRelations.DECISIONS.id(),
@@ -136,12 +135,18 @@ final class SystemRows {
     return batch(SystemRelations.NODES, rows);
   }
 
-  private static Batch sources(ClusterReport report) {
+  /** The watermarks are the epoch's, so that they fit the rows that a query finds closed. */
+  static Batch sources(ClusterReport report, CommittedEpoch epoch, Catalog catalog) {
     List<@Nullable Object[]> rows = new ArrayList<>();
-    report
-        .sources()
-        .forEach(source ->
-            rows.add(row(source.name(), source.state(), source.lagEvents(), source.error())));
+    for (ClusterReport.SourceReport source : report.sources()) {
+      Long watermark =
+          catalog
+              .find(source.name())
+              .map(found -> epoch.watermarkOf(found.id()).micros())
+              .filter(micros -> micros != Watermark.NONE)
+              .orElse(null);
+      rows.add(row(source.name(), source.state(), source.lagEvents(), source.error(), watermark));
+    }
     return batch(SystemRelations.SOURCES, rows);
   }
 

@@ -112,6 +112,7 @@ final class OldCluster {
             0,
             rejected,
             null,
+            null,
             null));
   }
 

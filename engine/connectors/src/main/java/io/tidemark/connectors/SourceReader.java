@@ -138,8 +138,17 @@ public interface SourceReader extends AutoCloseable {
     public static final long UNKNOWN = Long.MIN_VALUE;
   }
 
-  /** Where an event lies. */
-  record Position(int partition, long offset) {}
+  /**
+   * Where an event lies.
+   *
+   * @param recordMillis its record's time. It is negative if there is none, and may be so unless
+   *     the sink {@linkplain Sink#judgesTimes judges times}.
+   */
+  record Position(int partition, long offset, long recordMillis) {
+    public Position(int partition, long offset) {
+      this(partition, offset, -1);
+    }
+  }
 
   /** Takes what a poll delivers. */
   interface Sink {
@@ -149,10 +158,23 @@ public interface SourceReader extends AutoCloseable {
      */
     void events(Batch events);
 
-    /** Does the same, given where each row's event lies. That is asked only of rows that fail. */
+    /** Does the same, given where each row's event lies. */
     default void events(Batch events, IntFunction<Position> positions) {
       events(events);
     }
+
+    /**
+     * Returns whether it asks for all rows' positions, and not only for those of rows that fail.
+     */
+    default boolean judgesTimes() {
+      return false;
+    }
+
+    /**
+     * Hears that the poll's next rows will be a partition's, up to an offset. Polls that overlap
+     * make these calls in the order of each partition's offsets, and before its position moves.
+     */
+    default void claimed(int partition, long lastOffset) {}
 
     /** Returns after how many bytes of events a poll should end. */
     default int maxBytes() {

@@ -103,7 +103,10 @@ public record Catalog(
 
   public Optional<Relation> find(RelationId id) {
     return SkippedRows.viewOf(id)
-        .<Relation>map(SkippedRows::of)
+        .<Relation>map(owner ->
+            indexed().find(owner) instanceof Relation.Source
+                ? LateEvents.of(owner)
+                : SkippedRows.of(owner))
         .or(() -> Optional.ofNullable(indexed().find(id)))
         .or(() -> id.value() < FIRST_USER_ID ? CatalogSchema.find(id) : Optional.empty());
   }

@@ -62,7 +62,8 @@ public final class SystemRelations {
               new Column("name", SqlType.TEXT),
               new Column("state", SqlType.TEXT),
               new Column("lag_events", SqlType.BIGINT),
-              new Column("error", SqlType.TEXT)));
+              new Column("error", SqlType.TEXT),
+              new Column("watermark", SqlType.TIMESTAMPTZ)));
 
   public static final Relation.Virtual PROGRESS =
       new Relation.Virtual(
@@ -190,7 +191,8 @@ public final class SystemRelations {
               new Column("name", SqlType.TEXT),
               new Column("rejected_events", SqlType.BIGINT),
               new Column("failing_rows", SqlType.BIGINT),
-              new Column("skipped_rows", SqlType.BIGINT)));
+              new Column("skipped_rows", SqlType.BIGINT),
+              new Column("late_events", SqlType.BIGINT)));
 
   public static final List<Relation> ALL =
       List.of(
@@ -211,6 +213,7 @@ public final class SystemRelations {
           SOURCE_GAPS,
           FAILURES,
           SESSIONS,
+          LateEvents.OF_ALL_SOURCES,
           SkippedRows.OF_ALL_VIEWS);
 
   private SystemRelations() {}

@@ -37,6 +37,13 @@ public final class ViewOptions {
    */
   public static final String SKIP = "skip";
 
+  /**
+   * With {@link #SKIP}, lets a view free the state that only a late event could reach. It is off
+   * because the view's totals then lack those events. Turn it on where windows, interval joins or
+   * deduplication would grow for ever. See journal/watermarks.md.
+   */
+  public static final String LATE_EVENTS = "late_events";
+
   public static final String SHARD_BY = "shard_by";
   public static final String ALL_COLUMNS = "all_columns";
 
@@ -48,6 +55,8 @@ public final class ViewOptions {
           Map.of(
               HISTORY,
               List.of("all", AVAILABLE, DISCARD),
+              LATE_EVENTS,
+              List.of("count", SKIP),
               ON_ERROR,
               List.of("fail", SKIP),
               PRIORITY,
@@ -107,6 +116,7 @@ public final class ViewOptions {
     shaping.remove(DISCARDED);
     shaping.remove(PRIORITY);
     shaping.remove(ON_ERROR, "fail");
+    shaping.remove(LATE_EVENTS, "count");
     return shaping;
   }
 

@@ -69,8 +69,12 @@ final class EventLog {
   }
 
   void append(int partition, long payer, long payee, long amount) {
+    append(partition, 0, payer, payee, amount);
+  }
+
+  void append(int partition, long timeMillis, long payer, long payee, Long amount) {
     long offset = ends.get(partition);
-    partitions.get(partition).put(offset, new Event(offset, 0, payer, payee, amount));
+    partitions.get(partition).put(offset, new Event(offset, timeMillis, payer, payee, amount));
     ends.set(partition, offset + 1);
   }
 

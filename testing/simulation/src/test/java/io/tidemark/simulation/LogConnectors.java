@@ -9,6 +9,7 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -54,6 +55,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock) implements Connect
     private final List<SqlType> types;
     private final SortedMap<Integer, Long> positions = new TreeMap<>();
     private final Map<Integer, Long> limits = new HashMap<>();
+    private final List<Position> places = new ArrayList<>();
 
     Reader(EventLog log, List<SqlType> types) {
       this.log = log;
@@ -81,9 +83,12 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock) implements Connect
         return 0;
       }
       Vector[] columns = Batch.vectorsOf(types);
+      places.clear();
       positions.replaceAll(
           (partition, position) -> read(partition, position, horizonMillis, columns, sink));
-      if (columns[0].size > 0) {
+      if (columns[0].size > 0 && sink.judgesTimes()) {
+        sink.events(new Batch(columns, columns[0].size), places::get);
+      } else if (columns[0].size > 0) {
         sink.events(new Batch(columns, columns[0].size));
       }
       return columns[0].size;
@@ -100,9 +105,11 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock) implements Connect
         if (event.timeMillis() > horizonMillis) {
           break;
         }
+        sink.claimed(partition, event.offset());
         if (log.rejects(event)) {
           sink.rejected(partition, event.offset(), "unreadable", new byte[] {'?'});
         } else {
+          places.add(new Position(partition, event.offset(), event.timeMillis()));
           ((LongVector) columns[0]).add(event.payer());
           ((LongVector) columns[1]).add(event.payee());
           ((LongVector) columns[2]).add(event.amount());

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Backfills {
   private static final long CLOSE_ENOUGH_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final String TO_WAIVE_AUDIT =
+  static final String TO_WAIVE_AUDIT =
       "to count the events as they read today, create the view WITH (history = 'available') or replace it WITH (history = 'discard')";
 
   private final Clock clock;
@@ -291,6 +291,7 @@ final class Backfills {
         .forEach((view, progress) ->
             buildSources
                 .deadEnd(catalog, (Relation.View) catalog.get(view), progress, epoch)
+                .or(() -> WatermarkPlanner.whyUnjudged(catalog, view, progress.offsets(), epoch))
                 .ifPresent(reason -> fail(view, reason)));
     for (ViewError error : epoch.errors()) {
       if (error.lastsForGood() && catalog.buildOf(error.view()).isPresent()) {
@@ -315,6 +316,9 @@ final class Backfills {
           // A handover holds sources back, so they could not reach further goals.
           && (handovers.hasBegun(build) || haveDrained(catalog, views, epoch))
           && views.stream().noneMatch(view -> isResuming(catalog, view, epoch))
+          && views.stream()
+              .allMatch(
+                  view -> WatermarkPlanner.hasCaughtUp((Relation.View) catalog.get(view), epoch))
           && handovers.losesNothing(catalog, build, epoch)) {
         finished.addAll(views);
         if (build.transaction() == null || !build.transaction().writes()) {
@@ -390,7 +394,12 @@ final class Backfills {
         new BackfillStarts(catalog, build, sources, watch::found, this::hasMetCompaction);
     String refusal = starts.refusal();
     if (refusal == null && !BackfillStarts.acceptsLoss(build, view)) {
-      refusal = whyUnchecked(catalog, view, starts.of(view)).orElse(null);
+      refusal =
+          whyUnchecked(catalog, view, starts.of(view))
+              .or(() ->
+                  WatermarkPlanner.whyUnjudged(
+                      catalog, view.id(), starts.of(view), state.history().latest()))
+              .orElse(null);
     }
     if (refusal != null) {
       fail(view.id(), refusal);

@@ -330,7 +330,8 @@ public final class EpochDriver {
       closing.timeMicros = timeMicros;
     }
     long number = (closing == null ? proposed.epoch() : closing.number()) + 1;
-    EpochPlanner.Planned planned = planner.plan(new Stamp(generation, number), assignment);
+    EpochPlanner.Planned planned =
+        planner.plan(new Stamp(generation, number), assignment, timeMicros);
     lastClosed = windingDown;
     EpochPlan plan = lastClosed ? planned.plan().withoutEvents() : planned.plan();
     boolean reassigns = closing == null || closing.assignment.version() != assignment.version();
@@ -435,6 +436,7 @@ public final class EpochDriver {
     proposedNanos = clock.nanos();
     cadence.committed(proposedNanos - epoch.closedNanos, timings());
     if ((!next.builds().isEmpty() && epoch.hasDiskRoom())
+        || WatermarkPlanner.isAnyRising(next)
         || ViewError.withSuspensions(next.errors(), epoch.planned.catalog()).stream()
             .anyMatch(ViewError::passes)
         || epoch.results.stream()

@@ -53,6 +53,7 @@ final class EpochPlanner {
   private final Backfills builds;
   private final Consumer<CommitLogRecord> log;
   private final SourceAlignment timeCut = new SourceAlignment();
+  private final WatermarkPlanner watermarks = new WatermarkPlanner();
 
   /** As committed, plus the partitions that were found since. */
   private final SortedMap<RelationId, SourceProgress> sources = new TreeMap<>();
@@ -96,7 +97,7 @@ final class EpochPlanner {
     return catalogVersion != state.history().newestCatalog().version();
   }
 
-  Planned plan(Stamp stamp, Assignment assignment) {
+  Planned plan(Stamp stamp, Assignment assignment, long timeMicros) {
     Catalog catalog = state.history().newestCatalog();
     boolean changed = isOutdated();
     catalogVersion = catalog.version();
@@ -148,7 +149,8 @@ final class EpochPlanner {
             workers.worstStrain().isReserveLow(),
             feeds,
             loads,
-            caution),
+            caution,
+            watermarks.plan(state, catalog, feeds, timeMicros)),
         catalog,
         new TreeMap<>(sources));
   }

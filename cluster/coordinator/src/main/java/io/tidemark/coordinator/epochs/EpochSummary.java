@@ -8,6 +8,7 @@ import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewErrors;
+import io.tidemark.plan.Watermark;
 import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
@@ -15,6 +16,8 @@ import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.EpochResult.Reading;
 import io.tidemark.protocol.ReplayAudit;
 import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.WatermarkPlan;
+import io.tidemark.protocol.WatermarkProgress;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import java.util.Arrays;
@@ -80,8 +83,8 @@ final class EpochSummary {
               watch.sightedMillis(feed.source(), feed.identity(), wallMillis),
               rejected == null ? null : withCuts(rejected, feed, offsets, builds),
               holes(feed, offsets),
-              ReadingChanges.latest(
-                  (Relation.Source) planned.catalog().get(feed.source()), before)));
+              ReadingChanges.latest((Relation.Source) planned.catalog().get(feed.source()), before),
+              watermark(feed, offsets, watch, wallMillis)));
     }
     return new CommittedEpoch(
         planned.plan().stamp(),
@@ -155,6 +158,22 @@ final class EpochSummary {
             .reduce(LogHoles.NONE, LogHoles::plus)
             .after(offsets);
     return all.equals(LogHoles.NONE) ? null : all;
+  }
+
+  private @Nullable WatermarkProgress watermark(
+      EpochPlan.Feed feed, long[] offsets, SourceWatch watch, long wallMillis) {
+    RelationId source = feed.source();
+    WatermarkPlan plan = planned.plan().watermarks().get(source);
+    if (plan == null) {
+      return null;
+    }
+    Watermark rule = requireNonNull(Watermark.of((Relation.Source) planned.catalog().get(source)));
+    return new WatermarkSummary(feed, plan, rule, previous, watch.found(source))
+        .after(
+            readings().filter(each -> each.source().equals(source)).toList(),
+            offsets,
+            timeMicros,
+            wallMillis);
   }
 
   Stream<Reading> readings() {

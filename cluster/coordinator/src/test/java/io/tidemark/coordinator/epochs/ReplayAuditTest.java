@@ -62,6 +62,7 @@ class ReplayAuditTest {
             0,
             list,
             null,
+            null,
             null);
     CommittedEpoch previous =
         new CommittedEpoch(

@@ -68,7 +68,7 @@ class UpgradedBuildTest implements Connectors, SourceMonitor {
     Stamp before = state.history().latest().stamp();
     SourceProgress read =
         new SourceProgress(
-            "log", none, none, new int[0], 0, 0, 0, 0, new TreeMap<>(), 0, list, null, null);
+            "log", none, none, new int[0], 0, 0, 0, 0, new TreeMap<>(), 0, list, null, null, null);
     BackfillProgress build =
         new BackfillProgress(
             0, new TreeMap<>(Map.of(source, none)), new TreeMap<>(), new TreeMap<>());
@@ -93,7 +93,7 @@ class UpgradedBuildTest implements Connectors, SourceMonitor {
             new PartitionAssigner(clock),
             new Backfills(clock, state, watch, state::apply),
             state::apply)
-        .plan(new Stamp(0, before.epoch() + 2), Assignment.of(state.placement()))
+        .plan(new Stamp(0, before.epoch() + 2), Assignment.of(state.placement()), 0)
         .plan()
         .feeds()
         .getFirst();

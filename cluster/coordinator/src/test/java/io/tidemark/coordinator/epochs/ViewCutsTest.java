@@ -41,6 +41,7 @@ class ViewCutsTest {
             0,
             list,
             null,
+            null,
             null),
         START);
   }

@@ -64,6 +64,12 @@ final class ClusterMetrics {
               "rejected_events",
               "name"),
           new Sum(
+              "late_events",
+              "Events that came after their watermark.",
+              SystemRelations.FAILURES,
+              "late_events",
+              "name"),
+          new Sum(
               "failing_rows",
               "Rows that fail reads of a view.",
               SystemRelations.FAILURES,

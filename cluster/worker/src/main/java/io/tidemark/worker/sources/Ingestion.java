@@ -33,6 +33,11 @@ record Ingestion(
   /** Those of a new view, whose bad events the live reader has recorded. */
   record Replaying(RejectionLedger ledger, RelationId view) implements Role {}
 
+  /** Returns the same for fewer views. */
+  Ingestion only(Predicate<RelationId> some) {
+    return new Ingestion(dataflow, source, views.and(some), role, roomBytes);
+  }
+
   /** Returns how many of the events that are wanted certainly fit the room. */
   int maxEvents(long wanted) {
     return (int) Math.min(wanted, dataflow.costOf(source.id()).rowsIn(roomBytes));

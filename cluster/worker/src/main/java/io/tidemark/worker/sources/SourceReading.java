@@ -11,8 +11,10 @@ import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
+import io.tidemark.plan.Watermark;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.WatermarkPlan;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
@@ -57,6 +59,7 @@ final class SourceReading implements AutoCloseable {
   private final Runnable onArrival;
   private Relation.Source source;
   private final SourcePosition live;
+  private @Nullable Lateness lateness;
   private final SortedMap<RelationId, SourcePosition> replays = new TreeMap<>();
   private final SortedSet<RelationId> joined = new TreeSet<>();
 
@@ -158,6 +161,23 @@ final class SourceReading implements AutoCloseable {
     joinLevelReplays();
   }
 
+  /** Has the events of the epoch that was just opened judged by their times. */
+  synchronized void judgeBy(
+      WatermarkPlan plan,
+      EpochPlan.Feed feed,
+      WantedColumns columns,
+      int[] partitions,
+      boolean rewinds) {
+    if (lateness == null || rewinds) {
+      lateness = new Lateness(source.id(), requireNonNull(Watermark.of(source)));
+    }
+    lateness.open(feed, plan, source, columns, partitions);
+    SortedMap<Integer, Long> reached = live.positions();
+    for (EpochPlan.Replay replay : feed.replays()) {
+      lateness.level(replay.view(), replays.getOrDefault(replay.view(), live).positions(), reached);
+    }
+  }
+
   /** Reads a batch for the live views, and returns its size. */
   int pollLive(int maxEvents, long roomBytes, Dataflow dataflow) {
     Ingestion sink;
@@ -185,7 +205,11 @@ final class SourceReading implements AutoCloseable {
 
   private int poll(SourcePosition cursor, int maxEvents, long horizon, Ingestion sink) {
     long startNanos = clock.nanos();
-    int events = cursor.poll(Math.min(maxEvents, cursor.pace.events()), horizon, sink);
+    int most = Math.min(maxEvents, cursor.pace.events());
+    int events =
+        lateness == null
+            ? cursor.poll(most, horizon, sink)
+            : lateness.poll(sink, judging -> cursor.poll(most, horizon, judging));
     cursor.pace.observe(events, clock.nanos() - startNanos);
     return events;
   }
@@ -281,7 +305,10 @@ final class SourceReading implements AutoCloseable {
         view == null ? ledger.rejectedLive() : RejectedOffsets.NONE,
         view == null ? RejectedOffsets.Tally.ZERO : ledger.owedBy(view),
         view == null ? RejectedOffsets.Tally.ZERO : ledger.unmetBy(view),
-        view == null ? cursor.holes() : replayedHoles.plus(cursor.holes()));
+        view == null ? cursor.holes() : replayedHoles.plus(cursor.holes()),
+        lateness == null
+            ? null
+            : view == null ? lateness.reportLive() : lateness.reportReplay(view));
   }
 
   private boolean isHeldForMeeting() {

@@ -8,6 +8,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.WatermarkPlan;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.TimeSlice;
 import io.tidemark.types.RelationId;
@@ -67,13 +68,18 @@ public final class WorkerSources {
           IntStream.range(0, feed.readers().length)
               .filter(partition -> isOwn.test(feed.readers()[partition]))
               .toArray();
-      sources
-          .computeIfAbsent(
+      SourceReading reading =
+          sources.computeIfAbsent(
               feed.source(),
               id ->
                   new SourceReading(
-                      connectors, clock, (Relation.Source) catalog.get(id), onArrival))
-          .open(feed, catalog, columnsRead.apply(feed.source()), partitions, rewinds, lanes);
+                      connectors, clock, (Relation.Source) catalog.get(id), onArrival));
+      WantedColumns columns = columnsRead.apply(feed.source());
+      reading.open(feed, catalog, columns, partitions, rewinds, lanes);
+      WatermarkPlan watermark = plan.watermarks().get(feed.source());
+      if (watermark != null) {
+        reading.judgeBy(watermark, feed, columns, partitions, rewinds);
+      }
     }
   }
 

@@ -130,6 +130,9 @@ final class KafkaReader implements SourceReader {
       }
       try {
         slicer.cut(order, maxEvents - count, maxBytes);
+        if (slicer.count > 0) {
+          sink.claimed(order.partition().index, slicer.lastOffset);
+        }
         partitions.checkIn(order, slicer);
         slicer.decode(order, holes().in(order.partition().index), slicer.positions);
       } catch (UnreadableLog e) {

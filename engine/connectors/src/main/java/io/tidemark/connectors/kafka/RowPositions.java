@@ -18,21 +18,28 @@ final class RowPositions implements SourceReader.Sink {
   private final Set<SourceReader.Position> rejected = new HashSet<>();
   private int[] partitions = {};
   private long[] offsets = {};
+  private long[] recordMillis = {};
+  private boolean keepsTimes;
   private int size;
   private boolean isByRow;
   private SourceReader.@Nullable Sink sink;
 
   void begin(SourceReader.Sink target) {
     sink = target;
+    keepsTimes = target.judgesTimes();
     size = 0;
     isByRow = false;
     rejected.clear();
   }
 
-  void add(int partition, long offset) {
+  void add(int partition, long offset, long timeMillis) {
     if (size == offsets.length) {
       offsets = Arrays.copyOf(offsets, Math.max(256, 2 * size));
       partitions = Arrays.copyOf(partitions, offsets.length);
+      recordMillis = Arrays.copyOf(recordMillis, offsets.length);
+    }
+    if (keepsTimes) {
+      recordMillis[size] = timeMillis;
     }
     partitions[size] = partition;
     offsets[size++] = offset;
@@ -60,11 +67,13 @@ final class RowPositions implements SourceReader.Sink {
       for (int record = 0; record < size; record++) {
         if (!rejected.contains(new SourceReader.Position(partitions[record], offsets[record]))) {
           partitions[rows] = partitions[record];
+          recordMillis[rows] = recordMillis[record];
           offsets[rows++] = offsets[record];
         }
       }
     }
     isByRow = true;
-    return new SourceReader.Position(partitions[row], offsets[row]);
+    return new SourceReader.Position(
+        partitions[row], offsets[row], keepsTimes ? recordMillis[row] : -1);
   }
 }

@@ -147,7 +147,7 @@ final class Slicer {
     } else if (count > 0) {
       record.at = firstByte;
       for (int i = 0; i < count && record.next(); i++) {
-        positions.add(partition, record.offset);
+        positions.add(partition, record.offset, record.timeMillis);
         Verdict verdict = sink.verdictOn(partition, record.offset);
         record.wasCounted = verdict == Verdict.ACCEPTED;
         record.wholeSinceMillis = holes.wholeSinceMillis(partition, record.offset);

@@ -74,7 +74,7 @@ final class MarketplaceReader implements SourceReader {
             Thread.currentThread(),
             _ -> new Rows(new ArrayList<>(), Batch.vectorsOf(source.types())));
     int count = 0;
-    List<Claim> claims = claim(maxEvents, Math.min(horizonMillis, clock.wallMillis()));
+    List<Claim> claims = claim(maxEvents, Math.min(horizonMillis, clock.wallMillis()), sink);
     for (Claim claim : claims) {
       for (long offset = claim.from; offset < claim.to; offset++) {
         if (count == rows.events.size()) {
@@ -96,18 +96,22 @@ final class MarketplaceReader implements SourceReader {
     return count;
   }
 
-  private static Position positionOf(int row, List<Claim> claims) {
+  private Position positionOf(int row, List<Claim> claims) {
     long left = row;
     for (Claim claim : claims) {
       if (left < claim.to - claim.from) {
-        return new Position(claim.partition, claim.from + left);
+        long offset = claim.from + left;
+        return new Position(
+            claim.partition,
+            offset,
+            source.marketplace().schedule().dueMillis(source.stream(), claim.partition, offset));
       }
       left -= claim.to - claim.from;
     }
     throw new InvariantViolation("row " + row + " is of no claim");
   }
 
-  private synchronized List<Claim> claim(int maxEvents, long untilMillis) {
+  private synchronized List<Claim> claim(int maxEvents, long untilMillis, Sink sink) {
     if (failure.isPresent() || partitions.isEmpty()) {
       return List.of();
     }
@@ -124,6 +128,7 @@ final class MarketplaceReader implements SourceReader {
       if (progress.position < end) {
         claims.add(new Claim(partition, progress.position, end));
         count += end - progress.position;
+        sink.claimed(partition, end - 1);
         progress.position = end;
       }
     }

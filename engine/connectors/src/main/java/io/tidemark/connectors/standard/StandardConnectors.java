@@ -10,6 +10,7 @@ import io.tidemark.connectors.marketplace.MarketplaceSource;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.WantedColumns;
+import io.tidemark.plan.Watermark;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
@@ -18,6 +19,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -85,7 +87,11 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
   }
 
   private static SourceType typeOf(Relation.Source source) {
-    SourceOptions options = new SourceOptions(source.options());
+    Map<String, String> ofConnector = new HashMap<>(source.options());
+    if (Watermark.of(source) != null) {
+      Watermark.OPTIONS.forEach(ofConnector::remove);
+    }
+    SourceOptions options = new SourceOptions(ofConnector);
     String envelope = options.optionalText("envelope").orElse("none");
     if (!List.of("none", "upsert", "debezium").contains(envelope)) {
       throw SqlException.unsupported("a source with envelope = '" + envelope + "'");

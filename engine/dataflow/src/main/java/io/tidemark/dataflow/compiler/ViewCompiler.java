@@ -28,6 +28,7 @@ import io.tidemark.dataflow.time.TimeCondition;
 import io.tidemark.expression.function.FilterGuards;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.KeptState;
+import io.tidemark.plan.LateEvents;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
@@ -85,6 +86,11 @@ public final class ViewCompiler {
   }
 
   public PhysicalGraph compile() {
+    if (LateEvents.areSkippedBy(view)
+        && view.reads().stream().allMatch(id -> others.watermarkOf(id) == null)) {
+      throw SqlException.unsupported(
+          "late_events = 'skip' or EMIT ON WINDOW CLOSE in a view that reads no source with a watermark");
+    }
     Output output = build();
     Stream<Pipeline> pipelines =
         nodes.stream().flatMap(node -> node.edges().stream()).map(Edge::pipeline);

@@ -12,11 +12,13 @@ import io.tidemark.dataflow.graph.Traits;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.LateEvents;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.StoredGraph;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.Upserts;
+import io.tidemark.plan.Watermark;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -134,6 +136,8 @@ public final class ViewGraphs {
           Stream.of(of(view), skippedRowsOf(view.id()));
       case Relation.View view -> Stream.of(of(view));
       case Relation.Source source when Upserts.feed(source) -> Stream.of(of(source));
+      case Relation.Source source when Watermark.isIn(source) ->
+          Stream.of(lateEventsOf(source.id()));
       default -> Stream.empty();
     };
   }
@@ -162,7 +166,19 @@ public final class ViewGraphs {
         traits);
   }
 
-  private static Edge events(Relation.Source source, List<SqlType> types) {
+  /** Returns the graph that lists a source's late events. */
+  public static ViewGraph lateEventsOf(RelationId source) {
+    Relation table = LateEvents.of(source);
+    return new ViewGraph(
+        table,
+        new OperatorNode.LateListing(
+            new NodeInput(List.of(events(table, LateEvents.TYPES)), Distribution.singleton()),
+            new TableId(source, ViewGraph.SKIPPED_ROWS_PART, false),
+            new TableId(source, ViewGraph.FIRST_OPERATOR_PART, false)),
+        new Traits(Distribution.singleton(), null, true));
+  }
+
+  private static Edge events(Relation source, List<SqlType> types) {
     return new Edge(
         new Edge.Events(source.id()),
         new Traits(new Distribution.Scattered(), null, false),
@@ -179,6 +195,11 @@ public final class ViewGraphs {
   /** Returns the node whose table is a view's, or null if the relation is no view. */
   @Nullable OperatorNode lastNodeOfView(RelationId id) {
     return catalog.get(id) instanceof Relation.View view ? of(view).nodes().getLast() : null;
+  }
+
+  /** Returns the watermark of a relation, if it is a source with one. */
+  public @Nullable Watermark watermarkOf(RelationId id) {
+    return catalog.get(id) instanceof Relation.Source source ? Watermark.of(source) : null;
   }
 
   /** Returns the edge that starts at a relation. */

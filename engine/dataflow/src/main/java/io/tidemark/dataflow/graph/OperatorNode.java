@@ -243,6 +243,13 @@ public sealed interface OperatorNode {
   /** Multiplies each row's weight by one of its columns. Its table stays empty. */
   record Repeating(NodeInput input, int times, TableId table) implements Unary {}
 
+  /**
+   * Keeps a source's last late events, each under its slot.
+   *
+   * @param counter holds how many there have been
+   */
+  record LateListing(NodeInput input, TableId table, TableId counter) implements Unary {}
+
   /** Keeps the current rows of an upsert source, and when its other keys were deleted. */
   record Upserting(NodeInput input, TableId table, TableId tombstones) implements Unary {}
 

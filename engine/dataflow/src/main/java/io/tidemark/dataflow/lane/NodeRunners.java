@@ -78,6 +78,7 @@ record NodeRunners(
           new OperatorRunner(
               node, (inputs, _, output) -> output.accept(inputs.getFirst().repeated(node.times())));
       case OperatorNode.Appending node -> new AppendingRunner(node);
+      case OperatorNode.LateListing node -> new LateListingRunner(node);
       case OperatorNode.Storing node ->
           new StoringRunner(
               node,

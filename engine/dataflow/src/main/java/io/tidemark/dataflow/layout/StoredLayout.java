@@ -7,6 +7,7 @@ import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.LateEvents;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.SortKey;
@@ -47,6 +48,8 @@ public sealed interface StoredLayout
               table,
               input.placement().shardColumns(),
               input.placement().shardColumns().size());
+      case OperatorNode.LateListing slots ->
+          new KeyedLayout(graph.relation(), slots.table(), List.of(0), 0);
       case OperatorNode.SmallTopN listing ->
           new ListedLayout(graph.relation(), listing, graph.output());
       case OperatorNode.Appending appending ->
@@ -60,7 +63,11 @@ public sealed interface StoredLayout
   static StoredLayout of(Relation.Table table) {
     Optional<RelationId> skippingView = SkippedRows.viewOf(table.id());
     if (skippingView.isPresent()) {
-      return of(ViewGraphs.skippedRowsOf(skippingView.get()));
+      RelationId owner = skippingView.get();
+      return of(
+          table.equals(LateEvents.of(owner))
+              ? ViewGraphs.lateEventsOf(owner)
+              : ViewGraphs.skippedRowsOf(owner));
     }
     boolean keyed = !table.primaryKey().isEmpty();
     TableId id = new TableId(table.id(), ViewGraph.STORED_PART, keyed);

@@ -19,6 +19,7 @@ import io.tidemark.plan.CatalogChanges;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.KeptState;
 import io.tidemark.plan.KeptState.ReuseCondition;
+import io.tidemark.plan.LateEvents;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
@@ -203,7 +204,8 @@ public final class StateReuse {
     boolean skips = SkippedRows.areKept(view);
     // Release 0.1.0 did not record where rows failed, and no version records what skipping hid.
     if (oldErrors.stream().anyMatch(error -> error.operator() == 0 && !(skips && error.isOfRows()))
-        || (SkippedRows.areKept(old) && !skips)) {
+        || (SkippedRows.areKept(old) && !skips)
+        || LateEvents.areSkippedBy(old) != LateEvents.areSkippedBy(view)) {
       return afresh(view);
     }
     ReusePruning disarming = new ReusePruning(view.reads(), this::retracts);

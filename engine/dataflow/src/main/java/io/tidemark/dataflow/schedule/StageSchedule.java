@@ -15,6 +15,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.WantedColumns;
+import io.tidemark.plan.Watermark;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -344,11 +345,12 @@ public final class StageSchedule {
     return tasksByStage.isEmpty() ? FIRST_SHARD_STAGE : tasksByStage.lastKey();
   }
 
-  /** Returns the columns of a source that some view reads. */
+  /** Returns the columns of a source that some view or its watermark reads. */
   public BitSet columnsRead(RelationId source) {
     BitSet read = new BitSet();
     routesFrom(new Edge.Events(source))
         .forEach(route -> read.or(route.edge().pipeline().columnsRead()));
+    Optional.ofNullable(graphs.watermarkOf(source)).map(Watermark::column).ifPresent(read::set);
     return read;
   }
 

@@ -63,7 +63,8 @@ userOption: NAME STRING?;
 ifNotExists: 'if' 'not' 'exists';
 indexKey: (name | expression) ('asc' | descending='desc')? ('nulls' nulls=('first' | 'last'))?;
 tableElements: '(' (tableElement (',' tableElement)*)? ')';
-tableElement: ('constraint' name)? 'primary' 'key' nameList | columnDefinition;
+tableElement: ('constraint' name)? 'primary' 'key' nameList | watermark | columnDefinition;
+watermark: 'watermark' 'for' name 'as' expression;
 columnDefinition: name type columnConstraint*;
 addColumn: 'add' 'column'? ifNotExists? columnDefinition;
 
@@ -312,7 +313,7 @@ bareLabel
   | 'pg_catalog' | 'position' | 'prepare' | 'program' | 'quote' | 'read' | 'repeatable' | 'replace'
   | 'reset' | 'restrict' | 'resume' | 'role' | 'rollback' | 'row' | 'rows' | 'serializable' | 'session'
   | 'after' | 'every' | 'pin' | 'subscribe' | 'close' | 'recursive' | 'release' | 'savepoint' | 'unlisten'
-  | 'ordinality' | 'within'
+  | 'ordinality' | 'within' | 'watermark'
   | 'set' | 'show' | 'source' | 'start' | 'stdin' | 'stdout' | 'substring' | 'time' | 'timestamp'
   | 'transaction' | 'trim' | 'uncommitted' | 'unknown' | 'update' | 'values' | 'varchar' | 'view'
   | 'work' | 'write' | 'zone' | 'add' | 'rename'

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.plan.LateEvents;
 import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
@@ -231,14 +232,18 @@ final class FromBinder {
             : List.of();
     List<OutputColumn> visible =
         binding.inputs().visible(relation, OutputColumn.of(relation, columns));
-    return new Bound(
-        relation.equals(SkippedRows.OF_ALL_VIEWS)
-            ? SkippedRowsUnion.of(columns, binding)
-            : new LogicalNode.Scan(
-                relation.id(),
-                columns,
-                relation instanceof Relation.Source && !Upserts.feed(relation)),
-        namespace(name, alias, visible, primaryKey));
+    return new Bound(rowsOf(relation, columns), namespace(name, alias, visible, primaryKey));
+  }
+
+  private LogicalNode rowsOf(Relation relation, List<ColumnRef> columns) {
+    if (relation.equals(SkippedRows.OF_ALL_VIEWS)) {
+      return SkippedRowsUnion.of(columns, binding);
+    }
+    if (relation.equals(LateEvents.OF_ALL_SOURCES)) {
+      return LateEventsUnion.of(columns, binding);
+    }
+    return new LogicalNode.Scan(
+        relation.id(), columns, relation instanceof Relation.Source && !Upserts.feed(relation));
   }
 
   private BoundQuery queryOf(Relation.PlainView view) {

@@ -8,6 +8,7 @@ import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.ViewError;
 import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.LogicalNode;
@@ -69,7 +70,10 @@ final class SkippedRowsUnion {
                 Map.of(listed, LogicalNode.Aggregation.COUNT_ROWS))),
         List.of(
             Exprs.test("=", failures.getFirst(), text(view.name())),
-            Exprs.test(">", failures.getLast(), known)));
+            Exprs.test(
+                ">",
+                failures.get(Names.position(SystemRelations.FAILURES, "skipped_rows")),
+                known)));
   }
 
   private static List<Expr> row(ViewError error) {

@@ -51,7 +51,7 @@ final class DefinitionBinder {
       Pattern.compile(
           "brokers|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema|on_truncate|decimal_handling_mode"
               + "|on_default_value|on_null_array|binary_handling_mode|timestamp_unit"
-              + "|former_binary_handling_modes|former_timestamp_units");
+              + "|former_binary_handling_modes|former_timestamp_units|idle_after");
 
   private static final List<String> SYSTEM_SCHEMAS =
       List.of("tidemark", "pg_catalog", "information_schema");
@@ -82,7 +82,10 @@ final class DefinitionBinder {
       DefinitionContext definition, String script, Binding binding) {
     return switch (definition) {
       case CreateSourceContext create ->
-          new Statement.Create(source(create, binding), create.ifNotExists() != null, false);
+          new Statement.Create(
+              WatermarkBinder.bind(source(create, binding), create.tableElements(), binding),
+              create.ifNotExists() != null,
+              false);
       case CreateTableContext create ->
           new Statement.Create(table(create, binding), create.ifNotExists() != null, false);
       case CreateViewContext create -> {
@@ -129,7 +132,7 @@ final class DefinitionBinder {
     };
   }
 
-  private static Relation source(CreateSourceContext create, Binding binding) {
+  private static Relation.Source source(CreateSourceContext create, Binding binding) {
     TableElements elements = new TableElements(create.tableElements(), binding);
     elements.fitToSource();
     Map<String, String> options = new LinkedHashMap<>(Options.of(create.withOptions()));
@@ -192,6 +195,9 @@ final class DefinitionBinder {
 
   private static Relation table(CreateTableContext create, Binding binding) {
     refuseOptions(create.withOptions(), "table");
+    if (!WatermarkBinder.clausesIn(create.tableElements()).isEmpty()) {
+      throw SqlException.unsupported("a watermark in a table");
+    }
     TableElements elements = new TableElements(create.tableElements(), binding);
     String name = userName(create.qualifiedName());
     String keyName = elements.keyName();

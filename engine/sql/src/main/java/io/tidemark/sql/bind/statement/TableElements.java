@@ -48,10 +48,10 @@ final class TableElements {
     this.binding = binding;
     List<List<String>> keys = new ArrayList<>();
     for (TableElementContext element : elements.tableElement()) {
-      if (element.columnDefinition() == null) {
+      if (element.nameList() != null) {
         keys.add(Names.of(element.nameList()));
         keyName = element.name();
-      } else {
+      } else if (element.watermark() == null) {
         addColumn(element.columnDefinition(), keys);
       }
     }

@@ -1,0 +1,137 @@
+package io.tidemark.coordinator.epochs;
+
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.KeptState;
+import io.tidemark.plan.LateEvents;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Watermark;
+import io.tidemark.protocol.BackfillProgress;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.WatermarkPlan;
+import io.tidemark.protocol.WatermarkProgress;
+import io.tidemark.types.RelationId;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which watermark each view has in the epochs of one generation. */
+final class WatermarkPlanner {
+  private SortedMap<RelationId, WatermarkPlan> last = Collections.emptySortedMap();
+
+  SortedMap<RelationId, WatermarkPlan> plan(
+      ClusterState state, Catalog catalog, List<EpochPlan.Feed> feeds, long timeMicros) {
+    SortedMap<RelationId, WatermarkPlan> plans = new TreeMap<>();
+    for (EpochPlan.Feed feed : feeds) {
+      RelationId source = feed.source();
+      if (Watermark.isIn(catalog.get(source))) {
+        WatermarkProgress committed = state.history().latest().watermarkOf(source);
+        WatermarkPlan earlier = last.get(source);
+        Map<RelationId, Long> before = earlier == null ? committed.views() : earlier.views();
+        SortedMap<RelationId, Long> views = new TreeMap<>();
+        for (Relation.View view : LateEvents.skippersOf(source, catalog)) {
+          views.put(
+              view.id(),
+              Math.max(
+                  before.getOrDefault(view.id(), Watermark.NONE),
+                  proven(state, view.id(), source)));
+        }
+        plans.put(
+            source,
+            new WatermarkPlan(
+                timeMicros,
+                feed.replays().isEmpty() ? committed.withoutVerdicts() : committed,
+                views));
+      }
+    }
+    last = plans;
+    return plans;
+  }
+
+  /**
+   * Returns the time before which the latest commit shows a view to have finished with all events
+   * in time. Work that waits in any shard may be of any time.
+   */
+  private static long proven(ClusterState state, RelationId id, RelationId source) {
+    CommittedEpoch epoch = state.history().latest();
+    Catalog catalog = state.history().catalogOf(epoch);
+    if (!(catalog.find(id).orElse(null) instanceof Relation.View view)
+        || catalog.suspended().containsKey(id)
+        || epoch.errors().stream()
+            .anyMatch(error -> error.view().equals(id) && (error.passes() || error.blocks()))) {
+      return Watermark.NONE;
+    }
+    WatermarkProgress progress = epoch.watermarkOf(source);
+    if (!view.building()) {
+      return progress.floorMicros();
+    }
+    BackfillProgress build = epoch.builds().get(id);
+    SourceProgress live = epoch.sources().get(source);
+    if (build == null || live == null || build.loadedShards() < state.placement().shards().size()) {
+      return Watermark.NONE;
+    }
+    long micros = progress.floorMicros();
+    RelationId owner = ownerOfKeptState(view, progress);
+    if (owner != null) {
+      micros = Math.max(progress.ofView(owner), proven(state, owner, source));
+    }
+    if (view.backfills().contains(source)) {
+      long[] own = Offsets.extend(epoch.replayOffsets(id, source), live.origins());
+      for (int partition : Offsets.behind(own, live.offsets())) {
+        micros = Math.min(micros, progress.at(id, partition));
+      }
+    }
+    return micros;
+  }
+
+  /** Returns the old version whose operators may read a source for a view that is being built. */
+  private static @Nullable RelationId ownerOfKeptState(
+      Relation.View view, WatermarkProgress source) {
+    KeptState kept = view.inheritance();
+    return kept != null && source.views().containsKey(kept.predecessor())
+        ? kept.predecessor()
+        : null;
+  }
+
+  /** Returns whether a new view has closed all that it would have if it had always been there. */
+  static boolean hasCaughtUp(Relation.View view, CommittedEpoch epoch) {
+    return !LateEvents.areSkippedBy(view)
+        || view.reads().stream()
+            .map(epoch::watermarkOf)
+            .allMatch(progress -> {
+              RelationId owner = ownerOfKeptState(view, progress);
+              return progress.ofView(view.id())
+                  >= (owner == null ? progress.micros() : progress.ofView(owner));
+            });
+  }
+
+  /** Returns why a new view cannot know which events from some offsets on were late. */
+  static Optional<String> whyUnjudged(
+      Catalog catalog, RelationId id, Map<RelationId, long[]> offsets, CommittedEpoch epoch) {
+    Relation.View view = (Relation.View) catalog.get(id);
+    if (!LateEvents.areSkippedBy(view)
+        || BackfillStarts.acceptsLoss(catalog.buildOf(id).orElseThrow(), view)) {
+      return Optional.empty();
+    }
+    return offsets.entrySet().stream()
+        .filter(own -> !epoch.watermarkOf(own.getKey()).verdicts().areWholeFrom(own.getValue()))
+        .findFirst()
+        .map(own ->
+            "source %s no longer knows which of the events that \"%s\" needs were late; %s"
+                .formatted(
+                    catalog.get(own.getKey()).name(), view.name(), Backfills.TO_WAIVE_AUDIT));
+  }
+
+  /** Returns whether a watermark needs further epochs to come into force. */
+  static boolean isAnyRising(CommittedEpoch epoch) {
+    return epoch.sources().keySet().stream()
+        .map(epoch::watermarkOf)
+        .anyMatch(progress -> progress.micros() < progress.dueMicros());
+  }
+}

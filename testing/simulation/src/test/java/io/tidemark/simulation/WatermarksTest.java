@@ -1,0 +1,163 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.TimedVerdicts;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which events are late, where that depends on when they come. Times are seconds of one day. */
+class WatermarksTest {
+  private static final Instant START = Instant.parse("2026-01-01T00:00:00Z");
+
+  private final EventLog log = new EventLog(2);
+  private final Payments cluster =
+      new Payments(SimulatedCluster.Shape.small(3), Map.of("orders", log));
+  private int views;
+
+  WatermarksTest() {
+    define(
+        "CREATE SOURCE orders (id BIGINT, ts TIMESTAMPTZ, amount BIGINT,"
+            + " WATERMARK FOR ts AS ts - INTERVAL '10 seconds')"
+            + " WITH (connector = 'simulated', idle_after = '20 seconds', max_ahead = '1 hour')");
+    backfill();
+  }
+
+  @Test
+  void anEventIsJudgedByItsOwnPartition() {
+    send(0, 100, 89, 90);
+    assertThat(watermark()).isEqualTo("null");
+    send(1, 50);
+    assertThat(watermark()).isEqualTo("40");
+    assertInTime(50, 90, 100);
+    assertThat(cluster.query("SELECT * FROM tidemark.late_events"))
+        .containsExactly("orders 0 1 2026-01-01 00:01:29+00");
+    assertThat(cluster.query("SELECT late_events FROM tidemark.failures WHERE name = 'orders'"))
+        .containsExactly("1");
+  }
+
+  @Test
+  void aQuietOrNewPartitionHoldsNoOtherBackAndItsOldEventsAreLate() {
+    send(1, 50);
+    for (int second = 100; second <= 130; second++) {
+      send(0, second);
+      pass(1);
+    }
+    assertThat(watermark()).isEqualTo("120");
+    log.addPartition();
+    send(1, 60, 119, 120);
+    send(2, 70, 121);
+    assertThat(watermark()).isEqualTo("120");
+    assertInTime(
+        LongStream.concat(LongStream.of(50, 120, 121), LongStream.rangeClosed(100, 130)).toArray());
+  }
+
+  @Test
+  void ifAllAreQuietTheGreatestCountsAndNotTheClock() {
+    send(0, 15);
+    pass(100);
+    assertThat(watermark()).isEqualTo("5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"paused", "unreachable", "behind"})
+  void aPartitionThatIsNotReadIsNotQuiet(String cause) {
+    send(0, 100);
+    send(1, 50);
+    switch (cause) {
+      case "paused" -> define("ALTER SOURCE orders PAUSE");
+      case "unreachable" -> log.setReachable(false);
+      default -> {
+        log.stallReaders(true);
+        append(1, 50);
+      }
+    }
+    pass(60);
+    assertThat(watermark()).isEqualTo("40");
+  }
+
+  @Test
+  void aFastClockSilencesNothingEvenInAReplayOnceItsTimeHasCome() {
+    send(0, 20, 3700, 21);
+    send(0, 3701, 22);
+    cluster.kill(0, 1, 2);
+    pass(7200);
+    cluster.start(0, 1, 2);
+    pass(5);
+    send(0, 23, 3702, 24);
+    assertInTime(20, 21, 22, 23, 3700, 3701, 3702);
+  }
+
+  @Test
+  void aViewIsRefusedThatNeedsVerdictsWhichWereForgotten() {
+    send(0, 100);
+    pass(40);
+    while (log.partitionCount() < 2 + TimedVerdicts.MOST + 1) {
+      log.addPartition();
+      append(log.partitionCount() - 1, 1);
+    }
+    pass(10);
+    assertThatThrownBy(this::backfill).hasMessageContaining("no longer knows which");
+    define("CREATE MATERIALIZED VIEW all_events AS SELECT * FROM orders");
+    define(
+        "CREATE MATERIALIZED VIEW about WITH (late_events = 'skip', history = 'available') AS SELECT * FROM orders");
+  }
+
+  /** Checks the live view and a new one. */
+  private void assertInTime(long... seconds) {
+    List<String> expected = LongStream.of(seconds).mapToObj(Long::toString).sorted().toList();
+    assertThat(cluster.query("SELECT id FROM v1")).isEqualTo(expected);
+    assertThat(cluster.query("SELECT id FROM " + backfill())).isEqualTo(expected);
+  }
+
+  private String backfill() {
+    String name = "v" + ++views;
+    define(
+        "CREATE MATERIALIZED VIEW "
+            + name
+            + " WITH (late_events = 'skip') AS SELECT id FROM orders");
+    return name;
+  }
+
+  private String watermark() {
+    return cluster
+        .query("SELECT extract(epoch FROM watermark - '2026-01-01')::int FROM tidemark.sources")
+        .getFirst();
+  }
+
+  private void send(int partition, long... seconds) {
+    LongStream.of(seconds).forEach(second -> append(partition, second));
+    await(
+        cluster
+            .session(0)
+            .cluster()
+            .waitForOffset("orders", partition, log.ends()[partition] - 1, Duration.ZERO));
+  }
+
+  /** The record has the event's time, as when both come from the producer's clock. */
+  private void append(int partition, long second) {
+    long millis = START.plusSeconds(second).toEpochMilli();
+    log.append(partition, millis, second, millis * 1000, 1L);
+  }
+
+  private void define(String sql) {
+    await(cluster.session(0).define(sql));
+  }
+
+  private void await(CompletableFuture<?> operation) {
+    cluster.simulation.await("a statement", Duration.ofSeconds(10), operation::isDone);
+    operation.join();
+  }
+
+  private void pass(int seconds) {
+    cluster.simulation.runFor(Duration.ofSeconds(seconds));
+  }
+}
