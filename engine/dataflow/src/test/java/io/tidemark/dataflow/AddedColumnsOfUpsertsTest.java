@@ -140,10 +140,15 @@ class AddedColumnsOfUpsertsTest {
     Relation.Source source = (Relation.Source) engine.relation("items");
     TableId queue = ViewGraph.queueTable(ViewGraphs.of(source).nodes().getFirst().ownTable());
     Records stored = new Records();
-    var _ =
-        engine
-            .shard(shard)
-            .scanPage(queue, KeyRange.ALL, new byte[1], 100, stored.keys, stored.values);
+    Records page = new Records();
+    for (boolean more = true; more; ) {
+      byte[] after = stored.size() == 0 ? new byte[1] : stored.keys.bytes(stored.size() - 1);
+      more = engine.shard(shard).scanPage(queue, KeyRange.ALL, after, 100, page.keys, page.values);
+      for (int row = 0; row < page.size(); row++) {
+        stored.keys.addFrom(page.keys, row);
+        stored.values.addFrom(page.values, row);
+      }
+    }
     BytesVector stripped = new BytesVector();
     for (int row = 0; row < stored.size(); row++) {
       byte[] value = stored.values.bytes(row);
