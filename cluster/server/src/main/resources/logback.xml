@@ -8,6 +8,8 @@
   </appender>
 
   <logger name="io.tidemark" level="${TIDEMARK_LOG_LEVEL:-INFO}"/>
+  <!-- Sinks report their own failures once, where these would repeat them many times a second. -->
+  <logger name="org.apache.kafka.clients" level="OFF"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

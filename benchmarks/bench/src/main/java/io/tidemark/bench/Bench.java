@@ -12,6 +12,7 @@ import io.tidemark.bench.overload.OverloadCommand;
 import io.tidemark.bench.queries.QueriesCommand;
 import io.tidemark.bench.reading.SourcesCommand;
 import io.tidemark.bench.replace.ReplaceCommand;
+import io.tidemark.bench.sinks.SinksCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -33,7 +34,8 @@ import picocli.CommandLine.Command;
       DashboardsCommand.class,
       NexmarkCommand.class,
       FlinkCommand.class,
-      SourcesCommand.class
+      SourcesCommand.class,
+      SinksCommand.class
     })
 public final class Bench {
   private Bench() {}

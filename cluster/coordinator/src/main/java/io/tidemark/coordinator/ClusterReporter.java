@@ -103,7 +103,8 @@ final class ClusterReporter {
         leader.decisions(),
         storage(state.history().newestCatalog()),
         pins(state.history()),
-        leader.meter().report(announcer.servedCatalog()));
+        leader.meter().report(announcer.servedCatalog()),
+        leader.sinks().report());
   }
 
   private List<ClusterReport.Progress> progress(Placement placement, Set<NodeId> stragglers) {

@@ -168,6 +168,7 @@ public final class Coordinator {
     }
     if (leader != null) {
       leader.step();
+      leader.sinks().ship(announcer.served(), announcer.servedCatalog());
     }
     ticker.within(pause());
   }
@@ -282,6 +283,11 @@ public final class Coordinator {
       case ToCoordinator.ViewFailed report -> {
         if (leader != null) {
           leader.viewFailed(report);
+        }
+      }
+      case ToCoordinator.SliceStatus status -> {
+        if (leader != null) {
+          leader.sinks().accept(from, status);
         }
       }
       case GatewayStatus status -> renew(from, status);

@@ -19,6 +19,8 @@ import io.tidemark.coordinator.placement.StallDetector;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.reads.PinTimers;
+import io.tidemark.coordinator.sinks.SinkChecks;
+import io.tidemark.coordinator.sinks.SinkSupervisor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.coordinator.state.Migration;
@@ -92,6 +94,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final SourceWatch watch;
   private final BackfillMeter meter;
   private final Resumptions resumptions;
+  private final SinkSupervisor sinks;
+  private final SinkChecks sinkChecks;
   private final EpochSizer pacing = new EpochSizer();
   private final PartitionAssigner readers;
   private final StallDetector stalls;
@@ -151,6 +155,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     meter = new BackfillMeter(state, watch);
     resumptions = new Resumptions(clock, state, watch, this::append);
     author = platform.newRandom().nextLong();
+    sinks = new SinkSupervisor(platform, state, workers, author);
+    sinkChecks = new SinkChecks(clock, state, connectors, this::submitChecked, this::append);
     startedNanos = clock.nanos();
     checkedNanos = startedNanos - checkNanos();
     readers = new PartitionAssigner(clock);
@@ -177,6 +183,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   MembershipManager membershipManager() {
     return membershipManager;
+  }
+
+  SinkSupervisor sinks() {
+    return sinks;
   }
 
   SourceWatch watch() {
@@ -225,6 +235,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Logs a gateway's command, at once unless it has to wait for a source's answer. */
   void submit(CommitLogRecord.Submitted request) {
+    sinkChecks.take(request);
+  }
+
+  private void submitChecked(CommitLogRecord.Submitted request) {
     if (!resumptions.take(request)) {
       append(request);
     }
@@ -248,6 +262,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       writeTimers.lapsed(state, gateways).forEach(this::append);
       watch.noteSettings();
       resumptions.step();
+      sinkChecks.step();
       if (state.format() == StateFormat.RUNNABLE) {
         migration.finish(state).ifPresent(this::append);
       }
@@ -306,7 +321,11 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     long floor = informed ? gateways.floor(history.latest().epoch()) : history.floor();
     append(
         new CommitLogRecord.Commit(
-            predecessor, epoch, floor, gateways.holds(history, epoch.epoch()), written));
+            predecessor,
+            sinks.addTo(epoch, !written.isEmpty(), proposer.history()),
+            floor,
+            gateways.holds(history, epoch.epoch()),
+            written));
     proposed = epoch.stamp();
     meter.observe();
     stalls.committed(driver().orElseThrow().overdueNanos(), timings());

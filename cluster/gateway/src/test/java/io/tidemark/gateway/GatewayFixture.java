@@ -32,7 +32,9 @@ abstract class GatewayFixture {
             limits(),
             null,
             new SourceChecks(
-                GatewayFixture::validate, (source, _) -> source, Thread::startVirtualThread));
+                source -> validate((Relation.Source) source),
+                (source, _) -> source,
+                Thread::startVirtualThread));
     client = connect();
   }
 

@@ -12,7 +12,12 @@ public record ClusterReport(
     List<Decision> decisions,
     List<Stored> storage,
     List<Held> pins,
-    List<BuildReport> builds) {
+    List<BuildReport> builds,
+    List<SinkReport> sinks) {
+  /** One sink. */
+  public record SinkReport(
+      String name, String state, long sentEpoch, long backlogBytes, @Nullable String error) {}
+
   /** What one worker does for the next epoch to commit. */
   public record Progress(
       NodeId node, boolean holdsBack, ToCoordinator.Work work, double busy, int weight) {}

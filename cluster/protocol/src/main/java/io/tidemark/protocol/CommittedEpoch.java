@@ -1,6 +1,7 @@
 package io.tidemark.protocol;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.SinkProgress;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
@@ -29,7 +30,8 @@ public record CommittedEpoch(
     SortedMap<RelationId, BackfillProgress> builds,
     List<ViewError> errors,
     boolean precedesRest,
-    SortedMap<RelationId, String> stoppedSources) {
+    SortedMap<RelationId, String> stoppedSources,
+    List<SinkProgress> sinks) {
   public CommittedEpoch(
       Stamp stamp,
       long timeMicros,
@@ -49,7 +51,8 @@ public record CommittedEpoch(
         builds,
         errors,
         false,
-        Collections.emptySortedMap());
+        Collections.emptySortedMap(),
+        List.of());
   }
 
   public static final CommittedEpoch ORIGIN =
@@ -93,7 +96,8 @@ public record CommittedEpoch(
         builds,
         errors,
         true,
-        stoppedSources);
+        stoppedSources,
+        sinks);
   }
 
   public CommittedEpoch withStopped(SortedMap<RelationId, String> stopped) {
@@ -107,7 +111,8 @@ public record CommittedEpoch(
         builds,
         errors,
         precedesRest,
-        stopped);
+        stopped,
+        sinks);
   }
 
   public CommittedEpoch withErrors(List<ViewError> others) {
@@ -121,7 +126,23 @@ public record CommittedEpoch(
         builds,
         others,
         precedesRest,
-        stoppedSources);
+        stoppedSources,
+        sinks);
+  }
+
+  public CommittedEpoch withSinks(List<SinkProgress> others) {
+    return new CommittedEpoch(
+        stamp,
+        timeMicros,
+        wallMillis,
+        lagMillis,
+        catalogVersion,
+        sources,
+        builds,
+        errors,
+        precedesRest,
+        stoppedSources,
+        others);
   }
 
   public long epoch() {

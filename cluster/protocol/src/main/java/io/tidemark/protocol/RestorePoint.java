@@ -2,6 +2,8 @@ package io.tidemark.protocol;
 
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Sink;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.Collections;
@@ -18,10 +20,16 @@ public record RestorePoint(
 
   /**
    * Returns this as a new cluster's state before its first generation. Unfinished builds are left
-   * out, as the clients that asked for them are.
+   * out, as the clients that asked for them are. Sinks are paused.
    */
   public RestorePoint restored() {
-    Catalog published = catalog.removing(catalog.builds().stream().map(Build::id).toList());
+    Catalog published =
+        catalog
+            .removing(catalog.builds().stream().map(Build::id).toList())
+            .rewriting(relation ->
+                relation instanceof Relation.View view && view.isSink()
+                    ? view.withOptions(Sink.of(view).pausing().options())
+                    : relation);
     return new RestorePoint(
         shards,
         new CommittedEpoch(
@@ -34,6 +42,11 @@ public record RestorePoint(
                 Collections.emptySortedMap(),
                 epoch.errors().stream()
                     .filter(error -> published.find(error.view()).isPresent())
+                    .toList())
+            .withSinks(
+                epoch.sinks().stream()
+                    .filter(sink -> published.find(sink.version()).isPresent())
+                    .map(sink -> sink.restoredAt(epoch.epoch()))
                     .toList())
             .withStopped(within(published, epoch.stoppedSources())),
         published,

@@ -93,4 +93,9 @@ public record Timings(
         ofMillis(750),
         ofMillis(150));
   }
+
+  /** Returns whether one epoch's commit was surely applied before another epoch was opened. */
+  public static boolean isKnownIn(long committed, long epoch) {
+    return epoch > committed + EPOCHS_IN_FLIGHT + 1;
+  }
 }

@@ -91,6 +91,23 @@ public sealed interface ToCoordinator {
       long generation, RelationId view, String reason, int operator, FailureCause cause)
       implements ToCoordinator {}
 
+  /**
+   * How far a worker has sent one slice of a sink.
+   *
+   * @param sink the id of its first version
+   * @param stops whether the error would only come again
+   * @param resumes those that the sink had when it was last tried
+   */
+  record SliceStatus(
+      RelationId sink,
+      int slice,
+      long sentEpoch,
+      long backlogBytes,
+      @Nullable String error,
+      boolean stops,
+      long resumes)
+      implements ToCoordinator {}
+
   /** What holds each byte on a worker, sent every few seconds. */
   record StorageStatus(List<Bytes> bytes) implements ToCoordinator {}
 

@@ -1,6 +1,8 @@
 package io.tidemark.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.plan.Sink;
+import io.tidemark.plan.SinkProgress;
 import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -49,14 +51,27 @@ public sealed interface ToWorker {
    *     member, the plan has its catalog.
    * @param resting whether the next epoch may stay open for seconds, unless a worker reports input
    * @param length how long it stays open otherwise, unless somebody waits for it
+   * @param sinks as of the last commit
    */
   record Barrier(
       long timeMicros,
       EpochPlan next,
       @Nullable Assignment assignment,
       boolean resting,
-      Duration length)
+      Duration length,
+      List<SinkProgress> sinks)
       implements ToWorker {}
+
+  /**
+   * Names all the slices of sinks that a worker is to send, up to an epoch that is served.
+   *
+   * @param placementVersion tells a slice's sender from its predecessors
+   */
+  record Ship(Stamp served, long placementVersion, int shardCount, List<Shipment> sinks)
+      implements ToWorker {}
+
+  /** A worker's slices of one sink. */
+  record Shipment(Sink sink, SinkProgress progress, List<Integer> slices) {}
 
   /**
    * The latest commit, and what must stay readable.

@@ -62,7 +62,7 @@ final class DefinitionRows {
   }
 
   private static @Nullable String timeZone(Relation relation) {
-    return relation instanceof Relation.View view && !view.isIndex()
+    return relation instanceof Relation.View view && !view.isIndex() && !view.isSink()
         ? view.definition().timeZone()
         : null;
   }

@@ -31,6 +31,8 @@ final class SystemRows {
       Map.of(
           SystemRelations.NODES.id(),
           SystemRows::nodes,
+          SystemRelations.SINKS.id(),
+          SystemRows::sinks,
           SystemRelations.PROGRESS.id(),
           SystemRows::progress,
           SystemRelations.DECISIONS.id(),
@@ -148,6 +150,21 @@ final class SystemRows {
       rows.add(row(source.name(), source.state(), source.lagEvents(), source.error(), watermark));
     }
     return batch(SystemRelations.SOURCES, rows);
+  }
+
+  private static Batch sinks(ClusterReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    report
+        .sinks()
+        .forEach(sink ->
+            rows.add(
+                row(
+                    sink.name(),
+                    sink.state(),
+                    sink.sentEpoch(),
+                    sink.backlogBytes(),
+                    sink.error())));
+    return batch(SystemRelations.SINKS, rows);
   }
 
   private static Batch builds(ClusterReport report) {

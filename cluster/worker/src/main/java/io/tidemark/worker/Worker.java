@@ -39,6 +39,7 @@ import io.tidemark.worker.exchange.DataMessage;
 import io.tidemark.worker.replicas.ReplicaManager;
 import io.tidemark.worker.replicas.ReplicaMessage;
 import io.tidemark.worker.replicas.Transfers;
+import io.tidemark.worker.sinks.Shippers;
 import io.tidemark.worker.sources.SharedSources;
 import io.tidemark.worker.status.CoordinatorLink;
 import io.tidemark.worker.status.StatusReports;
@@ -82,6 +83,7 @@ public final class Worker {
   private final Utilisation utilisation;
   private final CoordinatorLink uplink;
   private final StatusReports reports;
+  private final Shippers shippers;
   private final ShardRequests requests;
   private final RandomGenerator random;
   private final RandomGenerator copyRandom;
@@ -126,6 +128,14 @@ public final class Worker {
                     workerSources,
                     overruns))
             .toList();
+    shippers =
+        new Shippers(
+            platform,
+            connectors,
+            new Shippers.Replicas(this::snapshot, this::reportFailure),
+            control,
+            settings.lanes(),
+            LONGEST_SILENCE);
     random = platform.newRandom();
     copyRandom = platform.newRandom();
   }
@@ -258,6 +268,7 @@ public final class Worker {
         inGeneration(current -> current.receive(barrier));
       }
       case ToWorker.Committed notice -> retain(notice);
+      case ToWorker.Ship order -> shippers.receive(from, order);
     }
   }
 

@@ -1,10 +1,12 @@
 package io.tidemark.connectors;
 
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Sink;
 import io.tidemark.plan.WantedColumns;
+import io.tidemark.types.SqlException;
 import java.util.BitSet;
 
-/** Opens sources by their options. */
+/** Opens sources and sinks by their options. */
 public interface Connectors {
   /** Starts to watch a source's partitions. This does not block. */
   SourceMonitor monitor(Relation.Source source);
@@ -21,5 +23,10 @@ public interface Connectors {
    */
   default SourceReader reader(Relation.Source source, WantedColumns wanted) {
     return reader(source, wanted.columns());
+  }
+
+  /** Returns where a sink sends its changes. This contacts nobody. */
+  default SinkTarget target(Sink sink) {
+    throw SqlException.unsupported("a sink");
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.dataflow;
 
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.SinkProgress;
 import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
@@ -80,8 +81,18 @@ public interface Dataflow {
    *
    * @param number tells whether a shard's last run was in the epoch before; 0 if that is not known
    * @param timeMicros the epoch's timestamp, which never falls
+   * @param sinks as of the last commit before the epoch was opened
    */
-  record EpochContext(long number, long timeMicros, Backfill backfill, ThrottledViews caution) {
+  record EpochContext(
+      long number,
+      long timeMicros,
+      Backfill backfill,
+      ThrottledViews caution,
+      List<SinkProgress> sinks) {
+    public EpochContext(long number, long timeMicros, Backfill backfill, ThrottledViews caution) {
+      this(number, timeMicros, backfill, caution, List.of());
+    }
+
     public EpochContext(long number, long timeMicros, Backfill backfill) {
       this(number, timeMicros, backfill, ThrottledViews.NONE);
     }

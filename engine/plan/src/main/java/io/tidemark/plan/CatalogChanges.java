@@ -36,6 +36,7 @@ public final class CatalogChanges {
       case Statement.FinalizeUpgrade _ ->
           catalog.next().clusterVersion(ClusterVersion.NEWEST).build();
       case Statement.PauseSource pause -> pause(catalog, pause);
+      case Statement.AlterSink alter -> SinkChanges.alter(catalog, alter);
       case Statement.ReconnectSource change -> reconnect(catalog, change);
       case Statement.ChangeRights change -> RightsChanges.apply(catalog, change);
       case Statement.ChangeUser change -> UserChanges.apply(catalog, change);
@@ -163,6 +164,7 @@ public final class CatalogChanges {
             .equals(replace.versions().stream().map(Relation::name).toList())) {
       throw changedMeanwhile(replace.versions().getFirst());
     }
+    SinkChanges.requireUnaltered(catalog, replace);
     Set<RelationId> inputs = new TreeSet<>();
     replace.versions().forEach(version -> inputs.addAll(version.dependencies()));
     replace.versions().forEach(version -> inputs.remove(version.id()));
@@ -191,7 +193,7 @@ public final class CatalogChanges {
   }
 
   /** What came to depend on such a relation would lose it at the switch. */
-  private static void refuseIfBeingReplaced(Catalog catalog, Collection<RelationId> relations) {
+  static void refuseIfBeingReplaced(Catalog catalog, Collection<RelationId> relations) {
     for (Build build : catalog.builds()) {
       for (RelationId id : build.replaces()) {
         if (relations.contains(id)) {
@@ -278,7 +280,7 @@ public final class CatalogChanges {
     throw changedMeanwhile(changed);
   }
 
-  private static Relation require(Catalog catalog, String name, ObjectKind kind) {
+  static Relation require(Catalog catalog, String name, ObjectKind kind) {
     Relation relation =
         named(catalog, name)
             .orElseThrow(() ->

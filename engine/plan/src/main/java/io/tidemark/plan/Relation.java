@@ -35,7 +35,12 @@ public sealed interface Relation {
 
   /** Returns whether it is a view in use. A build has no users yet, and an index is only a copy. */
   default boolean hasStateOfItsOwn() {
-    return this instanceof View view && !view.building() && !view.isIndex();
+    return this instanceof View view && !view.building() && !view.isIndex() && !isSink();
+  }
+
+  /** Returns whether it is a view that stands for a {@link Sink}. */
+  default boolean isSink() {
+    return this instanceof View view && view.options().containsKey(Sink.CONNECTOR);
   }
 
   /** Returns the relations that it cannot exist without. */
@@ -640,6 +645,12 @@ public sealed interface Relation {
     /** Returns whether it is being built with state that belongs to another view for now. */
     public boolean follows(RelationId view) {
       return building && inheritance != null && inheritance.predecessor().equals(view);
+    }
+
+    /** Leaves out the options, since a sink's hold secrets. */
+    @Override
+    public String toString() {
+      return "view %s (%s)".formatted(name, id);
     }
   }
 

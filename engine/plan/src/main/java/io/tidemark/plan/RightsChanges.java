@@ -75,8 +75,10 @@ final class RightsChanges {
   private static Stream<Relation> inSchema(Catalog catalog, String schema) {
     return (schema.equals("public") ? catalog.userRelations() : SystemRelations.ALL)
         .stream()
-            .filter(
-                relation -> !relation.building() && ObjectKind.of(relation) != ObjectKind.INDEX);
+            .filter(relation ->
+                !relation.building()
+                    && !relation.isSink()
+                    && ObjectKind.of(relation) != ObjectKind.INDEX);
   }
 
   private static Relation named(Catalog catalog, String name) {
@@ -86,6 +88,9 @@ final class RightsChanges {
             .orElseThrow(() ->
                 new SqlException(
                     SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name)));
+    if (relation.isSink()) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is a sink".formatted(name));
+    }
     if (ObjectKind.of(relation) == ObjectKind.INDEX) {
       throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is an index".formatted(name));
     }

@@ -44,6 +44,7 @@ public sealed interface Statement {
         case AcceptState accept -> List.of(accept.name());
         case SetPriority change -> List.of(change.name());
         case PauseSource pause -> List.of(pause.name());
+        case AlterSink alter -> List.of(alter.name());
         case AddColumns change -> List.of(change.widened().name());
         case ReconnectSource change -> List.of(change.source().name());
         case ChangeRights change ->
@@ -200,12 +201,14 @@ public sealed interface Statement {
     TABLE,
     MATERIALIZED_VIEW,
     VIEW,
-    INDEX;
+    INDEX,
+    SINK;
 
     public static ObjectKind of(Relation relation) {
       return switch (relation) {
         case Relation.Source _ -> SOURCE;
         case Relation.Table _, Relation.Virtual _ -> TABLE;
+        case Relation.View view when view.isSink() -> SINK;
         case Relation.View view -> view.isIndex() ? INDEX : MATERIALIZED_VIEW;
         case Relation.PlainView _ -> VIEW;
       };
@@ -249,6 +252,35 @@ public sealed interface Statement {
 
   /** ALTER MATERIALIZED VIEW with SET or RESET of its priority. */
   record SetPriority(String name, boolean ifExists, ViewPriority priority) implements Ddl {}
+
+  /**
+   * ALTER SINK.
+   *
+   * @param earlier for SET, the sink as it was when the statement was bound
+   */
+  record AlterSink(
+      String name, Action action, Map<String, String> changes, Relation.@Nullable View earlier)
+      implements Ddl {
+    /** Returns the sink as SET leaves it. */
+    public Relation.@Nullable View altered() {
+      return earlier == null
+          ? null
+          : earlier.withOptions(Sink.of(earlier).changed(changes).options());
+    }
+
+    /** The word after the name. */
+    public enum Action {
+      PAUSE,
+      RESUME,
+      SET
+    }
+
+    /** Leaves out the options, some of which are secrets. */
+    @Override
+    public String toString() {
+      return "ALTER SINK %s %s".formatted(name, action);
+    }
+  }
 
   /** ALTER CLUSTER FINALIZE UPGRADE. */
   record FinalizeUpgrade() implements Ddl {}

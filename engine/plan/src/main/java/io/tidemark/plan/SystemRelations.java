@@ -65,6 +65,17 @@ public final class SystemRelations {
               new Column("error", SqlType.TEXT),
               new Column("watermark", SqlType.TIMESTAMPTZ)));
 
+  public static final Relation.Virtual SINKS =
+      new Relation.Virtual(
+          new RelationId(6),
+          "tidemark.sinks",
+          List.of(
+              new Column("name", SqlType.TEXT),
+              new Column("state", SqlType.TEXT),
+              new Column("sent_epoch", SqlType.BIGINT),
+              new Column("backlog_bytes", SqlType.BIGINT),
+              new Column("error", SqlType.TEXT)));
+
   public static final Relation.Virtual PROGRESS =
       new Relation.Virtual(
           new RelationId(20),
@@ -201,6 +212,7 @@ public final class SystemRelations {
           SOURCE_OFFSETS,
           NODES,
           SOURCES,
+          SINKS,
           PROGRESS,
           DECISIONS,
           STORAGE,

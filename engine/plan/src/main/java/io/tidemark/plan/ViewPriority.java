@@ -39,13 +39,13 @@ public enum ViewPriority {
 
   /**
    * Returns the priority of each of the users' materialized views, which is at least that of the
-   * views over it. Indexes have none.
+   * views over it. Indexes and sinks have none.
    */
   static Map<RelationId, ViewPriority> ofViews(List<Relation> relations) {
     Map<RelationId, ViewPriority> needed = new HashMap<>();
     Map<RelationId, ViewPriority> priorities = new HashMap<>();
     for (Relation relation : relations.reversed()) {
-      if (relation instanceof Relation.View view && !view.isIndex()) {
+      if (relation instanceof Relation.View view && !view.isIndex() && !view.isSink()) {
         ViewPriority priority =
             needed.merge(view.id(), in(view.options()).orElse(NORMAL), ViewPriority::higher);
         priorities.put(view.id(), priority);

@@ -88,6 +88,13 @@ public final class JsonWriter {
     return size;
   }
 
+  /** Returns the text so far, and starts afresh. */
+  public byte[] take() {
+    byte[] text = Arrays.copyOf(bytes, size);
+    size = 0;
+    return text;
+  }
+
   public Json toJson() {
     return Json.of(Arrays.copyOf(bytes, size));
   }

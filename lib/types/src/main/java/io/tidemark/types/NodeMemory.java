@@ -88,6 +88,11 @@ public final class NodeMemory {
     return queries.usedBytes() + sessions.usedBytes() + sentWrites.usedBytes();
   }
 
+  /** Returns how much of the headroom the open transactions of all sinks share. */
+  public long sinkBytes() {
+    return heapBytes() / 16;
+  }
+
   public long planCacheBytes() {
     return heapBytes() / 16;
   }

@@ -1,9 +1,11 @@
 package io.tidemark.simulation;
 
 import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Sink;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
@@ -21,7 +23,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Reads each source from the {@link EventLog} of its name. */
-record LogConnectors(Map<String, EventLog> logs, Clock clock) implements Connectors {
+record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
+    implements Connectors {
+  @Override
+  public SinkTarget target(Sink sink) {
+    return topics.target(sink);
+  }
+
   @Override
   public SourceMonitor monitor(Relation.Source source) {
     EventLog log = logs.get(source.name());
@@ -78,7 +86,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock) implements Connect
     }
 
     @Override
-    public int poll(int maxEvents, long horizonMillis, Sink sink) {
+    public int poll(int maxEvents, long horizonMillis, SourceReader.Sink sink) {
       if (!log.isReachable() || log.stallsReaders()) {
         return 0;
       }
@@ -94,7 +102,8 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock) implements Connect
       return columns[0].size;
     }
 
-    private long read(int partition, long from, long horizonMillis, Vector[] columns, Sink sink) {
+    private long read(
+        int partition, long from, long horizonMillis, Vector[] columns, SourceReader.Sink sink) {
       long end = Math.min(log.ends()[partition], limits.getOrDefault(partition, UNLIMITED));
       long position = from;
       for (int i = 0; i < EVENTS_PER_POLL; i++) {

@@ -195,7 +195,7 @@ final class Session {
     }
   }
 
-  private static String text(Batch batch, List<Column> columns, int row) {
+  static String text(Batch batch, List<Column> columns, int row) {
     return IntStream.range(0, columns.size())
         .mapToObj(i ->
             batch.column(i).isNull(row)

@@ -28,6 +28,7 @@ final class SimulatedCluster {
 
   private static final int COORDINATORS = 3;
 
+  final SinkTopics topics;
   private final Simulation simulation;
   private final Map<NodeId, Platform> stopping = new HashMap<>();
   private final Map<NodeId, NodeLifecycle> lifecycles = new HashMap<>();
@@ -70,6 +71,7 @@ final class SimulatedCluster {
   SimulatedCluster(Simulation simulation, Shape shape, Map<String, EventLog> logs) {
     int nodes = shape.nodes();
     this.simulation = simulation;
+    topics = new SinkTopics(simulation);
     simulation.network().requireIntroductions();
     List<NodeId> names = IntStream.range(0, nodes).mapToObj(i -> new NodeId("n" + i)).toList();
     SortedMap<NodeId, String> coordinators = new TreeMap<>();
@@ -140,7 +142,7 @@ final class SimulatedCluster {
     Roles.start(
             config,
             platform,
-            new LogConnectors(logs, platform.clock()),
+            new LogConnectors(logs, platform.clock(), topics),
             lifecycle,
             /* warmedUp= */ false)
         .ifPresent(gateway ->

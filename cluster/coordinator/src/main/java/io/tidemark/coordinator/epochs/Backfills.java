@@ -319,7 +319,8 @@ final class Backfills {
           && views.stream()
               .allMatch(
                   view -> WatermarkPlanner.hasCaughtUp((Relation.View) catalog.get(view), epoch))
-          && handovers.losesNothing(catalog, build, epoch)) {
+          && handovers.losesNothing(catalog, build, epoch)
+          && SinkBuilds.areReady(catalog, build, epoch, this::fail)) {
         finished.addAll(views);
         if (build.transaction() == null || !build.transaction().writes()) {
           spoiltState.switching(build.id());

@@ -346,7 +346,8 @@ public final class EpochDriver {
             plan,
             reassigns ? assignment : null,
             cadence.isQuiet() && !lastClosed,
-            Duration.ofNanos(cadence.lengthNanos(timings(), pacing)));
+            Duration.ofNanos(cadence.lengthNanos(timings(), pacing)),
+            state.history().latest().sinks());
     epochs.add(
         new UncommittedEpoch(
             planned,

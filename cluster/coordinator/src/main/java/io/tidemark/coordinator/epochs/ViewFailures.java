@@ -78,6 +78,7 @@ public final class ViewFailures {
     shortages.remove(id);
     boolean canHold =
         report.operator() > 0
+            && !relation.isSink()
             && (!catalog.holds(id, report.operator()) || BlockedViews.isResuming(id, catalog));
     if (!canHold && relation.hasStateOfItsOwn()) {
       blocked.block(relation, report.cause(), report.reason(), nowNanos);

@@ -2,6 +2,7 @@ package io.tidemark.coordinator.reads;
 
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.Catalog;
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.protocol.ToGateway;
@@ -68,6 +69,11 @@ public final class Announcer {
   /** Returns the epoch that gateways are told of, or 0. */
   public long servedEpoch() {
     return current == null ? 0 : current.epoch().epoch();
+  }
+
+  /** Returns the commit of that epoch. */
+  public CommittedEpoch served() {
+    return current == null ? CommittedEpoch.ORIGIN : current.epoch();
   }
 
   /** Returns the catalog of the epoch that gateways are told of. */

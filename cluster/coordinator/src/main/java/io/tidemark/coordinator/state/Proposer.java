@@ -71,6 +71,11 @@ public final class Proposer {
     }
   }
 
+  /** Returns the epochs as they will be once all records so far are in the log. */
+  public ReadableEpochs history() {
+    return proposed.history();
+  }
+
   private CatalogChange decide(Consumer<CatalogKeeper> decision) {
     CatalogDraft draft = new CatalogDraft(proposed);
     decision.accept(new CatalogKeeper(proposed, draft));

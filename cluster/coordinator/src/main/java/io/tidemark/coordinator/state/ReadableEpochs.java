@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.KeptState;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SinkProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.RestorePoint;
+import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -16,12 +18,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -188,6 +192,7 @@ public final class ReadableEpochs {
     SortedSet<RelationId> relations =
         catalogs.values().stream()
             .flatMap(Catalog::relations)
+            .filter(relation -> !relation.isSink() || relation.building())
             .map(Relation::id)
             .collect(Collectors.toCollection(TreeSet::new));
     SortedMap<RelationId, List<Integer>> keptParts = new TreeMap<>();
@@ -200,6 +205,7 @@ public final class ReadableEpochs {
             tables
                 .parts()
                 .forEach(keptParts.computeIfAbsent(tables.owner(), _ -> new ArrayList<>())::add));
+    epochs.values().forEach(epoch -> addPartsOfSinks(epoch, keptParts));
     long[] kept = epochs.headMap(floor).keySet().stream().mapToLong(Long::longValue).toArray();
     return new ToWorker.Committed(
         generation,
@@ -210,6 +216,27 @@ public final class ReadableEpochs {
         newestCatalog().nextId(),
         relations,
         keptParts);
+  }
+
+  /** A published sink needs only its outbox, and those builds' rows that it has yet to send. */
+  private static void addPartsOfSinks(CommittedEpoch epoch, Map<RelationId, List<Integer>> kept) {
+    BinaryOperator<List<Integer>> union =
+        (some, more) ->
+            some.containsAll(more) ? some : Stream.concat(some.stream(), more.stream()).toList();
+    for (SinkProgress sink : epoch.sinks()) {
+      SinkProgress.Stop stop = sink.stop();
+      if (stop == null || !stop.forGood() || !Timings.isKnownIn(stop.epoch(), epoch.epoch())) {
+        kept.merge(sink.origin(), List.of(SinkProgress.OUTBOX_PART), union);
+        sink.unsentBuilds()
+            .keySet()
+            .forEach(version -> kept.merge(version, SinkProgress.BUILD_PARTS, union));
+      }
+    }
+  }
+
+  /** Returns whether an epoch that is about to commit still lacks the DDL of earlier writes. */
+  public boolean wouldWithhold(CommittedEpoch next) {
+    return withheld != null && next.catalogVersion() < withheld.untilVersion();
   }
 
   void define(Catalog catalog) {

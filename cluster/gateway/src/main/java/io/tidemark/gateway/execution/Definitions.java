@@ -35,6 +35,7 @@ final class Definitions {
       case Statement.Drop drop -> "DROP " + drop.kind().keywords();
       case Statement.PauseSource _, Statement.ReconnectSource _ -> "ALTER SOURCE";
       case Statement.SetPriority _ -> "ALTER MATERIALIZED VIEW";
+      case Statement.AlterSink _ -> "ALTER SINK";
       case Statement.AcceptState accept -> "ALTER " + accept.kind().keywords();
       case Statement.Rename rename -> "ALTER " + rename.kind().keywords();
       case Statement.AddColumns change ->

@@ -11,20 +11,20 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the connectors say about DDL on sources.
+ * What the connectors say about DDL on sources and sinks.
  *
- * @param validate throws if a source's options are wrong
+ * @param validate throws if a source's or a sink's options are wrong
  * @param completeColumns returns a source with what only its connector knows of the new columns,
  *     which begin at the given position
  * @param executor runs both, which may block
  */
 public record SourceChecks(
-    Consumer<Relation.Source> validate,
+    Consumer<Relation> validate,
     BiFunction<Relation.Source, Integer, Relation.Source> completeColumns,
     Executor executor) {
   /** Returns the DDL as it is to be committed, or fails. */
   CompletableFuture<Statement.Ddl> apply(Statement.Ddl ddl) {
-    return ddl.parts().stream().allMatch(part -> sourceOf(part) == null)
+    return ddl.parts().stream().allMatch(part -> connectedBy(part) == null)
         ? completedFuture(ddl)
         : CompletableFuture.supplyAsync(() -> checked(ddl), executor);
   }
@@ -34,21 +34,23 @@ public record SourceChecks(
       return steps.with(
           steps.steps().stream().map(step -> step.with(checked(step.ddl()))).toList());
     }
-    Relation.Source source = sourceOf(ddl);
-    if (source == null) {
+    Relation connected = connectedBy(ddl);
+    if (connected == null) {
       return ddl;
     }
-    validate.accept(source);
-    return ddl instanceof Statement.AddColumns(_, int width)
+    validate.accept(connected);
+    return ddl instanceof Statement.AddColumns(Relation.Source source, int width)
         ? new Statement.AddColumns(completeColumns.apply(source, width), width)
         : ddl;
   }
 
-  private static Relation.@Nullable Source sourceOf(Statement.Ddl ddl) {
+  private static @Nullable Relation connectedBy(Statement.Ddl ddl) {
     return switch (ddl) {
       case Statement.Create(Relation.Source source, _, _) -> source;
       case Statement.AddColumns(Relation.Source source, _) -> source;
       case Statement.ReconnectSource change -> change.source();
+      case Statement.Create(Relation.View view, _, _) when view.isSink() -> view;
+      case Statement.AlterSink change -> change.altered();
       default -> null;
     };
   }

@@ -6,6 +6,7 @@ import static io.tidemark.plan.SystemRelations.NODES;
 import static io.tidemark.plan.SystemRelations.PINS;
 import static io.tidemark.plan.SystemRelations.PROGRESS;
 import static io.tidemark.plan.SystemRelations.RELATIONS;
+import static io.tidemark.plan.SystemRelations.SINKS;
 import static io.tidemark.plan.SystemRelations.SOURCES;
 import static io.tidemark.plan.SystemRelations.SOURCE_OFFSETS;
 import static io.tidemark.plan.SystemRelations.STORAGE;
@@ -84,6 +85,19 @@ final class ClusterMetrics {
           new Sum(
               "suspended", "1 for each view that is suspended.", RELATIONS, "suspended", "name"),
           new Sum("source_state", "1 for each source's state.", SOURCES, null, "name", "state"),
+          new Sum("sink_state", "1 for each sink's state.", SINKS, null, "name", "state"),
+          new Sum(
+              "sink_sent_epoch",
+              "The epoch up to which a sink has sent all changes.",
+              SINKS,
+              "sent_epoch",
+              "name"),
+          new Sum(
+              "sink_backlog_bytes",
+              "Changes that a sink has yet to send.",
+              SINKS,
+              "backlog_bytes",
+              "name"),
           new Sum("node_state", "1 for each node's state.", NODES, null, "name", "state"),
           new Sum("shards_led", "Shards that a node leads.", NODES, "shards_led", "name"),
           new Sum(

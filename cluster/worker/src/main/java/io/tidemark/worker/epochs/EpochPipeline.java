@@ -262,6 +262,7 @@ public final class EpochPipeline {
       epoch.program.plan().scheduler().setShare(0);
     }
     epoch.resting = barrier.resting();
+    epoch.sinks = barrier.sinks();
     epochs.add(epoch);
     open = epoch;
     pumps.forEach(pump -> pump.turn(epoch, barrier.length()));

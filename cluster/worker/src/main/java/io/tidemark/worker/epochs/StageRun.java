@@ -57,7 +57,8 @@ final class StageRun {
             epoch.stamp().epoch(),
             epoch.timeMicros,
             epoch.program.backfill(epoch.plan),
-            epoch.plan.caution().slowing(context.lanes().getFirst().overruns().recent()));
+            epoch.plan.caution().slowing(context.lanes().getFirst().overruns().recent()),
+            epoch.sinks);
   }
 
   /** Describes the shard that has been running longest. Safe from any thread. */

@@ -1,6 +1,7 @@
 package io.tidemark.worker.epochs;
 
 import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.SinkProgress;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -44,6 +45,7 @@ final class WorkerEpoch {
   volatile boolean outOfRoom;
 
   long timeMicros;
+  List<SinkProgress> sinks = List.of();
 
   /** The stage that is running, or else the last one that this node finished. */
   int stage;

@@ -55,9 +55,9 @@ sealed interface LogicalType {
 
   record Date() implements Temporal {
     /** Debezium writes these days, which no real date has. */
-    private static final long INFINITY = LocalDate.of(5_877_611, 6, 21).toEpochDay();
+    static final long INFINITY = LocalDate.of(5_877_611, 6, 21).toEpochDay();
 
-    private static final long MINUS_INFINITY = LocalDate.of(-5_877_611, 6, 22).toEpochDay();
+    static final long MINUS_INFINITY = LocalDate.of(-5_877_611, 6, 22).toEpochDay();
 
     @Override
     public String text(long count) {

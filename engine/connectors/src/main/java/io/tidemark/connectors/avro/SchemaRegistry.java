@@ -2,9 +2,11 @@ package io.tidemark.connectors.avro;
 
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CLIENT_TIMEOUT;
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SourceOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -18,11 +20,14 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -91,8 +96,32 @@ public final class SchemaRegistry {
             cause.getMessage() == null ? cause.getClass().getSimpleName() : cause.getMessage());
   }
 
+  /** Returns the id of a schema under a subject, which gets it if need be. This one call blocks. */
+  public int register(String subject, Schema schema) {
+    String body = JsonMapper.shared().writeValueAsString(Map.of("schema", schema.toString()));
+    try {
+      HttpResponse<String> response =
+          send(HttpRequest.newBuilder(URI.create(url + "/subjects/" + subject + "/versions"))
+                  .header("Content-Type", "application/vnd.schemaregistry.v1+json")
+                  .POST(HttpRequest.BodyPublishers.ofString(body)))
+              .join();
+      if (response.statusCode() == HTTP_CONFLICT) {
+        throw new SinkFailure(
+            SinkFailure.Kind.LASTING,
+            "the registry finds the schema incompatible with those of subject " + subject);
+      }
+      return body(succeeded(response)).required("id").intValue();
+    } catch (CompletionException | IllegalStateException | JacksonException e) {
+      throw new SinkFailure(SinkFailure.Kind.PASSING, trouble(e));
+    }
+  }
+
   CompletableFuture<HttpResponse<String>> get(String path) {
-    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path)).timeout(TIMEOUT);
+    return send(HttpRequest.newBuilder(URI.create(url + path)));
+  }
+
+  private CompletableFuture<HttpResponse<String>> send(HttpRequest.Builder request) {
+    request.timeout(TIMEOUT);
     authorization.ifPresent(value -> request.header("Authorization", value));
     return client()
         .sendAsync(

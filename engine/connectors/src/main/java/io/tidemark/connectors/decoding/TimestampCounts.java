@@ -31,9 +31,9 @@ public record TimestampCounts(TimeUnit unit, boolean isColumnsOwn, List<TimeUnit
   private static final int LONG_DIGITS = 19;
 
   /** PostgreSQL's driver, and so Debezium, writes these counts in any unit. */
-  private static final long INFINITY = 9_223_372_036_825_200_000L;
+  public static final long INFINITY = 9_223_372_036_825_200_000L;
 
-  private static final long MINUS_INFINITY = -9_223_372_036_832_400_000L;
+  public static final long MINUS_INFINITY = -9_223_372_036_832_400_000L;
 
   // The years 1 to 9999, whose ends often stand for "never". Zones and calendars shift those a bit.
   private static final long FIRST_MICROS = microsOf(0, 12);

@@ -393,7 +393,9 @@ final class ConnectJson {
 
   /** Debezium sends bytes in base64 unless it is told otherwise. Hexadecimal is base64 too. */
   private boolean isBase64(JsonValue value) throws UnreadableEvent {
-    if (rules.binaryText() != BinaryText.UNKNOWN) {
+    // A sink writes PostgreSQL's form, which is never base64.
+    if (rules.binaryText() != BinaryText.UNKNOWN
+        || (rules.rejectsAmbiguous() && value.text().startsWith("\\x"))) {
       return false;
     } else if (rules.rejectsAmbiguous() && BinaryText.isHex(value.text())) {
       throw new UnreadableEvent(BinaryText.WHY_AMBIGUOUS);

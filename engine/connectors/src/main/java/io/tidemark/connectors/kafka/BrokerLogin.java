@@ -21,10 +21,10 @@ import org.apache.kafka.common.utils.internals.LogContext;
  * options themselves, so that no node needs a file. Kafka's own settings are not passed through,
  * since some of them load classes.
  */
-final class BrokerLogin {
+public final class BrokerLogin {
   private final Map<String, Object> settings = new HashMap<>();
 
-  BrokerLogin(SourceOptions options) {
+  public BrokerLogin(SourceOptions options) {
     String protocol =
         options.choice("security_protocol", "PLAINTEXT", "SSL", "SASL_PLAINTEXT", "SASL_SSL");
     settings.put(CommonClientConfigs.SECURITY_PROTOCOL_CONFIG, protocol);
@@ -41,6 +41,11 @@ final class BrokerLogin {
             "ssl_ca and ssl_certificate must be certificates in PEM format, and ssl_key an unencrypted PKCS #8 key");
       }
     }
+  }
+
+  /** Returns a copy of the settings for one of Kafka's own clients. They hold secrets. */
+  public Map<String, Object> clientSettings() {
+    return new HashMap<>(settings);
   }
 
   ChannelBuilder channels(LogContext log) {

@@ -28,6 +28,16 @@ public record KafkaSource(
   private static final int MAX_PORT = 65_535;
 
   public static KafkaSource of(Relation.Source source, SourceOptions options) {
+    return new KafkaSource(
+        seeds(options),
+        topic(options, "topic"),
+        new BrokerLogin(options),
+        new SourceFormat(source, options),
+        startAt(options));
+  }
+
+  /** Reads the option {@code brokers}. */
+  public static List<Node> seeds(SourceOptions options) {
     List<Node> seeds = new ArrayList<>();
     for (String address : options.text("brokers").split(",", -1)) {
       if (!address.strip().matches("\\S+:\\d{1,5}")) {
@@ -40,16 +50,16 @@ public record KafkaSource(
       }
       seeds.add(new Node(-1 - seeds.size(), host, port));
     }
-    String topic = options.text("topic");
+    return seeds;
+  }
+
+  /** Reads an option that names a topic. */
+  public static String topic(SourceOptions options, String option) {
+    String topic = options.text(option);
     if (!topic.matches("[a-zA-Z0-9._-]{1,249}")) {
-      throw options.invalid("topic", "up to 249 letters, digits, dots, dashes and underscores");
+      throw options.invalid(option, "up to 249 letters, digits, dots, dashes and underscores");
     }
-    return new KafkaSource(
-        seeds,
-        topic,
-        new BrokerLogin(options),
-        new SourceFormat(source, options),
-        startAt(options));
+    return topic;
   }
 
   @Override

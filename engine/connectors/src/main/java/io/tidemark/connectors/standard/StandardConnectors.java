@@ -1,13 +1,16 @@
 package io.tidemark.connectors.standard;
 
 import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.connectors.marketplace.MarketplaceSource;
+import io.tidemark.connectors.sink.KafkaSink;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Sink;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.plan.Watermark;
@@ -31,7 +34,7 @@ import java.util.function.Function;
 public final class StandardConnectors implements Connectors, AutoCloseable {
   private final SourceType.Surroundings surroundings;
 
-  /** The readers and monitors that were handed out and are still in use. */
+  /** The readers, monitors and writers that were handed out and are still in use. */
   private final Set<AutoCloseable> handedOut =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
@@ -49,9 +52,18 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
     this.surroundings = surroundings;
   }
 
-  /** Throws a {@link SqlException} if the source's definition is wrong. It contacts nobody. */
-  public static void validate(Relation.Source source) {
-    var _ = typeOf(source);
+  /** Throws a {@link SqlException} if a source or a sink is defined wrongly. It contacts nobody. */
+  public static void validate(Relation relation) {
+    if (relation instanceof Relation.Source source) {
+      var _ = typeOf(source);
+    } else {
+      var _ = new KafkaSink(Sink.of((Relation.View) relation), _ -> {});
+    }
+  }
+
+  @Override
+  public SinkTarget target(Sink sink) {
+    return new KafkaSink(sink, handedOut::add);
   }
 
   @Override
@@ -69,7 +81,9 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
     return noted(typeOf(source).reader(surroundings, wanted));
   }
 
-  /** Closes the readers and monitors of a node that has stopped, whose threads would go on. */
+  /**
+   * Closes the readers, monitors and writers of a node that has stopped, whose threads would go on.
+   */
   @Override
   public void close() {
     for (Object each : handedOut.toArray()) {
@@ -77,6 +91,8 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
         reader.close();
       } else if (each instanceof SourceMonitor monitor) {
         monitor.close();
+      } else if (each instanceof SinkTarget.SliceWriter writer) {
+        writer.close();
       }
     }
   }

@@ -130,6 +130,11 @@ public final class ViewCompiler {
     boolean guards = view.layoutVersion() > 0 && !view.isOfEarlierRelease();
     List<Edge> rows =
         edges(guards ? FilterGuards.apply(view.plan(), ReuseErrorMasking::canFail) : view.plan());
+    if (view.isSink()) {
+      OperatorNode.Sinking node = SinkGraphs.nodeOf(view, rows.getFirst());
+      nodes.add(node);
+      return new Output(Pipeline.identity(view.types()), node.input().traits());
+    }
     if (view.isIndex()) {
       return stored(
           new NodeInput(

@@ -84,7 +84,7 @@ public final class ViewGraphs {
       graph =
           view.id().equals(SystemRelations.REJECTED_EVENTS.id())
               ? rejectedEvents()
-              : physical(view).running(view);
+              : SinkGraphs.withReplacedInput(physical(view).running(view), catalog, this);
       running.put(view.id(), graph);
     }
     return graph;

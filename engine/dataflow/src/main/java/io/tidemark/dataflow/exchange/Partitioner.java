@@ -54,6 +54,11 @@ public abstract sealed class Partitioner {
     return byPrefix(key.stream().limit(band.bandKeyLength()).map(Field::type).toList(), shardCount);
   }
 
+  /** Returns the same places counted from another shard, which may wrap around. */
+  public Partitioner from(int firstShard, int shardCount) {
+    return new InBand(new Fixed(firstShard), this, shardCount);
+  }
+
   /** Returns each key's shard, valid until the next call. The empty key's is the singleton. */
   public abstract int[] shardsOf(BytesVector keys);
 

@@ -260,6 +260,25 @@ public sealed interface OperatorNode {
    */
   record Appending(NodeInput input, TableId table, TableId counter) implements Unary {}
 
+  /**
+   * Puts a sink's changes into its outbox.
+   *
+   * @param table adds up the rows that come while it is being built
+   * @param replaced the input of the version that it is about to replace, whose rows count against
+   *     the new ones. This is never stored.
+   */
+  record Sinking(NodeInput input, TableId table, @Nullable NodeInput replaced) implements Unary {
+    @Override
+    public List<NodeInput> inputs() {
+      return replaced == null ? List.of(input) : List.of(input, replaced);
+    }
+
+    @Override
+    public boolean runsWithoutInput(int shard) {
+      return true;
+    }
+  }
+
   /** Keeps a view's rows, each with its count, where no aggregate's table can serve. */
   record Storing(NodeInput input, TableId table) implements Unary {}
 }

@@ -93,7 +93,7 @@ record BackfillScan(
     } else {
       value.add(last);
     }
-    state.put(progressOf(view), progressKey(table), value);
+    state.put(progressOf(view), progressKey(view), value);
     wiring.errors.addCondition(
         ViewError.unfinishedLoads(view, (last == null ? 0 : 1) - (after == null ? 0 : 1)));
   }
@@ -105,19 +105,19 @@ record BackfillScan(
       case LIVE -> null;
       case WAITING -> _ -> false;
       case LOADING, CONTINUING ->
-          lastLoaded(view, table, turn.state())
+          lastLoaded(view, progressKey(table, ""), turn.state())
               .<Predicate<byte[]>>map(last -> key -> ScanOrder.of(table).compare(key, last) <= 0)
               .orElse(null);
     };
   }
 
   private Optional<byte[]> lastLoaded(RelationId view) {
-    return lastLoaded(view, table, state);
+    return lastLoaded(view, progressKey(view), state);
   }
 
-  private static Optional<byte[]> lastLoaded(RelationId view, TableId table, ShardWriter state) {
+  private static Optional<byte[]> lastLoaded(RelationId view, BytesVector key, ShardWriter state) {
     BytesVector value = new BytesVector();
-    state.get(progressOf(view), progressKey(table), value);
+    state.get(progressOf(view), key, value);
     return value.isNull(0) ? Optional.empty() : Optional.of(value.bytes(0));
   }
 
@@ -141,9 +141,19 @@ record BackfillScan(
     return new TableId(view, ViewGraph.LOAD_PROGRESS_PART, false);
   }
 
-  private static BytesVector progressKey(TableId table) {
+  /** A sink loads a table twice if both versions of its view show it. */
+  private BytesVector progressKey(RelationId view) {
+    boolean isReplaced =
+        routes.stream().anyMatch(route -> route.view().equals(view) && route.carriesReplacedRows());
+    return progressKey(table, isReplaced ? "replaced " : "");
+  }
+
+  private static BytesVector progressKey(TableId table, String prefix) {
     BytesVector key = new BytesVector();
-    key.add(table.relation() + (table.part() == ViewGraph.STORED_PART ? "" : " " + table.part()));
+    key.add(
+        prefix
+            + table.relation()
+            + (table.part() == ViewGraph.STORED_PART ? "" : " " + table.part()));
     return key;
   }
 }

@@ -38,6 +38,7 @@ import io.tidemark.dataflow.topn.SharedThreshold;
 import io.tidemark.dataflow.topn.Shortlists;
 import io.tidemark.dataflow.topn.TopNOperator;
 import io.tidemark.dataflow.window.WindowOperator;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
@@ -77,6 +78,13 @@ record NodeRunners(
       case OperatorNode.Repeating node ->
           new OperatorRunner(
               node, (inputs, _, output) -> output.accept(inputs.getFirst().repeated(node.times())));
+      case OperatorNode.Sinking node ->
+          new SinkRunner(
+              (Relation.View) task.graph().relation(),
+              node,
+              schedule.versionsOf(task.view()),
+              errors,
+              shardCount);
       case OperatorNode.Appending node -> new AppendingRunner(node);
       case OperatorNode.LateListing node -> new LateListingRunner(node);
       case OperatorNode.Storing node ->

@@ -105,6 +105,7 @@ final class Passes {
    */
   static Partitioner partitioner(StageSchedule.Task task, int input, boolean finely, int parts) {
     return switch (task.node()) {
+      case OperatorNode.Sinking node -> SinkRunner.byKey(node.input(), parts);
       case OperatorNode.Top _ when finely && ranksInAnyOrder(task) -> Partitioner.byWholeKey(parts);
       case OperatorNode.Grouping _,
           OperatorNode.Storing _,

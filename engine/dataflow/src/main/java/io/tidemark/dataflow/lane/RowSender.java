@@ -30,6 +30,7 @@ final class RowSender extends Sender {
   private final @Nullable BitSet placing;
 
   private final boolean indexesUpserts;
+  private final boolean carriesReplacedRows;
   private final List<Expr.Literal> added;
   private final NodeInput input;
   private final @Nullable TopNPrefilter prefilter;
@@ -45,6 +46,7 @@ final class RowSender extends Sender {
     super(route.view(), route.edge().pipeline(), errors);
     this.indexesUpserts = indexesUpserts;
     this.shard = shard;
+    carriesReplacedRows = route.carriesReplacedRows();
     screen =
         route.direct() && route.task().node() instanceof OperatorNode.PartialTopN sifting
             ? new CandidateScreen(sifting.topN(), sifting.table())
@@ -102,6 +104,10 @@ final class RowSender extends Sender {
   /** Stores the error under the row's key, so that only reads of that key fail. */
   @Override
   void sendFailed(RowReader.FailedRow row, long weight) {
+    if (carriesReplacedRows) {
+      // The old version's sink has not got this row either.
+      return;
+    }
     if (placing == null || !PartialPipeline.areKnown(placing, row.known())) {
       super.sendFailed(row, weight);
       return;

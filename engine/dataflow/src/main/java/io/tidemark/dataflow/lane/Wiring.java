@@ -21,6 +21,7 @@ import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.dataflow.scratch.ScratchPool;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Sink;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.storage.ShardWriter;
@@ -309,6 +310,11 @@ final class Wiring {
   }
 
   private Partitioner partitioner(OperatorNode node, NodeInput input) {
+    if (node instanceof OperatorNode.Sinking sinking) {
+      Sink sink = Sink.of((Relation.View) schedule.relationOf(sinking.table().relation()));
+      return SinkRunner.byKey(input, sink.slices(shardCount))
+          .from(sink.shardOf(0, shardCount), shardCount);
+    }
     if (input.placement() instanceof Distribution.Banded band) {
       List<Field> key =
           node instanceof OperatorNode.Grouping grouping

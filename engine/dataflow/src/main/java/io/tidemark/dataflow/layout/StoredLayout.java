@@ -56,6 +56,8 @@ public sealed interface StoredLayout
           new ChunkedLayout(graph.relation(), appending.table(), appending.input().placement());
       case OperatorNode.Storing(NodeInput input, TableId table) ->
           new CountedLayout(graph.relation(), table, input.placement(), input.key());
+      case OperatorNode.Sinking(NodeInput input, TableId table, _) ->
+          new CountedLayout(graph.relation(), table, input.placement(), input.key());
       default -> throw new InvariantViolation(graph.relation().name() + " ends without a table");
     };
   }

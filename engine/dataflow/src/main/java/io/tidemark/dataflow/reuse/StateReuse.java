@@ -151,7 +151,7 @@ public final class StateReuse {
     for (Relation.View view :
         staged.views().filter(each -> build.adds().contains(each.id())).toList()) {
       RelationId oldId = build.predecessorOf(view.id()).orElse(null);
-      if (oldId != null && catalog.runsOperatorsOf(oldId)) {
+      if (oldId != null && catalog.runsOperatorsOf(oldId) && !view.isSink()) {
         Relation.View old = (Relation.View) catalog.get(oldId);
         StateReuse reuse = new StateReuse(catalog, shardCount, old, errors, cautious);
         Heir heir = reuse.heirOf(view);

@@ -2,6 +2,7 @@ package io.tidemark.dataflow.schedule;
 
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.NodeInput;
+import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.types.RelationId;
 import java.util.stream.Stream;
@@ -23,5 +24,10 @@ public record Route(
   /** Returns the view that the edge belongs to. */
   public RelationId view() {
     return task.view();
+  }
+
+  /** Returns whether it brings a sink the rows of the version that is being replaced. */
+  public boolean carriesReplacedRows() {
+    return task.node() instanceof OperatorNode.Sinking && channel != task.firstChannel();
   }
 }

@@ -27,6 +27,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,7 @@ public final class StageSchedule {
     public boolean canQueue() {
       return isOfAUser()
           && !holdsItsOwnInput()
+          && !(node() instanceof OperatorNode.Sinking)
           && !(node() instanceof OperatorNode.Thresholding)
           && !(node() instanceof OperatorNode.TopNRefill);
     }
@@ -358,6 +360,13 @@ public final class StageSchedule {
   public WantedColumns wanted(RelationId source) {
     PathPushdown pushdown = pushdowns.get(new Edge.Events(source));
     return new WantedColumns(columnsRead(source), pushdown == null ? List.of() : pushdown.paths());
+  }
+
+  /** Returns the ids that a view has had, its present one first. */
+  public List<RelationId> versionsOf(RelationId view) {
+    return Stream.concat(
+            Stream.of(view), catalog.earlierVersions().getOrDefault(view, List.of()).stream())
+        .toList();
   }
 
   /** Returns a view or an upsert source that has tasks. */

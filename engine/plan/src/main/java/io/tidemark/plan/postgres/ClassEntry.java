@@ -32,6 +32,7 @@ public record ClassEntry(int oid, String name, char kind, Relation table, List<S
   public static List<ClassEntry> allOf(Catalog catalog) {
     return Stream.concat(CatalogSchema.relations(), catalog.relations())
         .filter(relation -> !relation.building() && !relation.equals(SystemRelations.REJECTIONS))
+        .filter(relation -> !relation.isSink())
         .flatMap(relation -> entries(relation, catalog))
         .toList();
   }

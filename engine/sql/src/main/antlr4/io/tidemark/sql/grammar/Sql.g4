@@ -29,7 +29,7 @@ definition
         ('using' method=name)? '(' indexKey (',' indexKey)* ')'
         withOptions? ('where' expression)?                                          # createIndex
     | 'drop' (kind='source' | kind='table' | kind='materialized' 'view' | kind='view'
-        | kind='index' 'concurrently'?) ('if' exists='exists')?
+        | kind='sink' | kind='index' 'concurrently'?) ('if' exists='exists')?
         qualifiedName (',' qualifiedName)* (cascade='cascade' | 'restrict')?    # drop
   | 'alter' 'source' qualifiedName (pause='pause' | 'resume' withOptions?)    # alterSource
   | 'alter' 'source' qualifiedName 'set' '(' option (',' option)* ')'         # reconnectSource
@@ -37,8 +37,12 @@ definition
   | 'alter' 'materialized' 'view' ('if' exists='exists')? qualifiedName
       ('set' '(' option (',' option)* ')' | 'reset' '(' label ')')            # alterView
   | 'alter' (kind='source' | kind='materialized' 'view') qualifiedName 'accept' 'state' # acceptState
+  | 'create' 'sink' ifNotExists? sink=qualifiedName 'from' input=qualifiedName withOptions? # createSink
+  | 'alter' 'sink' qualifiedName
+      (verb='pause' | verb='resume' | verb='set' '(' option (',' option)* ')') # alterSink
   | 'alter' 'cluster' 'finalize' 'upgrade'                                    # finalizeUpgrade
-  | 'alter' (kind='source' | kind='table' | kind='materialized' 'view' | kind='view' | kind='index')
+  | 'alter' (kind='source' | kind='table' | kind='materialized' 'view' | kind='view' | kind='index'
+      | kind='sink')
       ('if' exists='exists')? 'only'? qualifiedName 'rename' 'to' name        # rename
   | 'alter' (kind='source' | kind='table') ('if' exists='exists')? 'only'? qualifiedName
       addColumn (',' addColumn)*                                              # addColumns
@@ -313,7 +317,7 @@ bareLabel
   | 'pg_catalog' | 'position' | 'prepare' | 'program' | 'quote' | 'read' | 'repeatable' | 'replace'
   | 'reset' | 'restrict' | 'resume' | 'role' | 'rollback' | 'row' | 'rows' | 'serializable' | 'session'
   | 'after' | 'every' | 'pin' | 'subscribe' | 'close' | 'recursive' | 'release' | 'savepoint' | 'unlisten'
-  | 'ordinality' | 'within' | 'watermark'
+  | 'ordinality' | 'within' | 'watermark' | 'sink'
   | 'set' | 'show' | 'source' | 'start' | 'stdin' | 'stdout' | 'substring' | 'time' | 'timestamp'
   | 'transaction' | 'trim' | 'uncommitted' | 'unknown' | 'update' | 'values' | 'varchar' | 'view'
   | 'work' | 'write' | 'zone' | 'add' | 'rename'

@@ -144,6 +144,9 @@ public final class Binding {
   /** Finds a relation whose rows the statement may read. */
   public Relation readable(QualifiedNameContext written) {
     Relation relation = relation(written);
+    if (relation.isSink()) {
+      throw Errors.of(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is a sink", relation.name());
+    }
     if (relation instanceof Relation.View view && view.isIndex()) {
       throw Errors.of(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is an index", relation.name());
     }

@@ -58,7 +58,7 @@ public final class FakeRegistry implements AutoCloseable {
   }
 
   /** Returns the id of a schema, which is registered if it is new. */
-  public int register(String schemaText) {
+  public synchronized int register(String schemaText) {
     if (!schemas.contains(schemaText)) {
       schemas.add(schemaText);
     }
@@ -100,6 +100,10 @@ public final class FakeRegistry implements AutoCloseable {
     if (down
         || !Objects.equals(authorization, exchange.getRequestHeaders().getFirst("Authorization"))) {
       answer(exchange, down ? 503 : 401, Map.of());
+    } else if (exchange.getRequestMethod().equals("POST")) {
+      String schema =
+          JsonMapper.shared().readTree(exchange.getRequestBody()).get("schema").asString();
+      answer(exchange, 200, Map.of("id", register(schema)));
     } else if (last.equals("types")) {
       answer(exchange, 200, List.of("AVRO"));
     } else if (ofSubject != null) {

@@ -204,6 +204,34 @@ class InputsTest {
   }
 
   @Test
+  void sinkLogsInAsASourceDoesAndShowsNoSecret() throws Exception {
+    kafka.createTopic("outgoing", 1);
+    run(sql, "CREATE TABLE secrets (n INT PRIMARY KEY); INSERT INTO secrets VALUES (1)");
+    run(
+        sql,
+        """
+        CREATE SINK guarded_out FROM secrets WITH (connector = 'kafka', topic = 'outgoing', %s,
+          envelope = 'upsert', key = 'n', parallelism = 1, security_protocol = 'sasl_ssl', ssl_ca = '%s',
+          sasl_username = 'ann', sasl_password = 'wrong s3cret')
+        """
+            .formatted(avro().replace(":" + port + "'", ":" + (port + 2) + "'"), certificate));
+    await(sql, "SELECT error LIKE '%Authentication failed%' FROM tidemark.sinks", "t");
+    assertThat(run(sql, "SELECT error FROM tidemark.sinks")).doesNotContain("s3cret");
+    assertThat(Rows.of(sql, "SELECT definition FROM pg_matviews").toString())
+        .doesNotContain("s3cret");
+
+    run(sql, "ALTER SINK guarded_out SET (sasl_password = 's3cret')");
+
+    run(
+        sql,
+        "CREATE SOURCE outgoing (n INT) WITH (connector = 'kafka', topic = 'outgoing', "
+            + avro()
+            + ")");
+    run(sql, "CREATE MATERIALIZED VIEW arrived AS SELECT n FROM outgoing");
+    await(sql, "SELECT n FROM arrived", "1");
+  }
+
+  @Test
   void sourceLogsInInEveryWayAndChangesItWithoutLosingItsPlace() throws Exception {
     String awkward = "s3cret \" \\ ;";
     try (Admin admin = kafka.admin()) {

@@ -12,11 +12,13 @@ import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.grammar.SqlParser.AcceptStateContext;
 import io.tidemark.sql.grammar.SqlParser.AddColumnsContext;
+import io.tidemark.sql.grammar.SqlParser.AlterSinkContext;
 import io.tidemark.sql.grammar.SqlParser.AlterSourceContext;
 import io.tidemark.sql.grammar.SqlParser.AlterViewContext;
 import io.tidemark.sql.grammar.SqlParser.ChangeRightsContext;
 import io.tidemark.sql.grammar.SqlParser.CreateIndexContext;
 import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
+import io.tidemark.sql.grammar.SqlParser.CreateSinkContext;
 import io.tidemark.sql.grammar.SqlParser.CreateSourceContext;
 import io.tidemark.sql.grammar.SqlParser.CreateTableContext;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
@@ -106,6 +108,8 @@ final class DefinitionBinder {
       case CreateIndexContext create ->
           new Statement.Create(
               ViewBinder.bind(create, script, binding), create.ifNotExists() != null, false);
+      case CreateSinkContext create -> SinkBinder.bind(create, binding);
+      case AlterSinkContext alter -> SinkBinder.bind(alter, binding.catalog());
       case DropContext drop -> drop(drop, binding.catalog());
       case RenameContext rename ->
           new Statement.Rename(
@@ -238,6 +242,7 @@ final class DefinitionBinder {
       case "source" -> Statement.ObjectKind.SOURCE;
       case "table" -> Statement.ObjectKind.TABLE;
       case "view" -> Statement.ObjectKind.VIEW;
+      case "sink" -> Statement.ObjectKind.SINK;
       case "index" -> Statement.ObjectKind.INDEX;
       default -> Statement.ObjectKind.MATERIALIZED_VIEW;
     };

@@ -206,9 +206,12 @@ final class Replacements {
 
   private static Relation bindAgain(Relation.Derived dependent, Catalog catalog, Relation cause) {
     Definition definition = dependent.definition();
-    DefinitionContext statement = parse(definition);
-    Binding binding = new Binding(catalog, new Parameters(List.of()), statement, definition);
     try {
+      if (dependent.isSink()) {
+        return SinkBinder.bindAgain((Relation.View) dependent, catalog);
+      }
+      DefinitionContext statement = parse(definition);
+      Binding binding = new Binding(catalog, new Parameters(List.of()), statement, definition);
       // It may have been renamed, and an index that chose its own name might now choose another.
       return withoutPriority(ViewBinder.bind(statement, definition.sql(), binding))
           .renamed(dependent.name());

@@ -1,0 +1,160 @@
+package io.tidemark.coordinator.sinks;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SinkFailure;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Sink;
+import io.tidemark.plan.SinkProgress;
+import io.tidemark.plan.Statement;
+import io.tidemark.protocol.Command;
+import io.tidemark.protocol.Outcome;
+import io.tidemark.protocol.SinkPosition;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Holds CREATE SINK and RESUME until the sink's target has been asked, and refuses some. */
+public final class SinkChecks {
+  /** Well within the time for which a gateway waits for an answer. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final Clock clock;
+  private final ClusterState state;
+  private final Connectors connectors;
+  private final Consumer<CommitLogRecord.Submitted> accept;
+  private final Consumer<CommitLogRecord> log;
+  private final Map<List<Long>, Held> held = new LinkedHashMap<>();
+
+  private record Held(CommitLogRecord.Submitted request, long sinceNanos, List<Check> checks) {}
+
+  /** Comes to the reason for a refusal, if there is one. */
+  private record Check(CompletableFuture<Optional<String>> answer, Optional<String> ifSilent) {
+    static Check decided(Optional<String> refusal) {
+      return new Check(CompletableFuture.completedFuture(refusal), refusal);
+    }
+  }
+
+  public SinkChecks(
+      Clock clock,
+      ClusterState state,
+      Connectors connectors,
+      Consumer<CommitLogRecord.Submitted> accept,
+      Consumer<CommitLogRecord> log) {
+    this.clock = clock;
+    this.state = state;
+    this.connectors = connectors;
+    this.accept = accept;
+    this.log = log;
+  }
+
+  /** Takes any request. One that has nothing to check is accepted at once. */
+  public void take(CommitLogRecord.Submitted request) {
+    List<Statement.Ddl> parts =
+        request.command() instanceof Command.Define define ? define.ddl().parts() : List.of();
+    held.computeIfAbsent(
+        List.of(request.id().client(), request.id().sequence()),
+        _ -> new Held(request, clock.nanos(), parts.stream().map(this::check).toList()));
+    step();
+  }
+
+  /** Passes on the requests that can be decided. */
+  public void step() {
+    for (List<Long> id : List.copyOf(held.keySet())) {
+      Held each = held.get(id);
+      if (each != null
+          && (each.checks.stream().allMatch(check -> check.answer.isDone())
+              || clock.nanos() - each.sinceNanos > PATIENCE_NANOS)) {
+        held.remove(id);
+        each.checks.stream()
+            .flatMap(check -> check.answer.getNow(check.ifSilent).stream())
+            .findFirst()
+            .ifPresentOrElse(
+                reason -> refuse(each.request, reason), () -> accept.accept(each.request));
+      }
+    }
+  }
+
+  private void refuse(CommitLogRecord.Submitted request, String reason) {
+    log.accept(
+        new CommitLogRecord.Administered(
+            request.gateway(),
+            request.id(),
+            null,
+            new Outcome.Failed(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, reason)));
+  }
+
+  private Check check(Statement.Ddl ddl) {
+    Catalog catalog = state.history().newestCatalog();
+    if (ddl instanceof Statement.Create(Relation.View view, _, _)
+        && view.isSink()
+        && catalog.find(view.name()).isEmpty()) {
+      // A sink may be created while its brokers are away.
+      return ask(Sink.of(view), List.of(), _ -> Optional.empty(), Optional.empty());
+    }
+    if (ddl instanceof Statement.AlterSink alter
+        && alter.action() == Statement.AlterSink.Action.RESUME
+        && catalog.find(alter.name()).orElse(null) instanceof Relation.View view) {
+      for (SinkProgress progress : state.history().latest().sinks()) {
+        if (progress.version().equals(view.id())) {
+          return checkResume(Sink.of(view), progress);
+        }
+      }
+    }
+    return Check.decided(Optional.empty());
+  }
+
+  /**
+   * Each slice of a restored sink checks its own position too, but none may go on unless all can.
+   */
+  private Check checkResume(Sink sink, SinkProgress progress) {
+    String lead = "sink %s cannot go on: ".formatted(sink.name());
+    SinkProgress.Identity identity = progress.identity();
+    if (progress.hasLostChanges() || identity.earlierHistories().isEmpty()) {
+      return Check.decided(
+          Optional.ofNullable(progress.stop())
+              .filter(SinkProgress.Stop::forGood)
+              .map(stop -> lead + stop.reason()));
+    }
+    return ask(
+        sink,
+        IntStream.range(0, sink.slices(state.placement().shards().size()))
+            .mapToObj(identity::sliceName)
+            .toList(),
+        position -> SinkPosition.parse(position).conflictWith(identity).map(lead::concat),
+        Optional.of(
+            lead + "it was restored, and its brokers do not say how far its topic has got"));
+  }
+
+  private Check ask(
+      Sink sink,
+      List<String> slices,
+      Function<String, Optional<String>> conflict,
+      Optional<String> ifSilent) {
+    return new Check(
+        connectors
+            .target(sink)
+            .positions(slices)
+            .thenApply(positions ->
+                positions.stream()
+                    .flatMap(position -> conflict.apply(position).stream())
+                    .findFirst())
+            .exceptionally(thrown -> {
+              SinkFailure failure = SinkFailure.of(thrown);
+              return failure.kind() == SinkFailure.Kind.PASSING
+                  ? ifSilent
+                  : Optional.ofNullable(failure.getMessage());
+            }),
+        ifSilent);
+  }
+}

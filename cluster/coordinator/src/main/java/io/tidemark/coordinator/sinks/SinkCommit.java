@@ -1,0 +1,71 @@
+package io.tidemark.coordinator.sinks;
+
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Sink;
+import io.tidemark.plan.SinkProgress;
+import io.tidemark.plan.SinkProgress.Span;
+import io.tidemark.plan.SinkProgress.Stop;
+import io.tidemark.protocol.Timings;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out what the commit record of an epoch says of one sink.
+ *
+ * @param before what the last one said
+ * @param isWhole whether the epoch is served, and the sink's input can be read at it
+ * @param isPublished whether this version of the sink is published in this very epoch
+ */
+record SinkCommit(
+    long epoch, Relation.View view, SinkProgress before, boolean isWhole, boolean isPublished) {
+  /**
+   * Returns the progress.
+   *
+   * @param reportedEpoch up to which all slices say that they have been sent
+   * @param history names this cluster's history, if the sink has no name for it yet
+   */
+  SinkProgress progress(long reportedEpoch, @Nullable Stop stop, long history) {
+    boolean skips = view.id().equals(before.origin()) && !Sink.of(view).hasSnapshot();
+    long skipped = view.building() && (isWhole || !skips) ? epoch : before.skippedEpoch();
+    long sent = Math.max(skipped, reportedEpoch);
+    SortedMap<RelationId, Long> unsent = new TreeMap<>(before.unsentBuilds());
+    unsent.values().removeIf(published -> published <= sent);
+    List<RelationId> builds = isPublished && !skips ? List.of(view.id()) : List.of();
+    builds.forEach(version -> unsent.put(version, epoch));
+    SinkProgress.Identity identity = before.identity();
+    return new SinkProgress(
+        before.origin(),
+        view.id(),
+        identity.history() == 0
+            ? new SinkProgress.Identity(identity.sink(), history, identity.earlierHistories())
+            : identity,
+        skipped,
+        sent,
+        skipped == epoch ? List.of() : spans(builds),
+        unsent,
+        stop);
+  }
+
+  private List<Span> spans(List<RelationId> builds) {
+    List<Span> spans = new ArrayList<>(before.spans());
+    // The outboxes have run in this epoch, and have heard of these by now.
+    spans.removeIf(span -> isWhole && !span.open() && Timings.isKnownIn(span.last(), epoch));
+    if (!spans.isEmpty() && spans.getLast().open()) {
+      Span open = spans.removeLast();
+      spans.add(
+          new Span(
+              open.first(),
+              epoch,
+              !isWhole,
+              Stream.concat(open.builds().stream(), builds.stream()).toList()));
+    } else if (!isWhole || !builds.isEmpty()) {
+      spans.add(new Span(epoch, epoch, !isWhole, builds));
+    }
+    return spans;
+  }
+}

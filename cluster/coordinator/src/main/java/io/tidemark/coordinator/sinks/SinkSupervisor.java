@@ -1,0 +1,288 @@
+package io.tidemark.coordinator.sinks;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.ReadableEpochs;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.RelationState;
+import io.tidemark.plan.RelationStates;
+import io.tidemark.plan.Sink;
+import io.tidemark.plan.SinkProgress;
+import io.tidemark.plan.SinkProgress.Stop;
+import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.ClusterReport.SinkReport;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.ToCoordinator.SliceStatus;
+import io.tidemark.protocol.ToWorker;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells workers what to send, and puts what they report into the next commit. Nothing waits for it.
+ */
+public final class SinkSupervisor {
+  private static final Logger LOG = LoggerFactory.getLogger(SinkSupervisor.class);
+  private static final long REPEAT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final String REMEDY = "; it needs a new snapshot, so drop it and create it again";
+
+  private final Platform platform;
+  private final ClusterState state;
+  private final WorkerHeartbeats workers;
+  private final long random;
+
+  /** By the id of a sink's first version, and then by slice. */
+  private final Map<RelationId, SortedMap<Integer, SliceStatus>> statuses = new HashMap<>();
+
+  private Map<RelationId, List<NodeId>> senders = Map.of();
+  private long shippedEpoch;
+  private long shippedNanos;
+
+  /** Takes a number that no other leader has, in any cluster. */
+  public SinkSupervisor(
+      Platform platform, ClusterState state, WorkerHeartbeats workers, long random) {
+    this.platform = platform;
+    this.state = state;
+    this.workers = workers;
+    this.random = random;
+  }
+
+  /** Has each slice sent up to a served epoch, by the leader of its shard. */
+  public void ship(CommittedEpoch served, Catalog catalog) {
+    Placement placement = state.placement();
+    if ((served.sinks().isEmpty() && senders.isEmpty()) || placement.version() == 0) {
+      return;
+    }
+    long nanos = platform.clock().nanos();
+    if (served.epoch() == shippedEpoch && nanos - shippedNanos < REPEAT_NANOS) {
+      return;
+    }
+    shippedEpoch = served.epoch();
+    shippedNanos = nanos;
+    int shards = placement.shards().size();
+    SortedMap<NodeId, List<ToWorker.Shipment>> orders = new TreeMap<>();
+    senders.values().forEach(nodes -> nodes.forEach(node -> orders.put(node, new ArrayList<>())));
+    senders = new HashMap<>();
+    for (SinkProgress progress : served.sinks()) {
+      Relation.View view = (Relation.View) catalog.get(progress.version());
+      if (view.building() || progress.hasLostChanges()) {
+        continue;
+      }
+      Sink sink = Sink.of(view);
+      List<NodeId> nodes =
+          IntStream.range(0, sink.slices(shards))
+              .mapToObj(slice -> placement.shards().get(sink.shardOf(slice, shards)).leader())
+              .toList();
+      senders.put(progress.origin(), nodes);
+      IntStream.range(0, nodes.size())
+          .boxed()
+          .collect(Collectors.groupingBy(nodes::get))
+          .forEach((node, slices) ->
+              orders
+                  .computeIfAbsent(node, _ -> new ArrayList<>())
+                  .add(new ToWorker.Shipment(sink, progress, slices)));
+    }
+    statuses.keySet().retainAll(senders.keySet());
+    orders.forEach((node, sinks) ->
+        platform
+            .network()
+            .send(
+                node,
+                Channel.WORKER,
+                new ToWorker.Ship(served.stamp(), placement.version(), shards, sinks)));
+  }
+
+  /** Takes a report, unless it comes from a worker that has been deposed. */
+  public void accept(NodeId worker, SliceStatus status) {
+    List<NodeId> nodes = senders.get(status.sink());
+    if (nodes != null && nodes.get(status.slice()).equals(worker)) {
+      statuses.computeIfAbsent(status.sink(), _ -> new TreeMap<>()).put(status.slice(), status);
+    }
+  }
+
+  /**
+   * Returns an epoch that is about to commit, with the progress of its sinks.
+   *
+   * @param awaitsDdl whether it has the writes of a transaction whose DDL is yet to come
+   * @param history ends with the epoch before
+   */
+  public CommittedEpoch addTo(CommittedEpoch epoch, boolean awaitsDdl, ReadableEpochs history) {
+    Catalog catalog = history.catalogOf(epoch);
+    CommittedEpoch last = history.latest();
+    if (last.sinks().isEmpty() && last.catalogVersion() == epoch.catalogVersion()) {
+      return epoch;
+    }
+    SortedMap<RelationId, SinkProgress> before = carriedOver(last.sinks(), catalog);
+    RelationStates states =
+        new RelationStates(catalog, ViewError.withSuspensions(epoch.errors(), catalog));
+    boolean isServed = !awaitsDdl && !history.wouldWithhold(epoch);
+    List<SinkProgress> after = new ArrayList<>();
+    before.forEach((id, progress) -> {
+      Relation.View view = (Relation.View) catalog.get(id);
+      boolean isPublished =
+          !view.building() && history.catalogOf(last).find(id).map(Relation::building).orElse(true);
+      Stop stop = stopOf(view, progress, catalog, epoch.epoch());
+      if (stop != null && stop.epoch() == epoch.epoch()) {
+        LOG.error("Sink {} has stopped: {}", view.name(), stop.reason());
+      }
+      after.add(
+          new SinkCommit(
+                  epoch.epoch(),
+                  view,
+                  progress,
+                  isServed && states.of(id) == RelationState.LIVE,
+                  isPublished)
+              .progress(sentEpoch(progress), stop, random));
+    });
+    return epoch.withSinks(after);
+  }
+
+  /** Returns the progress so far of each of a catalog's sinks, by the id that it has there. */
+  private SortedMap<RelationId, SinkProgress> carriedOver(
+      List<SinkProgress> earlier, Catalog catalog) {
+    SortedMap<RelationId, SinkProgress> all = new TreeMap<>();
+    for (SinkProgress progress : earlier) {
+      catalog
+          .find(progress.version())
+          .map(Relation::id)
+          .or(() -> catalog.successorOf(progress.version()))
+          .ifPresent(id -> all.put(id, progress));
+    }
+    catalog
+        .views()
+        .filter(Relation::isSink)
+        .map(Relation::id)
+        .filter(id -> catalog.buildOf(id).flatMap(build -> build.predecessorOf(id)).isEmpty())
+        .forEach(id -> all.computeIfAbsent(id, this::begin));
+    return all;
+  }
+
+  private SinkProgress begin(RelationId id) {
+    String name = HexFormat.of().toHexDigits(random) + "-" + id.value();
+    return new SinkProgress(
+        id,
+        id,
+        new SinkProgress.Identity(name, random, new TreeMap<>()),
+        0,
+        0,
+        List.of(),
+        new TreeMap<>(),
+        null);
+  }
+
+  private @Nullable Stop stopOf(
+      Relation.View view, SinkProgress progress, Catalog catalog, long epoch) {
+    Sink sink = Sink.of(view);
+    Stop stop = progress.stop();
+    if (progress.hasLostChanges()) {
+      return stop;
+    }
+    String loss = whyGiveUp(view, progress, catalog);
+    if (loss != null) {
+      return new Stop(epoch, loss + REMEDY, sink.resumes(), true);
+    } else if (stop != null && stop.resumes() == sink.resumes()) {
+      return stop;
+    }
+    return statusesOf(progress)
+        .filter(status -> status.stops() && status.resumes() == sink.resumes())
+        .map(status -> new Stop(epoch, requireNonNull(status.error()), sink.resumes(), false))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable String whyGiveUp(Relation.View view, SinkProgress progress, Catalog catalog) {
+    Sink sink = Sink.of(view);
+    if (catalog.hasMissedRows(view.id())) {
+      return "it has missed changes: " + catalog.suspended().get(view.id());
+    } else if (backlogBytes(progress) > sink.maxBacklogBytes()) {
+      return "its backlog has passed max_backlog, which is %d bytes"
+          .formatted(sink.maxBacklogBytes());
+    }
+    // Its sources would otherwise wait for it. A snapshot that is being sent grows no more.
+    boolean grows =
+        sink.isPaused()
+            || progress.stop() != null
+            || errorOf(progress).isPresent()
+            || backlogBytes(progress) > workers.worstStrain().freeDiskBytes();
+    return grows && backlogBytes(progress) > 0 && workers.diskHogs().contains(progress.origin())
+        ? "its backlog was about to fill a disk"
+        : null;
+  }
+
+  /** Describes the published sinks. */
+  public List<SinkReport> report() {
+    CommittedEpoch latest = state.history().latest();
+    Catalog catalog = state.history().catalogOf(latest);
+    return latest.sinks().stream()
+        .filter(progress -> !catalog.get(progress.version()).building())
+        .map(progress -> report(progress, catalog, latest))
+        .toList();
+  }
+
+  private SinkReport report(SinkProgress progress, Catalog catalog, CommittedEpoch latest) {
+    Sink sink = Sink.of((Relation.View) catalog.get(progress.version()));
+    RelationState input =
+        new RelationStates(catalog, ViewError.withSuspensions(latest.errors(), catalog))
+            .of(progress.version());
+    String error = errorOf(progress).orElse(null);
+    String word = error == null ? "running" : "unreachable";
+    Stop stop = progress.stop();
+    if (stop != null) {
+      word = "stopped";
+      error = stop.reason();
+    } else if (sink.isPaused()) {
+      word = "paused";
+    } else if (error == null && input != RelationState.LIVE) {
+      word = "waiting";
+      error = "its input is " + input.label();
+    }
+    return new SinkReport(sink.name(), word, sentEpoch(progress), backlogBytes(progress), error);
+  }
+
+  private long sentEpoch(SinkProgress progress) {
+    LongSummaryStatistics sent =
+        statusesOf(progress).mapToLong(SliceStatus::sentEpoch).summaryStatistics();
+    List<NodeId> slices = senders.get(progress.origin());
+    return slices == null || sent.getCount() < slices.size()
+        ? progress.sentEpoch()
+        : Math.max(progress.sentEpoch(), sent.getMin());
+  }
+
+  private long backlogBytes(SinkProgress progress) {
+    return statusesOf(progress).mapToLong(SliceStatus::backlogBytes).sum();
+  }
+
+  /** Returns an error that may pass. */
+  private Optional<String> errorOf(SinkProgress progress) {
+    return statusesOf(progress)
+        .filter(status -> !status.stops())
+        .flatMap(status -> Stream.ofNullable(status.error()))
+        .findFirst();
+  }
+
+  private Stream<SliceStatus> statusesOf(SinkProgress progress) {
+    return statuses.getOrDefault(progress.origin(), Collections.emptySortedMap()).values().stream();
+  }
+}

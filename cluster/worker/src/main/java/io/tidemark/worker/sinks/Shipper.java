@@ -1,0 +1,293 @@
+package io.tidemark.worker.sinks;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SinkFailure;
+import io.tidemark.connectors.SinkTarget;
+import io.tidemark.dataflow.sink.OutboxFormat;
+import io.tidemark.dataflow.sink.OutboxReader;
+import io.tidemark.plan.Sink;
+import io.tidemark.plan.SinkProgress;
+import io.tidemark.protocol.SinkPosition;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToWorker;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Platform;
+import io.tidemark.storage.EpochGone;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.StorageFailure;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends one slice of a sink. It fences its predecessors, reads where they have got to, and goes on
+ * from there. The target's own position is all that it trusts, so it starts over after any failure.
+ */
+final class Shipper {
+  private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
+  private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** Of stored rows. Beyond this a commit's own cost no longer matters. */
+  private static final long MAX_TRANSACTION_BYTES = 2 << 20;
+
+  /** About how much memory a stored byte takes on its way, as a record with its names. */
+  private static final int GROWTH = 8;
+
+  private final Platform platform;
+  private final Loop loop;
+  private final Connectors connectors;
+  private final Shippers.Replicas replicas;
+  private final int slice;
+  private volatile @Nullable Order order;
+
+  private SinkTarget.@Nullable SliceWriter writer;
+  private Map<String, String> writersOptions = Map.of();
+  private boolean isBusy;
+  private @Nullable SinkPosition position;
+
+  /** How much of each epoch has been sent, and is still in the outbox. */
+  private final NavigableMap<Long, Long> sentBytes = new TreeMap<>();
+
+  private long transactionBytes = MAX_TRANSACTION_BYTES;
+  private @Nullable SinkFailure failure;
+  private long failedNanos;
+  private long resumes;
+
+  /** What the leader has last said, and this slice's share of the memory. */
+  record Order(
+      NodeId leader, ToWorker.Ship ship, Sink sink, SinkProgress progress, long memoryBytes) {
+    boolean maySend() {
+      return !sink.isPaused() && progress.stop() == null;
+    }
+  }
+
+  Shipper(
+      Platform platform, Loop loop, Connectors connectors, Shippers.Replicas replicas, int slice) {
+    this.platform = platform;
+    this.loop = loop;
+    this.connectors = connectors;
+    this.replicas = replicas;
+    this.slice = slice;
+  }
+
+  /** Safe from any thread, as is {@link #close}. All else belongs to the loop. */
+  void follow(Order next) {
+    order = next;
+    loop.execute(this::step);
+  }
+
+  void close() {
+    order = null;
+    loop.execute(this::closeWriter);
+  }
+
+  private void step() {
+    Order now = order;
+    if (now == null) {
+      return;
+    }
+    if (now.sink.resumes() != resumes || !now.sink.writtenOptions().equals(writersOptions)) {
+      resumes = now.sink.resumes();
+      writersOptions = now.sink.writtenOptions();
+      failure = null;
+      closeWriter();
+    }
+    try {
+      ShardReader state =
+          replicas
+              .snapshots()
+              .apply(now.sink.shardOf(slice, now.ship.shardCount()), now.ship.served());
+      if (state != null) {
+        advance(now, state);
+      }
+    } catch (EpochGone _) {
+      // The next order names a later epoch.
+    } catch (StorageFailure e) {
+      replicas.onFailure().accept(e);
+    } catch (RuntimeException e) {
+      LOG.error("Slice {} of {} cannot be read", slice, now.sink, e);
+      // A replica may be closed or replaced under its reader.
+      fail(now, new SinkFailure(SinkFailure.Kind.PASSING, "its changes cannot be read: " + e));
+      report(now, now.progress.sentEpoch(), 0);
+    }
+  }
+
+  private void advance(Order now, ShardReader state) {
+    SinkProgress progress = now.progress;
+    OutboxFormat.Header header = OutboxFormat.Header.read(progress.origin(), state);
+    byte[] known = OutboxFormat.endOf(progress.sentEpoch());
+    SinkPosition start =
+        position != null && Arrays.compareUnsigned(position.key(), known) >= 0
+            ? position
+            : new SinkPosition(
+                0,
+                0,
+                progress.sentEpoch(),
+                known,
+                position != null && position.epoch() > progress.sentEpoch()
+                    ? position.copies()
+                    : 0);
+    OutboxReader outbox =
+        new OutboxReader(
+            now.sink,
+            progress.origin(),
+            state,
+            start.key(),
+            OutboxReader.finalEpoch(now.ship.served().epoch(), progress, header));
+    sentBytes.headMap(OutboxFormat.epochOf(header.deletedKey()), true).clear();
+    long unsentBytes =
+        header.bytes() - sentBytes.values().stream().mapToLong(Long::longValue).sum();
+    report(now, outbox.finishedEpoch(), Math.max(0, unsentBytes));
+    if (isBusy) {
+      return;
+    }
+    if (writer == null) {
+      if (mayOpen(now)) {
+        open(now, header.deletedKey());
+      }
+    } else if (now.maySend()) {
+      send(
+          now,
+          writer,
+          new SinkTransaction(
+              now.sink, outbox, start, Math.min(transactionBytes, now.memoryBytes / GROWTH)));
+    }
+  }
+
+  /**
+   * Even a paused sink opens its writers, which ends the transactions of dead workers. A restored
+   * one must not, since it would fence the cluster that it was copied from.
+   */
+  private boolean mayOpen(Order now) {
+    return (now.maySend()
+            || (now.progress.stop() == null
+                && now.progress.identity().earlierHistories().isEmpty()))
+        && (failure == null
+            || (failure.kind() != SinkFailure.Kind.LASTING
+                && platform.clock().nanos() - failedNanos >= RETRY_NANOS));
+  }
+
+  private void open(Order now, byte[] deletedKey) {
+    SinkTarget.SliceWriter opened =
+        connectors.target(now.sink).writer(now.progress.identity().sliceName(slice));
+    writer = opened;
+    await(
+        now,
+        opened.open(),
+        stored -> {
+          SinkPosition found = stored.map(SinkPosition::parse).orElse(null);
+          check(now, found, deletedKey);
+          position = found;
+          if (transactionBytes == MAX_TRANSACTION_BYTES || !now.maySend()) {
+            // Otherwise a commit has failed, and only the next one shows that the cause has gone.
+            failure = null;
+          }
+        });
+  }
+
+  /** Fails unless the slice can go on from the position that the target has. */
+  private static void check(Order now, @Nullable SinkPosition found, byte[] deletedKey) {
+    SinkProgress.Identity identity = now.progress.identity();
+    if (found != null) {
+      found
+          .conflictWith(identity)
+          .ifPresent(reason -> {
+            throw new SinkFailure(SinkFailure.Kind.LASTING, reason);
+          });
+      if (found.history() == identity.history()
+          && found.placementVersion() > now.ship.placementVersion()) {
+        throw new SinkFailure(SinkFailure.Kind.PASSING, "another worker has taken over");
+      }
+    }
+    if (OutboxFormat.epochOf(deletedKey) > now.progress.skippedEpoch()
+        && (found == null || Arrays.compareUnsigned(found.key(), deletedKey) < 0)) {
+      throw new SinkFailure(
+          SinkFailure.Kind.LASTING,
+          "the brokers no longer know that epoch %d was sent: they have lost it, or are other brokers, or the progress topic was deleted"
+              .formatted(OutboxFormat.epochOf(deletedKey)));
+    }
+  }
+
+  private void send(Order now, SinkTarget.SliceWriter to, SinkTransaction transaction) {
+    if (transaction.isEmpty()) {
+      failure = null;
+      return;
+    }
+    SinkPosition end =
+        transaction.end(now.progress.identity().history(), now.ship.placementVersion());
+    // If this fails the next is smaller, since over a slow link only that ends in time.
+    transactionBytes = Math.max(1, transactionBytes / 2);
+    await(
+        now,
+        to.commit(transaction.changes(), end.text()),
+        _ -> {
+          position = end;
+          failure = null;
+          transaction.addStoredBytesTo(sentBytes);
+          transactionBytes = Math.min(MAX_TRANSACTION_BYTES, 4 * transactionBytes);
+        });
+  }
+
+  private <T> void await(Order now, CompletableFuture<T> call, Consumer<T> then) {
+    SinkTarget.SliceWriter caller = requireNonNull(writer);
+    isBusy = true;
+    var _ =
+        call.whenComplete((_, _) ->
+            loop.execute(() -> {
+              if (caller.equals(writer)) {
+                isBusy = false;
+                try {
+                  then.accept(call.join());
+                } catch (RuntimeException e) {
+                  fail(now, SinkFailure.of(e));
+                }
+                step();
+              }
+            }));
+  }
+
+  private void fail(Order now, SinkFailure cause) {
+    if (failure == null || failure.kind() != cause.kind()) {
+      LOG.warn("Slice {} of {} cannot be sent: {}", slice, now.sink, cause.getMessage());
+    }
+    failure = cause;
+    failedNanos = platform.clock().nanos();
+
+    closeWriter();
+  }
+
+  private void closeWriter() {
+    if (writer != null) {
+      writer.close();
+    }
+    writer = null;
+    isBusy = false;
+  }
+
+  private void report(Order now, long sentEpoch, long backlogBytes) {
+    platform
+        .network()
+        .send(
+            now.leader,
+            Channel.COORDINATOR,
+            new ToCoordinator.SliceStatus(
+                now.progress.origin(),
+                slice,
+                sentEpoch,
+                backlogBytes,
+                failure == null ? null : failure.getMessage(),
+                failure != null && failure.kind() == SinkFailure.Kind.LASTING,
+                resumes));
+  }
+}

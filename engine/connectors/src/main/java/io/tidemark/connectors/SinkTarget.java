@@ -1,0 +1,53 @@
+package io.tidemark.connectors;
+
+import io.tidemark.types.Vector;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Where a sink's changes go. No call blocks, and a future that fails does so with a {@link
+ * SinkFailure}.
+ */
+public interface SinkTarget {
+  /** Checks that the target exists, and reads those positions that some slices have. */
+  CompletableFuture<List<String>> positions(List<String> slices);
+
+  /** Makes a writer for the slice with this name, which is unique among all clusters. */
+  SliceWriter writer(String slice);
+
+  /** Sends one slice. It takes one call at a time, and can only be closed once one has failed. */
+  interface SliceWriter extends AutoCloseable {
+    /**
+     * Fences all earlier writers of the slice, ends their transactions, and then reads the last
+     * position that any of them has committed.
+     */
+    CompletableFuture<Optional<String>> open();
+
+    /** Writes changes and a position, all or nothing. After a failure it is not known which. */
+    CompletableFuture<?> commit(Iterator<Changes> changes, String position);
+
+    /** Lets a call that is under way end first. */
+    @Override
+    void close();
+  }
+
+  /**
+   * Changes of one epoch, valid until the next are taken.
+   *
+   * @param keys the key of each row. Values that are equal in SQL have one form here.
+   * @param before for each change, its old row, or {@link #NONE}
+   * @param after for each change, its new row, or {@link #NONE}
+   */
+  record Changes(
+      long epoch,
+      boolean isSnapshot,
+      Vector[] keys,
+      Vector[] rows,
+      int[] before,
+      int[] after,
+      int size) {
+    public static final int NONE = -1;
+  }
+}

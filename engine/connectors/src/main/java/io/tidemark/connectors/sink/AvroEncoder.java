@@ -1,0 +1,104 @@
+package io.tidemark.connectors.sink;
+
+import io.tidemark.connectors.SinkTarget.Changes;
+import io.tidemark.connectors.avro.AvroRows;
+import io.tidemark.connectors.avro.SchemaRegistry;
+import io.tidemark.plan.Sink;
+import io.tidemark.types.Vector;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.avro.Schema;
+import org.apache.avro.io.BinaryEncoder;
+import org.apache.avro.io.EncoderFactory;
+
+/** Writes Avro in Confluent's framing, with schemas under the subjects of the topic's name. */
+final class AvroEncoder extends RecordEncoder {
+  private final AvroRows keyFormat;
+  private final AvroRows rowFormat;
+  private final byte[] keyHeader;
+  private final byte[] valueHeader;
+  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+  private final BinaryEncoder out = EncoderFactory.get().binaryEncoder(bytes, null);
+
+  private interface Body {
+    void write() throws IOException;
+  }
+
+  private AvroEncoder(Sink sink, AvroRows keyFormat, AvroRows rowFormat, int keyId, int valueId) {
+    super(sink);
+    this.keyFormat = keyFormat;
+    this.rowFormat = rowFormat;
+    keyHeader = headerOf(keyId);
+    valueHeader = headerOf(valueId);
+  }
+
+  /** Checks the columns at once, and registers their schemas for each encoder that is made. */
+  static Supplier<RecordEncoder> makers(Sink sink, String topic, SchemaRegistry registry) {
+    AvroRows keys = new AvroRows("Key", sink.keyColumns());
+    AvroRows rows = new AvroRows("Value", sink.columns());
+    Schema value =
+        sink.envelope() == Sink.Envelope.DEBEZIUM
+            ? AvroRows.record(
+                "Envelope",
+                List.of(
+                    AvroRows.optional("before", rows.schema()),
+                    AvroRows.optional("after", rows.schema()),
+                    new Schema.Field("op", Schema.create(Schema.Type.STRING))))
+            : rows.schema();
+    return () ->
+        new AvroEncoder(
+            sink,
+            keys,
+            rows,
+            sink.key().isEmpty() ? 0 : registry.register(topic + "-key", keys.schema()),
+            registry.register(topic + "-value", value));
+  }
+
+  private static byte[] headerOf(int schemaId) {
+    return ByteBuffer.allocate(1 + Integer.BYTES).putInt(1, schemaId).array();
+  }
+
+  @Override
+  byte[] key(Vector[] keys, int row) {
+    return framed(keyHeader, () -> keyFormat.write(keys, row, out));
+  }
+
+  @Override
+  byte[] row(Vector[] rows, int row) {
+    return framed(valueHeader, () -> rowFormat.write(rows, row, out));
+  }
+
+  @Override
+  byte[] event(Changes changes, int change, String op) {
+    return framed(
+        valueHeader,
+        () -> {
+          writeOptional(changes.rows(), changes.before()[change]);
+          writeOptional(changes.rows(), changes.after()[change]);
+          out.writeString(op);
+        });
+  }
+
+  private void writeOptional(Vector[] rows, int row) throws IOException {
+    out.writeIndex(row == Changes.NONE ? 0 : 1);
+    if (row != Changes.NONE) {
+      rowFormat.write(rows, row, out);
+    }
+  }
+
+  private byte[] framed(byte[] header, Body body) {
+    try {
+      bytes.reset();
+      out.writeFixed(header);
+      body.write();
+      out.flush();
+      return bytes.toByteArray();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

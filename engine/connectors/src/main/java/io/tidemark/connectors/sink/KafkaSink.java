@@ -1,0 +1,165 @@
+package io.tidemark.connectors.sink;
+
+import io.tidemark.connectors.SinkFailure;
+import io.tidemark.connectors.SinkTarget;
+import io.tidemark.connectors.SourceOptions;
+import io.tidemark.connectors.avro.SchemaRegistry;
+import io.tidemark.connectors.kafka.BrokerLogin;
+import io.tidemark.connectors.kafka.KafkaSource;
+import io.tidemark.plan.Sink;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.utils.Utils;
+
+/** A sink that writes a Kafka topic. */
+public final class KafkaSink implements SinkTarget {
+  static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_RECORD_BYTES = 16 << 20;
+
+  final String topic;
+  final String progressTopic;
+  private final String brokers;
+  private final BrokerLogin login;
+  private final String compression;
+  private final Supplier<RecordEncoder> encoders;
+  private final Consumer<SliceWriter> onNewWriter;
+
+  /** Throws a {@link SqlException} if an option is wrong. */
+  public KafkaSink(Sink sink, Consumer<SliceWriter> onNewWriter) {
+    this.onNewWriter = onNewWriter;
+    SourceOptions options = new SourceOptions(sink.writtenOptions());
+    for (String common : Sink.COMMON_OPTIONS) {
+      var _ = options.optionalText(common);
+    }
+    var _ = options.choice(Sink.CONNECTOR, "kafka");
+    brokers =
+        KafkaSource.seeds(options).stream()
+            .map(seed -> Utils.formatAddress(seed.host(), seed.port()))
+            .collect(Collectors.joining(","));
+    topic = KafkaSource.topic(options, "topic");
+    progressTopic =
+        options
+            .optionalText("progress_topic")
+            .map(_ -> KafkaSource.topic(options, "progress_topic"))
+            .orElse("_tidemark_sink_progress");
+    if (topic.equals(progressTopic)) {
+      throw options.invalid("topic", "another one than progress_topic");
+    }
+    login = new BrokerLogin(options);
+    compression = options.choice("compression", "none", "lz4", "zstd", "snappy", "gzip");
+    encoders =
+        switch (options.text("format")) {
+          case "json" -> () -> new JsonEncoder(sink);
+          case "avro" -> AvroEncoder.makers(sink, topic, new SchemaRegistry(options, false));
+          default -> throw options.invalid("format", "json or avro");
+        };
+    options.refuseUnknown();
+  }
+
+  @Override
+  public CompletableFuture<List<String>> positions(List<String> slices) {
+    return run(
+        () -> {
+          try (ProgressTopic progress = new ProgressTopic(this)) {
+            Uuid target = progress.describeTarget().topicId();
+            return slices.isEmpty() || !progress.exists()
+                ? List.of()
+                : progress.read(slices, target);
+          }
+        },
+        Thread.ofPlatform().name("sink-check").daemon()::start);
+  }
+
+  @Override
+  public SliceWriter writer(String slice) {
+    SliceWriter writer = new KafkaSliceWriter(this, slice);
+    onNewWriter.accept(writer);
+    return writer;
+  }
+
+  /** Makes an encoder, which may have to ask the registry. */
+  RecordEncoder newEncoder() {
+    return encoders.get();
+  }
+
+  Map<String, Object> clientSettings() {
+    Map<String, Object> settings = login.clientSettings();
+    settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, brokers);
+    settings.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, (int) TIMEOUT.toMillis() / 2);
+    settings.put(CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, (int) TIMEOUT.toMillis() / 2);
+    settings.put(CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG, false);
+    settings.put(CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG, List.of());
+    return settings;
+  }
+
+  Map<String, Object> producerSettings(String slice) {
+    Map<String, Object> settings = clientSettings();
+    settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, slice);
+    settings.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, TIMEOUT.toMillis());
+    settings.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, (int) TIMEOUT.toMillis());
+    settings.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, compression);
+    settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, MAX_RECORD_BYTES);
+    settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, MAX_RECORD_BYTES);
+    // Each transaction ends with a flush, so only full batches need to leave earlier.
+    settings.put(ProducerConfig.BATCH_SIZE_CONFIG, 128 << 10);
+    settings.put(ProducerConfig.LINGER_MS_CONFIG, 100);
+    // A broker turns a transaction away until it has written the markers of the one before.
+    settings.put(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, 10);
+    return settings;
+  }
+
+  /** Runs a blocking call, and sorts its failure. */
+  <T> CompletableFuture<T> run(Callable<T> call, Executor thread) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return call.call();
+          } catch (Exception e) {
+            throw failureOf(e);
+          }
+        },
+        thread);
+  }
+
+  private SinkFailure failureOf(Exception thrown) {
+    Throwable cause = thrown;
+    while (cause.getCause() instanceof KafkaException inner) {
+      cause = inner;
+    }
+    return switch (cause) {
+      case RecordTooLargeException _, RecordBatchTooLargeException _ ->
+          new SinkFailure(
+              SinkFailure.Kind.LASTING,
+              "a record is too large for topic %s; raise its max.message.bytes and resume the sink: %s"
+                  .formatted(topic, cause.getMessage()));
+      case InvalidRecordException _ ->
+          new SinkFailure(
+              SinkFailure.Kind.LASTING,
+              "topic %s refuses a record: %s".formatted(topic, cause.getMessage()));
+      case TimeoutException _ ->
+          new SinkFailure(
+              SinkFailure.Kind.PASSING,
+              "the brokers at %s do not answer: %s".formatted(brokers, cause.getMessage()));
+      case KafkaException _ ->
+          new SinkFailure(
+              SinkFailure.Kind.PASSING,
+              "cannot write to topic %s: %s".formatted(topic, cause.getMessage()));
+      default -> SinkFailure.of(cause);
+    };
+  }
+}

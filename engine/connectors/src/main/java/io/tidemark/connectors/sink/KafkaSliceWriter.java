@@ -1,0 +1,124 @@
+package io.tidemark.connectors.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.SinkFailure;
+import io.tidemark.connectors.SinkTarget;
+import io.tidemark.connectors.SinkTarget.Changes;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one slice with Kafka's transactional producer, on a thread of its own. */
+final class KafkaSliceWriter implements SinkTarget.SliceWriter {
+  private static final String EPOCH_HEADER = "tidemark-epoch";
+
+  private final KafkaSink sink;
+  private final String slice;
+  private final ExecutorService thread =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("sink-writer").daemon().factory());
+  private @Nullable KafkaProducer<byte[], byte[]> producer;
+  private @Nullable RecordEncoder encoder;
+  private Uuid topicId = Uuid.ZERO_UUID;
+
+  KafkaSliceWriter(KafkaSink sink, String slice) {
+    this.sink = sink;
+    this.slice = slice;
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> open() {
+    return sink.run(
+        () -> {
+          try (ProgressTopic progress = new ProgressTopic(sink)) {
+            TopicDescription target = progress.describeTarget();
+            topicId = target.topicId();
+            progress.createLike(target);
+            encoder = sink.newEncoder();
+            if (thread.isShutdown()) {
+              throw new SinkFailure(
+                  SinkFailure.Kind.PASSING, "the writer was closed, and would fence its successor");
+            }
+            producer =
+                new KafkaProducer<>(
+                    sink.producerSettings(slice),
+                    new ByteArraySerializer(),
+                    new ByteArraySerializer());
+            producer.initTransactions();
+            return progress.read(List.of(slice), topicId).stream().findFirst();
+          }
+        },
+        thread);
+  }
+
+  @Override
+  public CompletableFuture<?> commit(Iterator<Changes> changes, String position) {
+    return sink.run(
+        Executors.callable(() -> transact(requireNonNull(producer), changes, position)), thread);
+  }
+
+  private void transact(
+      KafkaProducer<byte[], byte[]> out, Iterator<Changes> changes, String position) {
+    try {
+      out.beginTransaction();
+      changes.forEachRemaining(some -> send(out, some));
+      // An open transaction in the progress topic holds up all slices that are starting.
+      out.flush();
+      var _ = out.send(ProgressTopic.record(sink, slice, topicId, position));
+      // This fails if any record has.
+      out.commitTransaction();
+    } catch (TimeoutException e) {
+      // The commit may yet succeed. The next writer settles it.
+      throw e;
+    } catch (RuntimeException e) {
+      try {
+        out.abortTransaction();
+      } catch (RuntimeException failed) {
+        e.addSuppressed(new KafkaException("the transaction could not be aborted: " + failed));
+      }
+      // That is how a producer refuses calls once one has failed.
+      throw e instanceof IllegalStateException
+          ? new KafkaException(e.getMessage(), e.getCause())
+          : e;
+    }
+  }
+
+  private void send(KafkaProducer<byte[], byte[]> out, Changes changes) {
+    RecordEncoder format = requireNonNull(encoder);
+    List<Header> headers =
+        List.of(new RecordHeader(EPOCH_HEADER, Long.toString(changes.epoch()).getBytes(UTF_8)));
+    for (int i = 0; i < changes.size(); i++) {
+      int row = Math.max(changes.before()[i], changes.after()[i]);
+      byte[] key = changes.keys().length == 0 ? null : format.key(changes.keys(), row);
+      var _ =
+          out.send(new ProducerRecord<>(sink.topic, null, key, format.value(changes, i), headers));
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (!thread.isShutdown()) {
+      thread.execute(() -> {
+        if (producer != null) {
+          producer.close(Duration.ZERO);
+        }
+      });
+      thread.shutdown();
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.simulation.SinkTopics.Change;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What sinks send, and when they wait, stop or are refused. */
+class SinksTest {
+  private static final String UPSERT = "envelope = 'upsert', key = 'id'";
+  private static final String RATIOS =
+      "CREATE OR REPLACE MATERIALIZED VIEW ratios AS SELECT id, %s AS r FROM stock GROUP BY id";
+  private static final String PAYERS =
+      "CREATE OR REPLACE MATERIALIZED VIEW payers AS SELECT payer FROM wires WHERE payer > %d";
+
+  private final Bank bank = new Bank();
+  private final Payments nodes = new Payments(SimulatedCluster.Shape.small(3), bank.logs);
+  private final SinkTopics topics = nodes.cluster.topics;
+
+  SinksTest() {
+    run("CREATE TABLE stock (id BIGINT PRIMARY KEY, n BIGINT)");
+    run("INSERT INTO stock VALUES (1, 10), (2, 20)");
+  }
+
+  @Test
+  void aRowThatCameAndWentDuringAPauseIsSent() {
+    sink("stock", UPSERT);
+    run("ALTER SINK out PAUSE");
+    run("INSERT INTO stock VALUES (3, 30)");
+    run("DELETE FROM stock WHERE id = 3");
+    assertThat(topics.of("out")).hasSize(2).allMatch(Change::isSnapshot);
+    assertThat(status("state, backlog_bytes > 0")).isEqualTo("paused t");
+
+    run("ALTER SINK out RESUME");
+
+    assertThat(changes()).containsExactly("null > 3 30", "3 30 > null");
+    assertThat(status("state, backlog_bytes")).isEqualTo("running 0");
+  }
+
+  @Test
+  void withoutASnapshotOnlyLaterChangesAreSent() {
+    sink("stock", UPSERT + ", snapshot = 'false'");
+    run("UPDATE stock SET n = 11 WHERE id = 1");
+
+    assertThat(topics.of("out")).hasSize(1);
+    assertThat(changes()).containsExactly("1 10 > 1 11");
+  }
+
+  @Test
+  void aSinkWaitsWhileItsViewFailsAndThenSendsTheDifferenceToTheMendedVersion() {
+    run(RATIOS.formatted("100 / max(n)"));
+    sink("ratios", UPSERT);
+    run("INSERT INTO stock VALUES (3, 0)");
+    run("UPDATE stock SET n = 50 WHERE id = 1");
+    assertThat(changes()).isEmpty();
+    assertThat(status("state")).isEqualTo("waiting");
+
+    run(RATIOS.formatted("100 / nullif(max(n), 0)"));
+
+    assertThat(changes()).containsExactlyInAnyOrder("1 10 > 1 2", "null > 3 null");
+    assertThat(topics.of("out").stream().map(Change::epoch).distinct()).hasSize(2);
+  }
+
+  @Test
+  void aLargeSnapshotAndItsReplacementsSurviveAnOutageAndAreThenDeleted() {
+    run("INSERT INTO stock SELECT n, n FROM generate_series(3, 120000) AS n");
+    run(RATIOS.formatted("max(n)"));
+    topics.away = true;
+    sink("ratios", UPSERT + ", parallelism = 1, max_backlog = '1kB'");
+    run(RATIOS.formatted("least(max(n), 119999)"));
+    run(RATIOS.formatted("max(n)"));
+    assertThat(status("state")).isEqualTo("unreachable");
+
+    topics.away = false;
+    nodes.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(topics.rowsAt("out", Long.MAX_VALUE)).hasSize(120_000);
+    assertThat(changes())
+        .containsExactly("120000 120000 > 120000 119999", "120000 119999 > 120000 120000");
+    assertThat(
+            nodes.query(
+                "SELECT DISTINCT relation FROM tidemark.storage WHERE purpose = 'live rows' AND memory_bytes > 500000"))
+        .isSubsetOf("stock", "ratios");
+  }
+
+  @Test
+  void anAppendingSinkTakesAReplacementOnlyIfThatKeepsEveryRow() {
+    IntStream.range(0, 200)
+        .forEach(_ -> bank.logs.get("wires").append(nodes.simulation.random(), 0));
+    run(Bank.SCHEMA.getFirst());
+    run(PAYERS.formatted(4));
+    sink("payers", "envelope = 'append'");
+
+    assertThatThrownBy(() -> run(PAYERS.formatted(6))).hasMessageContaining("would lose rows");
+    run(PAYERS.formatted(2));
+
+    assertThat(changes()).isNotEmpty().isSubsetOf("null > 3", "null > 4");
+    assertThat(topics.rowsAt("out", Long.MAX_VALUE)).isEqualTo(nodes.query("TABLE payers"));
+  }
+
+  @Test
+  void copiesOfOneRowMayFillSeveralTransactions() {
+    run(
+        "CREATE MATERIALIZED VIEW ones AS SELECT a * b / (a * b) AS one FROM generate_series(1, 600) a, generate_series(1, 500) b");
+    sink("ones", "envelope = 'append'");
+
+    assertThat(topics.of("out")).hasSize(300_000);
+  }
+
+  @Test
+  void pastItsBacklogASinkStopsForGoodAndWritesGoOn() {
+    sink("stock", UPSERT + ", max_backlog = '1kB'");
+    topics.away = true;
+    run("INSERT INTO stock SELECT n, n FROM generate_series(3, 1000) AS n");
+    topics.away = false;
+    run("DELETE FROM stock WHERE id = 1");
+
+    assertThat(status("state, error")).startsWith("stopped its backlog has passed max_backlog");
+    assertThatThrownBy(() -> run("ALTER SINK out RESUME")).hasMessageContaining("new snapshot");
+    assertThat(changes()).isEmpty();
+  }
+
+  @Test
+  void aSinkStopsIfTheBrokersHaveLostItsPosition() {
+    sink("stock", UPSERT);
+    topics.forgetPositions();
+    run("DELETE FROM stock");
+
+    assertThat(status("state, error")).startsWith("stopped the brokers no longer know");
+  }
+
+  @Test
+  void definitionsThatCouldSendWrongRecordsAreRefused() {
+    assertThatThrownBy(() -> sink("stock", "envelope = 'append'"))
+        .hasMessageContaining("can change or leave");
+    assertThatThrownBy(() -> sink("stock", "envelope = 'upsert', key = 'n'"))
+        .hasMessageContaining("must include [id]");
+    assertThatThrownBy(() -> sink("stock", "envelope = 'debezium'"))
+        .hasMessageContaining("\"key\" is required");
+    run(RATIOS.formatted("max(n)"));
+    sink("ratios", UPSERT);
+    assertThatThrownBy(() -> run(RATIOS.formatted("sum(n)")))
+        .hasMessageContaining("must keep the type bigint");
+    assertThatThrownBy(() -> run(RATIOS.formatted("n") + ", n"))
+        .hasMessageContaining("not known to be unique");
+    assertThatThrownBy(() -> run("DROP MATERIALIZED VIEW ratios"))
+        .hasMessageContaining("sink out depends on it");
+  }
+
+  private void sink(String relation, String options) {
+    run(
+        "CREATE SINK out FROM %s WITH (connector = 'simulated', topic = 'out', %s)"
+            .formatted(relation, options));
+  }
+
+  /** Runs a statement, and gives the sink a second. */
+  private void run(String sql) {
+    Session session = nodes.session(0);
+    CompletableFuture<?> done =
+        sql.matches("(INSERT|UPDATE|DELETE).*") ? session.write(sql, 0) : session.define(sql);
+    nodes.simulation.await(sql, Duration.ofSeconds(60), done::isDone);
+    done.join();
+    nodes.simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private String status(String columns) {
+    return nodes.query("SELECT %s FROM tidemark.sinks".formatted(columns)).getFirst();
+  }
+
+  private List<String> changes() {
+    return topics.of("out").stream()
+        .filter(change -> !change.isSnapshot())
+        .map(change -> change.before() + " > " + change.after())
+        .toList();
+  }
+}

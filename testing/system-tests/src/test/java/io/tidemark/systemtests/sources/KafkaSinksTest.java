@@ -1,0 +1,326 @@
+package io.tidemark.systemtests.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import io.tidemark.systemtests.operations.FakeRegistry;
+import io.tidemark.systemtests.recovery.Rows;
+import io.tidemark.systemtests.sources.SinkTopic.Sent;
+import io.tidemark.testkit.Commands;
+import io.tidemark.testkit.KafkaBroker;
+import io.tidemark.testkit.LocalCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+@Timeout(300)
+class KafkaSinksTest {
+  private static final String COLUMNS =
+      """
+      id BIGINT, name TEXT, b BOOLEAN, s SMALLINT, r REAL, d DOUBLE PRECISION, n NUMERIC, price NUMERIC(30, 2),
+      v VARCHAR(9), bytes BYTEA, u UUID, day DATE, t TIMESTAMP, tz TIMESTAMPTZ, span INTERVAL, j JSON,
+      jb JSONB, numbers INT[], words TEXT[], prices NUMERIC(5, 1)[]\
+      """;
+  private static final String ROWS =
+      """
+      (1, E'é"\\n\\\\', true, -3, 1.1, 1e300, 1.500, 1234.50, 'abc', '\\x00ff', 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11',
+       '2027-01-08', '2027-01-08 01:02:03.000004', '2027-01-08 01:02:03+02', '1 mon -2 days 00:00:03.5',
+       '{"b": 1,  "a": [2]}', '{"a": "x"}', '{1,NULL}', '{"a,b",NULL,""}', '{1.5}'),
+      (2, '', false, 0, 'NaN', '-Infinity', 'NaN', -1234567890123456789012345.01, '', '', NULL,
+       'infinity', '-infinity', 'infinity', '0', '"text"', 'null', '{}', '{}', '{}'),
+      (3, 'null', NULL, NULL, '-0', '-0', 1234, 0, NULL, NULL, NULL,
+       '0044-03-15 BC', '0044-03-15 12:00 BC', '12027-01-08 01:02:03+00', NULL, NULL, '"7"', NULL, NULL, NULL)\
+      """;
+
+  @TempDir static Path dir;
+  private static KafkaCluster all;
+  private static FakeRegistry registry;
+
+  @BeforeAll
+  static void start() throws Exception {
+    all =
+        new KafkaCluster(
+            KafkaBroker.start(dir.resolve("kafka")),
+            LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL));
+    registry = new FakeRegistry();
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    all.close();
+    registry.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"json, upsert", "json, debezium", "avro, upsert", "avro, debezium"})
+  void aSourceReadsBackTheSameRowsOfEveryType(String format, String envelope) throws Exception {
+    String name = format + "_" + envelope;
+    all.run("CREATE TABLE %s (%s, PRIMARY KEY (id, name))".formatted(name, COLUMNS));
+    all.run("INSERT INTO %s VALUES %s".formatted(name, ROWS));
+    String options = newTopic(name, format) + ", envelope = '" + envelope + "'";
+    all.run(
+        "CREATE SINK %1$s_out FROM %1$s WITH (%2$s, key = 'id, name', parallelism = 2)"
+            .formatted(name, options));
+    readBack(name + "_back", COLUMNS + ", PRIMARY KEY (id, name)", options);
+    all.await("TABLE " + name + "_back", all.query("TABLE " + name));
+
+    if (envelope.equals("upsert")) {
+      // So far the topic has only inserts.
+      readBack(name + "_events", COLUMNS, options(name, format));
+      String appended = newTopic(name + "_appended", format);
+      all.run(
+          "CREATE SINK %1$s_on FROM %1$s_events WITH (%2$s, envelope = 'append', parallelism = 2)"
+              .formatted(name, appended));
+      readBack(name + "_appended", COLUMNS, appended);
+      all.await("TABLE " + name + "_appended", all.query("TABLE " + name));
+      all.run("DROP SOURCE %1$s_events_in, %1$s_appended_in CASCADE".formatted(name));
+    }
+
+    all.run("UPDATE %s SET s = 7".formatted(name));
+    all.run("UPDATE %s SET id = 9 WHERE id = 1".formatted(name));
+    all.await("TABLE " + name + "_back", all.query("TABLE " + name));
+    all.run("DROP TABLE %1$s CASCADE; DROP SOURCE %1$s_back_in CASCADE".formatted(name));
+  }
+
+  @Test
+  void aRecordThatIsTooLargeStopsTheSinkUntilTheTopicTakesIt() throws Exception {
+    try (SinkTopic topic = new SinkTopic(all.kafka, "small", Map.of("max.message.bytes", "2000"))) {
+      all.run("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)");
+      all.run(
+          "CREATE SINK small FROM notes WITH (%s, envelope = 'upsert', key = 'id', parallelism = 1)"
+              .formatted(options("small", "json")));
+      all.run("INSERT INTO notes SELECT n, 'short' FROM generate_series(1, 5000) AS n");
+      all.run("INSERT INTO notes VALUES (0, repeat('x', 5000)), (-1, 'beside it')");
+      all.await(
+          "SELECT state, error LIKE '%too large%' FROM tidemark.sinks WHERE name = 'small'",
+          "stopped|t");
+      assertThat(topic.readToEnd()).hasSize(5000);
+
+      all.admin
+          .incrementalAlterConfigs(
+              Map.of(
+                  new ConfigResource(ConfigResource.Type.TOPIC, "small"),
+                  List.of(
+                      new AlterConfigOp(
+                          new ConfigEntry("max.message.bytes", "9000"), AlterConfigOp.OpType.SET))))
+          .all()
+          .get();
+      all.run("DELETE FROM notes WHERE id = 0");
+      all.run("ALTER SINK small RESUME");
+
+      KafkaCluster.await(() -> topic.read().size(), 5003);
+      assertThat(
+              topic.read().stream()
+                  .filter(sent -> sent.key().equals("{\"id\":0}"))
+                  .map(Sent::value))
+          .containsExactly("{\"id\":0,\"body\":\"" + "x".repeat(5000) + "\"}", null);
+      all.run("DROP SINK small");
+    }
+  }
+
+  @Test
+  void wrongOptionsAndMissingTopicsAreRefused() throws Exception {
+    all.run("CREATE TABLE odd (\"the id\" INT PRIMARY KEY)");
+    Map<String, String> errors =
+        Map.of(
+            options("nowhere", "json"),
+            "topic nowhere does not exist",
+            options("nowhere", "avro"),
+            "has no name in Avro",
+            options("nowhere", "csv"),
+            "json or avro",
+            options("nowhere", "json") + ", colour = 'red'",
+            "unknown option",
+            options("nowhere", "json") + ", max_backlog = 'much'",
+            "a size such as");
+    errors.forEach((options, error) ->
+        assertThatThrownBy(() ->
+                all.run(
+                    "CREATE SINK s FROM odd WITH (%s, envelope = 'upsert', key = 'the id')"
+                        .formatted(options)))
+            .hasMessageContaining(error));
+  }
+
+  @Test
+  void aRestoredSinkIsPausedAndGoesOnOnlyIfItsTopicIsNotAhead() throws Exception {
+    try (SinkTopic level = new SinkTopic(all.kafka, "level", Map.of());
+        SinkTopic ahead = new SinkTopic(all.kafka, "ahead", Map.of())) {
+      all.run("CREATE TABLE kept (id INT PRIMARY KEY); INSERT INTO kept VALUES (1)");
+      for (String name : List.of("level", "ahead")) {
+        all.run(
+            "CREATE SINK %s FROM kept WITH (%s, envelope = 'upsert', key = 'id', parallelism = 1)"
+                .formatted(name, options(name, "json")));
+      }
+      KafkaCluster.await(() -> level.read().size(), 1);
+      all.run("ALTER SINK level PAUSE");
+      all.run("INSERT INTO kept VALUES (2)");
+      Commands.run(
+              Commands.tidemark(
+                  "backup",
+                  "--gateway=" + all.cluster.sqlPort(0),
+                  "--dir=" + dir.resolve("backup")))
+          .checkedOutput();
+      all.run("INSERT INTO kept VALUES (3)");
+      KafkaCluster.await(() -> ahead.read().size(), 3);
+
+      try (LocalCluster copy =
+              LocalCluster.start(
+                  dir.resolve("copy"),
+                  LocalCluster.Options.SMALL.withNodes(1),
+                  Map.of(),
+                  "--restore=" + dir.resolve("backup"));
+          Connection sql = copy.connect(0);
+          var statement = sql.createStatement()) {
+        assertThat(Rows.of(sql, "SELECT DISTINCT state FROM tidemark.sinks"))
+            .containsExactly("paused");
+        assertThatThrownBy(() -> statement.execute("ALTER SINK ahead RESUME"))
+            .hasMessageContaining("its topic is ahead")
+            .hasFieldOrPropertyWithValue("SQLState", "55000");
+        statement.execute("ALTER SINK level RESUME");
+        KafkaCluster.await(
+            () -> level.read().stream().map(Sent::key).sorted().toList(),
+            List.of("{\"id\":1}", "{\"id\":2}"));
+      }
+      all.run("ALTER SINK level RESUME");
+      all.await(
+          "SELECT state, error LIKE 'another cluster%' FROM tidemark.sinks WHERE name = 'level'",
+          "stopped|t");
+      assertThat(level.readToEnd()).hasSize(2);
+      all.run("DROP TABLE kept CASCADE");
+    }
+  }
+
+  @Test
+  void eachChangeArrivesOnceWhileNodesAndTheBrokerAreKilledAndPaused() throws Exception {
+    String counts =
+        "CREATE OR REPLACE MATERIALIZED VIEW counts AS SELECT id %% 50 AS k, %d * count(*) AS n FROM events GROUP BY 1";
+    all.kafka.createTopic("events", 2);
+    all.createSource("events", "id BIGINT", all.kafka.address(), "");
+    all.run(counts.formatted(1));
+    AtomicLong produced = new AtomicLong();
+    Map<Long, List<String>> samples = new TreeMap<>();
+    try (SinkTopic ids = new SinkTopic(all.kafka, "ids", Map.of());
+        SinkTopic changes = new SinkTopic(all.kafka, "changes", Map.of())) {
+      all.run(
+          "CREATE SINK ids FROM events WITH (%s, envelope = 'append', parallelism = 4)"
+              .formatted(options("ids", "json")));
+      all.run(
+          "CREATE SINK changes FROM counts WITH (%s, envelope = 'debezium', key = 'k', parallelism = 4)"
+              .formatted(options("changes", "json")));
+      try (var load = Executors.newSingleThreadScheduledExecutor()) {
+        var _ =
+            load.scheduleWithFixedDelay(
+                () -> {
+                  var _ =
+                      all.producer.send(
+                          new ProducerRecord<>(
+                              "events", "{\"id\":" + produced.getAndIncrement() + "}"));
+                },
+                0,
+                1,
+                TimeUnit.MILLISECONDS);
+        List<Executable> faults =
+            List.of(
+                () -> all.cluster.kill(1),
+                all::restart,
+                () -> all.cluster.pause(2),
+                () -> all.cluster.resume(2),
+                () -> all.run(counts.formatted(2)),
+                all.kafka::restart,
+                () -> {
+                  all.cluster.killAll();
+                  all.restart();
+                });
+        for (Executable fault : faults) {
+          assertDoesNotThrow(fault);
+          sample(samples);
+        }
+      }
+      all.await("SELECT sum(n) FROM counts", Long.toString(2 * produced.get()));
+      sample(samples);
+
+      KafkaCluster.await(() -> (long) ids.readToEnd().size(), produced.get());
+      assertThat(ids.read().stream().map(Sent::value).distinct().count()).isEqualTo(produced.get());
+      for (Map.Entry<Long, List<String>> sample : samples.entrySet()) {
+        KafkaCluster.await(() -> rowsAt(sample.getKey(), changes.readToEnd()), sample.getValue());
+      }
+      all.run("DROP SOURCE events CASCADE");
+    }
+  }
+
+  /** Reads the view at one epoch, and waits until the sinks have passed a later one. */
+  private static void sample(Map<Long, List<String>> samples) throws Exception {
+    KafkaCluster.await(() -> all.query("SELECT count(*) FROM counts"), "50");
+    List<String> rows =
+        List.of(all.query("SELECT current_epoch(), k, n FROM counts").split(",", -1));
+    long epoch = Long.parseLong(rows.getFirst().split("\\|", 2)[0]);
+    samples.put(epoch, rows.stream().map(row -> row.split("\\|", 2)[1]).sorted().toList());
+    all.await(
+        "SELECT min(sent_epoch) > %d FROM tidemark.sinks WHERE name IN ('ids', 'changes')"
+            .formatted(epoch + 10),
+        "t");
+  }
+
+  /** Also checks that each change starts where its key's last one has ended, in a later epoch. */
+  private static List<String> rowsAt(long epoch, List<Sent> records) {
+    Map<String, JsonNode> rows = new HashMap<>();
+    Map<String, Long> epochs = new HashMap<>();
+    for (Sent record : records) {
+      assertThat(record.epoch()).isGreaterThan(epochs.getOrDefault(record.key(), 0L));
+      epochs.put(record.key(), record.epoch());
+      if (record.epoch() <= epoch) {
+        JsonNode event = JsonMapper.shared().readTree(record.value());
+        assertThat(event.get("before"))
+            .hasToString(String.valueOf(rows.put(record.key(), event.get("after"))));
+      }
+    }
+    return rows.values().stream().map(row -> row.get("k") + "|" + row.get("n")).sorted().toList();
+  }
+
+  private static void readBack(String view, String columns, String options) throws Exception {
+    all.run("CREATE SOURCE %s_in (%s) WITH (%s)".formatted(view, columns, options));
+    all.run("CREATE MATERIALIZED VIEW %1$s AS SELECT * FROM %1$s_in".formatted(view));
+  }
+
+  private static String newTopic(String topic, String format) {
+    all.kafka.createTopic(topic, 2);
+    return options(topic, format);
+  }
+
+  private static String options(String topic, String format) {
+    return "connector = 'kafka', brokers = '%s', topic = '%s', format = '%s'%s"
+        .formatted(
+            all.kafka.address(),
+            topic,
+            format,
+            format.equals("avro") ? ", registry = '" + registry.url() + "'" : "");
+  }
+
+  @AfterEach
+  void noSourceHasMetARecordThatItCannotRead() {
+    assertThat(all.query("SELECT reason, payload FROM tidemark.rejected_events")).isEmpty();
+    assertThat(all.query("SELECT error FROM tidemark.sources WHERE state = 'stopped'")).isEmpty();
+  }
+}
