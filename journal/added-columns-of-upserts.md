@@ -41,7 +41,15 @@ Copying that column was not built: its type or default may differ.
 
 **What cannot be told apart.** A row `{"amount": 100}` is read, `cents` is added, and a query reads it. Next week the producer either adds a field `cents`,
 and NULL was right, or renames `amount`, and a new source reads 100. Up to the query, the input is the same, and a refusal would fail the usual order of
-column first, field second. A later rename does not revise the answer. Likewise, a registry that lacks or hides the subject `TOPIC-value` answers the
-same with or without a rename. The guarantees state this as a condition.
+column first, field second. So the answer stands until a schema shows the rename, and the source stops before that schema's first record (`LateRenames`).
 
-**Tests.** `AddedColumnsOfUpsertsTest`, `DefectsTest`, `avro-column-added-for-a-renamed-field.case` and `added-column-of-upserts.case`.
+| Option | Verdict |
+| --- | --- |
+| Make the older rows unknown then | Views have counted their defaults, and must take each row back as they got it. |
+| Reject the new schema's records | The older rows stay wrong, and new ones are lost. |
+| Stop, unless the source has always read the column under that name | Chosen. `CREATE SOURCE` stores the names in the option `aliases`, which also fills the column where the registry hides the subject. |
+
+A reader does not know which schemas the stored rows had. So it also stops if none had the former name, as when the subject's first schema has an alias and is
+registered after the source was created.
+
+**Tests.** `AddedColumnsOfUpsertsTest`, `DefectsTest`, `avro-field-renamed-to-a-column.case`, `avro-column-added-for-a-renamed-field.case` and `added-column-of-upserts.case`.

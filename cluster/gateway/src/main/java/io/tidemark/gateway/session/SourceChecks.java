@@ -39,9 +39,13 @@ public record SourceChecks(
       return ddl;
     }
     validate.accept(connected);
-    return ddl instanceof Statement.AddColumns(Relation.Source source, int width)
-        ? new Statement.AddColumns(completeColumns.apply(source, width), width)
-        : ddl;
+    return switch (ddl) {
+      case Statement.AddColumns(Relation.Source source, int width) ->
+          new Statement.AddColumns(completeColumns.apply(source, width), width);
+      case Statement.Create(Relation.Source source, var ifNotExists, var orReplace) ->
+          new Statement.Create(completeColumns.apply(source, 0), ifNotExists, orReplace);
+      default -> ddl;
+    };
   }
 
   private static @Nullable Relation connectedBy(Statement.Ddl ddl) {

@@ -195,7 +195,7 @@ final class RecordFields {
             && connectsDefault(field, branches) != null);
   }
 
-  private static List<Schema> branchesOf(Schema schema) {
+  static List<Schema> branchesOf(Schema schema) {
     return schema.isUnion() ? schema.getTypes() : List.of(schema);
   }
 

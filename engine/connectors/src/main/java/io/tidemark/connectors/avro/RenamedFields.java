@@ -1,13 +1,17 @@
 package io.tidemark.connectors.avro;
 
 import io.tidemark.connectors.SourceOptions;
+import io.tidemark.connectors.decoding.FieldMatcher;
+import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.plan.OtherFields;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
+import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,13 +27,17 @@ public final class RenamedFields {
 
   /**
    * Returns a source whose columns from {@code firstNew} on know their fields' other names, if it
-   * stores rows from Avro. Throws a {@link SqlException} if the registry cannot be asked.
+   * stores rows from Avro. Throws a {@link SqlException} if columns are added to an existing source
+   * and the registry cannot be asked.
    */
   public static Relation.Source noteIn(Relation.Source source, int firstNew) {
     if (!Upserts.feed(source) || !"avro".equals(source.options().get("format"))) {
       return source;
     }
-    List<Set<String>> fields = namesOfFields(new SourceOptions(source.options()));
+    if (firstNew == 0) {
+      return withOption(source);
+    }
+    List<Set<String>> fields = namesOfFields(new SourceOptions(source.options()), true);
     return source.widened(
         source.columns(),
         source.defaults().stream()
@@ -39,6 +47,37 @@ public final class RenamedFields {
                     : each.withAliases(
                         namesFor(source.columns().get(each.column()).name(), fields)))
             .toList());
+  }
+
+  private static Relation.Source withOption(Relation.Source source) {
+    SourceOptions given = new SourceOptions(source.options());
+    List<Set<String>> fields;
+    try {
+      fields = namesOfFields(given, false);
+    } catch (SqlException _) {
+      // The source stops at any rename that it has not heard of.
+      return source;
+    }
+    List<Column> columns = source.columns();
+    FieldMatcher matcher = KafkaSource.of(source, given).fieldMatcher();
+    List<ColumnAliases.Alias> found = new ArrayList<>();
+    for (Set<String> names : fields) {
+      for (String name : names) {
+        FieldMatcher.Found own = matcher.find(name);
+        if (own != null && !source.primaryKey().contains(own.column())) {
+          String column = columns.get(own.column()).name();
+          names.stream()
+              .filter(other -> !other.equals(name))
+              .forEach(other -> found.add(new ColumnAliases.Alias(column, other)));
+        }
+      }
+    }
+    if (found.isEmpty()) {
+      return source;
+    }
+    Map<String, String> options = new LinkedHashMap<>(source.options());
+    options.put(ColumnAliases.OPTION, ColumnAliases.of(source, given).optionWith(found));
+    return source.with(options, source.paused());
   }
 
   private static List<String> namesFor(String column, List<Set<String>> fields) {
@@ -52,8 +91,11 @@ public final class RenamedFields {
         .toList();
   }
 
-  /** Returns all the names of each field with aliases, from the topic's subject in any context. */
-  private static List<Set<String>> namesOfFields(SourceOptions options) {
+  /**
+   * Returns all the names of each field with aliases, from the topic's subject. Unless {@code
+   * inAnyContext}, there are none if several contexts may have that subject.
+   */
+  private static List<Set<String>> namesOfFields(SourceOptions options, boolean inAnyContext) {
     SchemaRegistry registry = new SchemaRegistry(options, false);
     List<Set<String>> fields = new ArrayList<>();
     try {
@@ -62,6 +104,9 @@ public final class RenamedFields {
       Set<String> prefixes = new TreeSet<>(Set.of(""));
       for (JsonNode context : bodyIfServed(registry, "/contexts")) {
         prefixes.add(SchemaSearch.prefixOf(context.stringValue(".")));
+      }
+      if (!inAnyContext && prefixes.size() > 1) {
+        return fields;
       }
       for (String prefix : prefixes) {
         Map<String, Set<String>> byName = new HashMap<>();

@@ -32,6 +32,8 @@ public final class SchemaLookups {
 
   private final SchemaRegistry registry;
   private final Clock clock;
+  private final ColumnAliases aliases;
+  private final boolean debezium;
   private final LinkedHashMap<SchemaId, Entry> byId = new LinkedHashMap<>(16, 0.75f, true);
 
   /** The last schema that a record waited for in vain, and when. */
@@ -39,7 +41,10 @@ public final class SchemaLookups {
 
   private long obstacleNanos;
 
-  public SchemaLookups(SchemaRegistry registry, Clock clock) {
+  public SchemaLookups(
+      SchemaRegistry registry, Clock clock, ColumnAliases aliases, boolean debezium) {
+    this.aliases = aliases;
+    this.debezium = debezium;
     this.registry = registry;
     this.clock = clock;
   }
@@ -71,9 +76,17 @@ public final class SchemaLookups {
       for (Schema.Field field : schema.getFields()) {
         String newName = newNames.get(field.name());
         if (newName != null) {
-          field.addAlias(newName);
+          FieldNames.addLaterName(field, newName);
         }
       }
+    }
+  }
+
+  private void addColumnNames(Schema value) {
+    for (ColumnAliases.Alias alias : aliases.declared()) {
+      FieldNames.fieldsOfRow(value, debezium)
+          .filter(field -> field.name().equals(alias.field()))
+          .forEach(field -> FieldNames.addLaterName(field, alias.column()));
     }
   }
 
@@ -147,6 +160,9 @@ public final class SchemaLookups {
                 .toList()
                 .getLast();
         addAliases(schema, texts.newNames());
+        if (!id.ofKey()) {
+          addColumnNames(schema);
+        }
       } catch (RuntimeException e) {
         problem = "is not an Avro schema: " + e.getMessage();
       }

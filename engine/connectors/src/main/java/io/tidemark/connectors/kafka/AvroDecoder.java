@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.avro.Framed;
+import io.tidemark.connectors.avro.LateRenames;
 import io.tidemark.connectors.avro.SchemaDoubts;
 import io.tidemark.connectors.avro.Schemas;
 import io.tidemark.connectors.avro.UnreadableAvro;
@@ -35,6 +36,9 @@ final class AvroDecoder implements RecordDecoder {
   private final RecordDecoder json;
   private final AvroToJson text;
 
+  /** Null if the source stores no rows. */
+  private final @Nullable LateRenames renames;
+
   /** The type of the column that a key of one value feeds. */
   private final @Nullable SqlType keyType;
 
@@ -43,6 +47,7 @@ final class AvroDecoder implements RecordDecoder {
   AvroDecoder(
       Schemas schemas,
       AvroToJson text,
+      @Nullable LateRenames renames,
       boolean avroKeys,
       boolean keysHaveLengths,
       boolean stopsAtTruncate,
@@ -50,6 +55,7 @@ final class AvroDecoder implements RecordDecoder {
       @Nullable SqlType keyType,
       RecordDecoder json) {
     this.text = text;
+    this.renames = renames;
     this.keyType = keyType;
     this.keysHaveLengths = keysHaveLengths;
     this.schemas = schemas;
@@ -120,7 +126,12 @@ final class AvroDecoder implements RecordDecoder {
       return null;
     }
     try {
-      SchemaDoubts doubts = text.doubtsAbout(schemas.of(value));
+      Schema schema = schemas.of(value);
+      SchemaDoubts doubts = text.doubtsAbout(schema);
+      String rename = renames == null ? null : renames.reasonToStop(schema);
+      if (rename != null) {
+        return rename;
+      }
       // Avro writes a truncate's operation as its doubled length and a letter.
       boolean mayStop =
           (onDefault == OnDoubt.STOP && doubts.hasDefaults())

@@ -4,6 +4,7 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
+import io.tidemark.connectors.decoding.FieldMatcher;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.LongVector;
@@ -76,6 +77,10 @@ public record KafkaSource(
         format.decoders(wanted, surroundings.clock()),
         FetchBudget.of(surroundings),
         surroundings);
+  }
+
+  public FieldMatcher fieldMatcher() {
+    return format.fieldMatcher();
   }
 
   private static long startAt(SourceOptions options) {

@@ -3,11 +3,14 @@ package io.tidemark.connectors.kafka;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.avro.AvroToJson;
+import io.tidemark.connectors.avro.ColumnAliases;
+import io.tidemark.connectors.avro.LateRenames;
 import io.tidemark.connectors.avro.RegistryMonitor;
 import io.tidemark.connectors.avro.SchemaLookups;
 import io.tidemark.connectors.avro.SchemaRegistry;
 import io.tidemark.connectors.avro.Schemas;
 import io.tidemark.connectors.decoding.DecodingRules;
+import io.tidemark.connectors.decoding.FieldMatcher;
 import io.tidemark.connectors.json.ChangeEvents;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.KeyDecoder;
@@ -44,6 +47,7 @@ final class SourceFormat {
   private final boolean debezium;
   private final boolean stopsAtTruncate;
   private final ValueParser parser;
+  private final ColumnAliases aliases;
 
   /** The column that {@code key_column} names. */
   private final @Nullable Column keyColumn;
@@ -111,6 +115,10 @@ final class SourceFormat {
     // A source of an earlier release goes on reading the events that it has always read.
     parser = new ValueParser(rules, defaults, added, decimalsAreText, keyVersion >= 3);
     registry = format.equals("avro") ? new SchemaRegistry(options, rules.rejectsAmbiguous()) : null;
+    aliases =
+        registry == null || primaryKey.isEmpty()
+            ? ColumnAliases.NONE
+            : ColumnAliases.of(source, options);
     firstKeyVersion = keyVersion == 1;
     keysHaveLengths = keyVersion < 3;
     boolean avroKeys =
@@ -124,9 +132,14 @@ final class SourceFormat {
                 || options.optionalText("key_format").isPresent());
   }
 
+  FieldMatcher fieldMatcher() {
+    return new FieldMatcher(columns, parser.rules());
+  }
+
   /** Returns what makes the decoders of one reader. They share the schemas that it has fetched. */
   Supplier<RecordDecoder> decoders(WantedColumns wanted, Clock clock) {
-    SchemaLookups lookups = registry == null ? null : new SchemaLookups(registry, clock);
+    SchemaLookups lookups =
+        registry == null ? null : new SchemaLookups(registry, clock, aliases, debezium);
     return () -> decoder(wanted, lookups);
   }
 
@@ -145,6 +158,7 @@ final class SourceFormat {
           new AvroDecoder(
               new Schemas(lookups),
               new AvroToJson(columns, parser.rules()),
+              primaryKey.isEmpty() ? null : new LateRenames(columns, parser.rules(), aliases),
               avroPrimaryKey || avroKeyColumn,
               keysHaveLengths,
               stopsAtTruncate,
