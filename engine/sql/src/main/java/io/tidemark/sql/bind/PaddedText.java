@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
  * PostgreSQL's typing rules for {@code char(n)}. A value is held without its padding, which is just
  * what most functions take. This class has the exceptions.
  */
-final class PaddedText {
+public final class PaddedText {
   private static final Pattern COMPARISON =
       Pattern.compile("(=|<>|!=|[<>]=?)( any| all)?|is (not )?distinct from");
 
@@ -50,8 +50,8 @@ final class PaddedText {
     return new Expr.Call(UNPADDED, List.of(parameter), parameter.type());
   }
 
-  /** Takes {@linkplain #usedAgain that guard} off a value whose spaces are about to be dropped. */
-  static Expr withAnyPadding(Expr value) {
+  /** Takes {@linkplain #usedAgain that guard} off a value whose spaces make no difference. */
+  public static Expr withAnyPadding(Expr value) {
     return value instanceof Expr.Call call && call.function().equals(UNPADDED)
         ? call.arguments().getFirst()
         : value;

@@ -6,6 +6,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.PaddedText;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.grammar.SqlParser.BetweenContext;
 import io.tidemark.sql.grammar.SqlParser.ComparisonContext;
@@ -49,7 +50,8 @@ final class PredicateBinder {
       case BetweenContext between -> negatedIf(between.not, between(between));
       case InContext in -> negatedIf(in.not, in(in));
       case LikeContext like -> negatedIf(like.not, like(like));
-      case IsContext is -> typing.call(testName(is), bind(is.predicate()));
+      case IsContext is ->
+          typing.call(testName(is), PaddedText.withAnyPadding(bind(is.predicate())));
       case IsDistinctContext is when RowComparisons.isRow(is.predicate(0)) ->
           negatedIf(
               is.not, rows().compare(RowComparisons.DISTINCT, is.predicate(0), is.predicate(1)));
