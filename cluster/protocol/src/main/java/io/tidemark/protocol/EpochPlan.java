@@ -5,6 +5,7 @@ import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.ThrottledViews;
+import io.tidemark.plan.Watermark;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.Collections;
@@ -71,6 +72,12 @@ public record EpochPlan(
         .mapToInt(Replay::budget)
         .max()
         .orElse(0);
+  }
+
+  /** Returns the watermark that a view's operators have of a source. */
+  public long watermarkOf(RelationId view, RelationId source) {
+    WatermarkPlan plan = watermarks.get(source);
+    return plan == null ? Watermark.NONE : plan.views().getOrDefault(view, Watermark.NONE);
   }
 
   public EpochPlan withCatalog(Catalog definitions) {

@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +21,7 @@ public record TimedVerdicts(long[] packed, long[] forgottenBefore) {
   private static final int WIDTH = 4;
 
   /** What became of some of a partition's events. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   public sealed interface Verdict {
     int partition();
 

@@ -5,6 +5,7 @@ import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SinkProgress;
 import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.ViewError;
+import io.tidemark.plan.Watermark;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
@@ -88,9 +89,10 @@ public interface Dataflow {
       long timeMicros,
       Backfill backfill,
       ThrottledViews caution,
-      List<SinkProgress> sinks) {
+      List<SinkProgress> sinks,
+      Watermarks watermarks) {
     public EpochContext(long number, long timeMicros, Backfill backfill, ThrottledViews caution) {
-      this(number, timeMicros, backfill, caution, List.of());
+      this(number, timeMicros, backfill, caution, List.of(), (_, _) -> Watermark.NONE);
     }
 
     public EpochContext(long number, long timeMicros, Backfill backfill) {
@@ -100,6 +102,15 @@ public interface Dataflow {
     public EpochContext(long timeMicros, Backfill backfill) {
       this(0, timeMicros, backfill);
     }
+  }
+
+  /** What the views that skip late events may rely on. */
+  interface Watermarks {
+    /**
+     * Returns a time, or {@link Watermark#NONE}. In earlier epochs and in all shards, the view has
+     * finished with the source's events from before that time, and it gets no more of them.
+     */
+    long of(RelationId view, RelationId source);
   }
 
   /** How far each view that is still building has loaded the tables and views that it reads. */

@@ -27,6 +27,7 @@ import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewErrors;
+import io.tidemark.plan.Watermark;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.types.Batch;
@@ -84,6 +85,11 @@ final class Engine {
   private final Map<RelationId, Integer> replayed = new LinkedHashMap<>();
 
   private final Set<RelationId> finished = new HashSet<>();
+  private final Map<RelationId, Long> watermarks = new HashMap<>();
+
+  /** For each view, the watermarks as of the last epoch that left it no work. */
+  private final Map<RelationId, Map<RelationId, Long>> proven = new HashMap<>();
+
   private Catalog catalog = Catalog.EMPTY;
   private List<Optimization> optimizations = Optimization.ALL;
   private DataflowPlan plan;
@@ -283,6 +289,13 @@ final class Engine {
     return this;
   }
 
+  /** Promises that a source gets no more events from before a time. */
+  Engine watermark(String source, Instant time) {
+    watermarks.put(
+        relation(source).id(), time.getEpochSecond() * 1_000_000 + time.getNano() / 1000);
+    return this;
+  }
+
   Instant now() {
     return Instant.EPOCH.plusNanos(1000 * timeMicros);
   }
@@ -345,6 +358,13 @@ final class Engine {
     count(reported, catalog);
     reported.clear();
     catalog.views().map(Relation::id).filter(this::isLoaded).forEach(finished::add);
+    if (!watermarks.isEmpty() && !isBehind()) {
+      catalog
+          .views()
+          .map(Relation::id)
+          .filter(this::isBuilt)
+          .forEach(view -> proven.put(view, Map.copyOf(watermarks)));
+    }
   }
 
   private void ingest() {
@@ -374,7 +394,12 @@ final class Engine {
 
   private Dataflow.EpochContext context() {
     return new Dataflow.EpochContext(
-        epoch, timeMicros, this::phase, caution.resumingInTurn(catalog, counted));
+        epoch,
+        timeMicros,
+        this::phase,
+        caution.resumingInTurn(catalog, counted),
+        List.of(),
+        (view, source) -> proven.getOrDefault(view, Map.of()).getOrDefault(source, Watermark.NONE));
   }
 
   private Dataflow.Phase phase(RelationId view, int shard) {

@@ -44,6 +44,9 @@ public final class ViewOptions {
    */
   public static final String LATE_EVENTS = "late_events";
 
+  /** Stored, but never written by users: it stands for {@code EMIT ON WINDOW CLOSE}. */
+  private static final String EMIT = "emit";
+
   public static final String SHARD_BY = "shard_by";
   public static final String ALL_COLUMNS = "all_columns";
 
@@ -65,6 +68,21 @@ public final class ViewOptions {
               List.of("first_column", ALL_COLUMNS)));
 
   private ViewOptions() {}
+
+  public static boolean emitOnClose(Map<String, String> options) {
+    return options.containsKey(EMIT);
+  }
+
+  /** Returns the options with those that {@code EMIT ON WINDOW CLOSE} implies. */
+  public static Map<String, String> emittingOnClose(Map<String, String> options) {
+    if (!options.getOrDefault(LATE_EVENTS, SKIP).equals(SKIP)) {
+      throw SqlException.unsupported("EMIT ON WINDOW CLOSE in a view that counts late events");
+    }
+    Map<String, String> all = new TreeMap<>(options);
+    all.put(LATE_EVENTS, SKIP);
+    all.put(EMIT, "on_window_close");
+    return all;
+  }
 
   /** Returns whether a view's first build may start at whatever its sources still have. */
   public static boolean acceptMissingHistory(Map<String, String> options) {

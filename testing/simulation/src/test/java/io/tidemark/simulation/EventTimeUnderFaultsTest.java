@@ -2,6 +2,7 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.router.Snapshot;
 import java.time.Duration;
@@ -46,6 +47,7 @@ class EventTimeUnderFaultsTest {
     nemesis.start();
     work(40);
     nemesis.heal();
+    simulation.nodes().forEach(this::setClockRight);
     simulation.runFor(Duration.ofSeconds(25));
     work(10);
     // All partitions fall idle, which takes the watermarks to their greatest.
@@ -60,6 +62,12 @@ class EventTimeUnderFaultsTest {
                             session.cluster().pinned(epoch).thenCompose(at -> read(session, at)))
                         .entrySet())
                 .isEqualTo(rows.entrySet()));
+  }
+
+  /** While the cluster's time is far behind, all events are from its future. */
+  private void setClockRight(SimulatedNode node) {
+    node.jumpWallClock(
+        simulation.now().plusSeconds(Shop.START).minusMillis(node.platform().clock().wallMillis()));
   }
 
   private void work(int seconds) {

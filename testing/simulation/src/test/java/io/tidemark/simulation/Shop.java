@@ -10,19 +10,22 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Pipelines that go by event time, their events, and what they must hold. Times are in seconds. */
 final class Shop {
-  private static final long START = Instant.parse("2026-01-01T00:00:00Z").getEpochSecond();
+  static final long START = Instant.parse("2026-01-01T00:00:00Z").getEpochSecond();
   private static final int DELAY = 2;
   private static final int WINDOW = 5;
   private static final String OFFSETS = "offsets";
+  private static final String EPOCH = "epoch";
   private static final String LATE = "late";
   private static final String WATERMARKS = "watermarks";
 
@@ -34,10 +37,21 @@ final class Shop {
           """
           SELECT count(*), $ AS version FROM wires w JOIN cheques c
           ON c.payer = w.payer AND c.ts BETWEEN w.ts AND w.ts + INTERVAL '5 seconds'
+          """,
+          """
+          SELECT extract(epoch FROM window_end)::bigint AS t, count(*), $ AS version
+          FROM TUMBLE(wires, ts, '5 seconds') GROUP BY window_end EMIT ON WINDOW CLOSE
+          """,
+          """
+          SELECT extract(epoch FROM ts)::bigint AS t, payer, $ AS version FROM wires w WHERE NOT EXISTS (
+            SELECT FROM cheques c WHERE c.payer = w.payer AND c.ts BETWEEN w.ts AND w.ts + INTERVAL '5 seconds')
+          EMIT ON WINDOW CLOSE
           """);
 
   private final SortedMap<String, EventLog> logs;
   private final Map<String, Boolean> verdicts = new HashMap<>();
+
+  private final Map<String, NavigableMap<Long, Set<String>>> closed = new HashMap<>();
 
   private record Event(long payer, long time) {}
 
@@ -73,6 +87,7 @@ final class Shop {
   static Map<String, String> queries(Catalog catalog) {
     Map<String, String> queries = new TreeMap<>();
     queries.put(OFFSETS, Bank.OFFSETS);
+    queries.put(EPOCH, "SELECT current_epoch()");
     queries.put(LATE, "SELECT source, partition_id, event_offset FROM tidemark.late_events");
     queries.put(
         WATERMARKS,
@@ -105,6 +120,8 @@ final class Shop {
   void check(Map<String, List<String>> answers, boolean isAtRest) {
     List<Event> wires = inTime("wires", answers);
     List<Event> cheques = inTime("cheques", answers);
+    long wiresDone = watermark("wires", answers);
+    long chequesDone = watermark("cheques", answers);
     answers.forEach((name, found) -> {
       if (name.charAt(1) != '_') {
         return;
@@ -115,16 +132,45 @@ final class Shop {
           switch (name.charAt(0)) {
             case 'a' -> wires.stream().map(wire -> wire.payer + " " + wire.time);
             case 'b' -> Stream.of(wires.stream().distinct().count());
-            default -> Stream.of(wires.stream().mapToLong(wire -> matches(wire, cheques)).sum());
+            case 'c' -> Stream.of(wires.stream().mapToLong(wire -> matches(wire, cheques)).sum());
+            case 'd' ->
+                wires.stream()
+                    .map(wire -> (wire.time / WINDOW + 1) * WINDOW)
+                    .filter(end -> end <= wiresDone)
+                    .collect(Collectors.groupingBy(end -> end, Collectors.counting()))
+                    .entrySet()
+                    .stream()
+                    .map(window -> window.getKey() + " " + window.getValue());
+            default ->
+                wires.stream()
+                    .filter(wire ->
+                        wire.time < wiresDone
+                            && wire.time + WINDOW < chequesDone
+                            && matches(wire, cheques) == 0)
+                    .map(wire -> wire.time + " " + wire.payer);
           };
-      assertThat(rows).as(name).isEqualTo(expected.map(Object::toString).sorted().toList());
+      List<String> due = expected.map(Object::toString).sorted().toList();
+      if (name.charAt(0) < 'd' || isAtRest) {
+        assertThat(rows).as(name).isEqualTo(due);
+      } else {
+        // After a burst, a view's watermark trails its source's.
+        assertThat(rows).as(name).isSubsetOf(due);
+        assertStay(name, Long.parseLong(answers.get(EPOCH).getFirst()), Set.copyOf(rows));
+      }
     });
     if (isAtRest) {
-      assertThat(answers).hasSize(3 + 2 * QUERIES.size());
+      assertThat(answers).hasSize(4 + 2 * QUERIES.size());
       assertThat(answers.get(LATE)).isNotEmpty();
       assertThat(wires.stream().filter(wire -> wire.time < watermark("wires", answers)))
           .hasSizeGreaterThan(wires.size() * 3 / 4);
     }
+  }
+
+  /** Checks that closed rows never leave, whichever version of a view has them. */
+  private void assertStay(String view, long epoch, Set<String> rows) {
+    NavigableMap<Long, Set<String>> seen = closed.computeIfAbsent(view, _ -> new TreeMap<>());
+    seen.put(epoch, rows);
+    assertThat(seen.headMap(epoch).values()).as(view).allMatch(rows::containsAll);
   }
 
   private static long matches(Event wire, List<Event> cheques) {
@@ -139,6 +185,7 @@ final class Shop {
   /** A restored cluster judges anew what came after its backup. */
   void forgetVerdicts() {
     verdicts.clear();
+    closed.clear();
   }
 
   private static long watermark(String source, Map<String, List<String>> answers) {

@@ -58,7 +58,8 @@ final class StageRun {
             epoch.timeMicros,
             epoch.program.backfill(epoch.plan),
             epoch.plan.caution().slowing(context.lanes().getFirst().overruns().recent()),
-            epoch.sinks);
+            epoch.sinks,
+            epoch.plan::watermarkOf);
   }
 
   /** Describes the shard that has been running longest. Safe from any thread. */

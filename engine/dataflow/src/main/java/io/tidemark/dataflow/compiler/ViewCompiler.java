@@ -3,6 +3,7 @@ package io.tidemark.dataflow.compiler;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.Finality;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.OperatorTag;
@@ -48,6 +49,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles one view. Filters, projections and unions become edges; all else becomes nodes. The
@@ -64,6 +66,7 @@ public final class ViewCompiler {
   private final Set<Integer> movable = new HashSet<>();
 
   private final TableNames tables;
+  private final Finalities finalities;
   private final List<Optimization> optimizations;
 
   /** The aggregates, before those above them have laid them out. */
@@ -79,6 +82,16 @@ public final class ViewCompiler {
     this.view = view;
     this.others = others;
     tables = new TableNames(view);
+    finalities = new Finalities(view, others, nodes);
+  }
+
+  /** Returns when rows are final by some of their columns alone, or null if they never are. */
+  @Nullable Finality finalityOf(List<Edge> rows, List<Integer> columns) {
+    return finalities.of(rows, columns);
+  }
+
+  private List<Edge> emitted(Rel result) {
+    return new ClosingCompiler(this, finalities).emitted(edges(result));
   }
 
   boolean uses(Optimization optimization) {
@@ -116,7 +129,7 @@ public final class ViewCompiler {
       operators.add(
           new PhysicalGraph.Operator(
               kept == null
-                  ? new OperatorTag(++lastId, node.latestStateVersion())
+                  ? new OperatorTag(++lastId, node.latestStateVersion(), finalities.freeingOf(i))
                   : earlier.get(kept.earlierOperator()),
               node,
               tables.of(i, i == nodes.size() - 1),
@@ -129,7 +142,7 @@ public final class ViewCompiler {
     // A stored view takes back each row as it got it, and layout 0 does not know if any has failed.
     boolean guards = view.layoutVersion() > 0 && !view.isOfEarlierRelease();
     List<Edge> rows =
-        edges(guards ? FilterGuards.apply(view.plan(), ReuseErrorMasking::canFail) : view.plan());
+        emitted(guards ? FilterGuards.apply(view.plan(), ReuseErrorMasking::canFail) : view.plan());
     if (view.isSink()) {
       OperatorNode.Sinking node = SinkGraphs.nodeOf(view, rows.getFirst());
       nodes.add(node);
@@ -226,7 +239,7 @@ public final class ViewCompiler {
     return new Output(Pipeline.identity(input.types()), input.traits());
   }
 
-  private static NodeInput leftInPlace(List<Edge> rows) {
+  static NodeInput leftInPlace(List<Edge> rows) {
     NodeInput inPlace = new NodeInput(rows, rows.getFirst().traits().placement());
     return inPlace.isInPlace() ? inPlace : new NodeInput(rows, new Distribution.Scattered());
   }
@@ -283,7 +296,7 @@ public final class ViewCompiler {
     }
     Optional<Rel> kept = KeptRows.under(rel);
     if (kept.isPresent()) {
-      Traits traits = storedApart(edges(kept.get())).traits();
+      Traits traits = storedApart(emitted(kept.get())).traits();
       return List.of(
           new Edge(new Edge.Upstream(nodes.size() - 1), traits, Pipeline.identity(rel.types())));
     }

@@ -240,6 +240,14 @@ public sealed interface OperatorNode {
     }
   }
 
+  /** Holds each row back until it is final. */
+  record Closing(NodeInput input, Finality finality, TableId table) implements Unary {
+    @Override
+    public boolean runsWithoutInput(int shard) {
+      return true;
+    }
+  }
+
   /** Multiplies each row's weight by one of its columns. Its table stays empty. */
   record Repeating(NodeInput input, int times, TableId table) implements Unary {}
 

@@ -85,6 +85,11 @@ public record ViewGraph(
     return new TableId(own.relation(), own.part() + 9 * PARTS, false);
   }
 
+  /** Returns the table that says how far the freeing of a node with this table has come. */
+  public static TableId sweepTable(TableId own) {
+    return new TableId(own.relation(), own.part() + 12 * PARTS, false);
+  }
+
   /** Returns the table that sums up the long lists of a top-N with this table. */
   public static TableId segmentTable(TableId own) {
     return new TableId(own.relation(), own.part() + 2 * PARTS, true);

@@ -5,6 +5,7 @@ import io.tidemark.dataflow.budget.Priority;
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.graph.Freeing;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.dataflow.schedule.Route;
 import io.tidemark.dataflow.schedule.StageSchedule;
@@ -12,7 +13,9 @@ import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.RelationId;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -38,6 +41,7 @@ final class Feeding {
   /** By task: how much its routes can make of a row, if that is kilobytes. */
   private final long[] inflatedBytes;
 
+  private final Map<Integer, StateSweep> sweeps = new HashMap<>();
   private long lastEpoch;
 
   Feeding(StageSchedule schedule, Wiring wiring, ActiveRoutes activeRoutes, int shardCount) {
@@ -120,7 +124,7 @@ final class Feeding {
     queue.add(inputs);
     boolean isDue =
         queue.isEmpty()
-            ? hasBacklog || task.node().runsWithoutInput(turn.shard())
+            ? hasBacklog || task.runsWithoutInput(turn.shard())
             : budget.available() > 0;
     if (isDue && (!turn.isHeld() || task.addsUpWhileHeld())) {
       new SmallSteps(
@@ -151,7 +155,15 @@ final class Feeding {
   }
 
   private void run(StageSchedule.Task task, List<Records> records, NodeRunner.Turn turn) {
-    wiring.runner(task, Passes.recordCount(records)).run(turn, records, activeRoutes);
+    NodeRunner runner = wiring.runner(task, Passes.recordCount(records));
+    Freeing freeing = task.freeing();
+    if (freeing == null || turn.isHeld()) {
+      runner.run(turn, records, activeRoutes);
+    } else {
+      sweeps
+          .computeIfAbsent(task.number(), _ -> new StateSweep(task, freeing))
+          .around(turn, counted -> runner.run(counted, records, activeRoutes));
+    }
   }
 
   private static long bytesOf(List<Records> inputs) {

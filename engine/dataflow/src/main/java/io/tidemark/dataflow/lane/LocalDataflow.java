@@ -200,9 +200,7 @@ public final class LocalDataflow implements Dataflow {
     if ((task.node() instanceof OperatorNode.Grouping && unloadBlocks(task, queued))
         || hasRecords(task)
         || (!turn.isHeld()
-            && (queued
-                || task.node().runsWithoutInput(shard)
-                || NodeRunners.hasBacklog(task, state)))) {
+            && (queued || task.runsWithoutInput(shard) || NodeRunners.hasBacklog(task, state)))) {
       run(task, turn, queued);
     }
     if (task.view().equals(SystemRelations.REJECTED_EVENTS.id())) {

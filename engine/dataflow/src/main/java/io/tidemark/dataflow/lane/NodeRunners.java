@@ -86,6 +86,9 @@ record NodeRunners(
               errors,
               shardCount);
       case OperatorNode.Appending node -> new AppendingRunner(node);
+      case OperatorNode.Closing node ->
+          new ClosingRunner(
+              task.view(), node, new TurnBudget(scheduler, task.view()), lagOf(node.table()));
       case OperatorNode.LateListing node -> new LateListingRunner(node);
       case OperatorNode.Storing node ->
           new StoringRunner(
@@ -155,7 +158,10 @@ record NodeRunners(
       case OperatorNode.Windowing window -> Lag.exists(ViewGraph.lagTable(window.table()), state);
       case OperatorNode.SmallTopN lists ->
           task.addsUpWhileHeld() && Lag.exists(ViewGraph.lagTable(lists.table()), state);
-      case OperatorNode.Ranking _, OperatorNode.Expanding _, OperatorNode.Unnesting _ ->
+      case OperatorNode.Ranking _,
+          OperatorNode.Expanding _,
+          OperatorNode.Closing _,
+          OperatorNode.Unnesting _ ->
           Lag.exists(ViewGraph.lagTable(((OperatorNode.Unary) node).table()), state);
       default -> false;
     };

@@ -111,6 +111,7 @@ final class Passes {
           OperatorNode.Storing _,
           OperatorNode.Appending _,
           OperatorNode.Repeating _,
+          OperatorNode.Closing _,
           OperatorNode.Expanding _,
           OperatorNode.Unnesting _,
           OperatorNode.Expiring _ ->

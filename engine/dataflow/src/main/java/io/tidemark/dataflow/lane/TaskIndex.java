@@ -58,7 +58,7 @@ public final class TaskIndex {
       inStage[task.stage()].set(task.number());
       restless[task.stage()].set(
           task.number(),
-          schedule.follows(task) || task.node().runsWithoutInput(Dataflow.SINGLETON_SHARD + 1));
+          schedule.follows(task) || task.runsWithoutInput(Dataflow.SINGLETON_SHARD + 1));
       while (end > task.firstChannel()) {
         taskByChannel[--end] = task.number();
       }

@@ -348,7 +348,9 @@ public final class StateReuse {
           kept.keySet().stream()
               .filter(i ->
                   !likeness.storeAlike(nodes.get(i), oldNodes.get(requireNonNull(kept.get(i))))
-                      || (!nodes.get(i).canBeLoaded() && feedsNewNode(i, nodes, kept)))
+                      || (!nodes.get(i).canBeLoaded() && feedsNewNode(i, nodes, kept))
+                      || (oldGraph.operators().get(requireNonNull(kept.get(i))).tag().freesRows()
+                          && (i == nodes.size() - 1 || feedsNewNode(i, nodes, kept))))
               .findFirst()
               .orElse(null);
       if (unfit == null) {

@@ -4,19 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
-import io.tidemark.expression.Evaluator;
+import io.tidemark.dataflow.time.TimeSum;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
-import io.tidemark.types.Interval;
-import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.Timestamps;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -32,40 +26,31 @@ public record IntervalJoin(
   /** Longer periods make fewer copies of the right rows, but more pairs that do not match. */
   private static final int WIDTHS_PER_PERIOD = 4;
 
-  private static final long MAX_SHIFT_MICROS = 1L << 52;
-  private static final Set<String> COMPARISONS = Set.of("<", "<=", ">", ">=");
-
-  /** A sum of time columns, each with its factor, and a constant. */
-  private record Sum(Map<Integer, Integer> factors, long micros) {
-    Sum plus(Sum other, int sign) {
-      Map<Integer, Integer> both = new TreeMap<>(factors);
-      other.factors.forEach((column, factor) -> both.merge(column, sign * factor, Integer::sum));
-      return new Sum(both, micros + sign * other.micros);
-    }
-  }
-
   public static Optional<IntervalJoin> of(Rel.Join join) {
     Expr condition = join.condition();
     if (condition == null || join.kind() == Rel.JoinKind.FULL) {
       return Optional.empty();
     }
-    List<Sum> positive =
-        condition.operands("and").flatMap(term -> atLeastZero(term).stream()).toList();
+    List<TimeSum.Order> orders =
+        condition
+            .operands("and")
+            .flatMap(term -> TimeSum.atLeastZero(term).flatMap(TimeSum::asOrder).stream())
+            .toList();
     int width = join.left().types().size();
-    for (Sum lower : positive) {
-      List<Integer> columns = List.copyOf(lower.factors.keySet());
-      if (columns.size() != 2
-          || columns.getFirst() >= width
-          || columns.getLast() < width
-          || !List.copyOf(lower.factors.values()).equals(List.of(-1, 1))) {
+    for (TimeSum.Order lower : orders) {
+      if (!(lower.earlier() instanceof Expr.ColumnRef left && left.index() < width)
+          || !(lower.later() instanceof Expr.ColumnRef right && right.index() >= width)) {
         continue;
       }
-      for (Sum upper : positive) {
+      for (TimeSum.Order upper : orders) {
         IntervalJoin band =
             new IntervalJoin(
-                join, columns.getFirst(), columns.getLast() - width, -lower.micros, upper.micros);
-        if (upper.factors.equals(Map.of(columns.getFirst(), 1, columns.getLast(), -1))
-            && band.isUsable()) {
+                join,
+                left.index(),
+                right.index() - width,
+                -lower.slackMicros(),
+                upper.slackMicros());
+        if (upper.earlier().equals(right) && upper.later().equals(left) && band.isUsable()) {
           return Optional.of(band);
         }
       }
@@ -76,43 +61,6 @@ public record IntervalJoin(
   private boolean isUsable() {
     return minMicros < maxMicros
         && join.left().types().get(leftTime).kind() == join.right().types().get(rightTime).kind();
-  }
-
-  /** Returns a sum that is not negative wherever a comparison holds. */
-  private static Optional<Sum> atLeastZero(Expr term) {
-    if (!(term instanceof Expr.Call(String name, List<Expr> sides, SqlType _))
-        || !COMPARISONS.contains(name)) {
-      return Optional.empty();
-    }
-    List<Expr> falling = name.startsWith(">") ? sides : sides.reversed();
-    return combined(falling, -1);
-  }
-
-  private static Optional<Sum> combined(List<Expr> two, int sign) {
-    return sumOf(two.getFirst())
-        .flatMap(first -> sumOf(two.getLast()).map(last -> first.plus(last, sign)));
-  }
-
-  /** Months, and days in a time zone, have no fixed length. A call names its zone. */
-  private static Optional<Sum> sumOf(Expr expr) {
-    SqlType.Kind kind = expr.type().kind();
-    return switch (expr) {
-      case Expr.ColumnRef column
-          when kind == SqlType.Kind.TIMESTAMP || kind == SqlType.Kind.TIMESTAMPTZ ->
-          Optional.of(new Sum(Map.of(column.index(), 1), 0));
-      case Expr.Literal literal when kind == SqlType.Kind.INTERVAL && literal.text() != null -> {
-        Interval shift = (Interval) ((ObjectVector) Evaluator.valueOf(literal)).values[0];
-        double micros = (double) shift.days() * Timestamps.MICROS_PER_DAY + (double) shift.micros();
-        yield shift.months() == 0 && Math.abs(micros) < MAX_SHIFT_MICROS
-            ? Optional.of(
-                new Sum(Map.of(), shift.days() * Timestamps.MICROS_PER_DAY + shift.micros()))
-            : Optional.empty();
-      }
-      case Expr.Call(String name, List<Expr> two, SqlType _)
-          when two.size() == 2 && (name.equals("+") || name.equals("-")) ->
-          combined(two, name.equals("+") ? 1 : -1);
-      default -> Optional.empty();
-    };
   }
 
   /** Adds the period to left rows. */

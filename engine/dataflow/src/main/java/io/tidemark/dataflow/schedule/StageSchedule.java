@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.Freeing;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.StoppedOperators;
@@ -108,6 +109,15 @@ public final class StageSchedule {
           && !(graph.relation() instanceof Relation.View view
               && view.inheritance() != null
               && !view.inheritance().mayShareGroups(below, index));
+    }
+
+    public @Nullable Freeing freeing() {
+      return graph.tags().get(index).freeing();
+    }
+
+    /** Returns whether it may have work in a shard for which no rows came. */
+    public boolean runsWithoutInput(int shard) {
+      return node().runsWithoutInput(shard) || freeing() != null;
     }
 
     /** Returns the channel in which an aggregate gets rows that were not combined. */

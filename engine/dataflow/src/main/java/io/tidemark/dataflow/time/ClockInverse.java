@@ -15,7 +15,7 @@ import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 
 /** Finds when a function of the time reaches a value. It rises, apart from its rare falls. */
-final class ClockInverse {
+public final class ClockInverse {
   /** Epochs have times from 1970 to some thousands of years later. */
   private static final long LAST_MICROS = 1L << 58;
 
@@ -39,7 +39,7 @@ final class ClockInverse {
     }
   }
 
-  ClockInverse(Expr function) {
+  public ClockInverse(Expr function) {
     clock = compile(function);
     falls = new ClockFalls(function);
     firstValue = valueAt(0);
@@ -105,6 +105,13 @@ final class ClockInverse {
     }
     times.add(first(below, LAST_MICROS, at -> valueAt(at) >= value));
     return times;
+  }
+
+  /**
+   * Returns the last time at which it is at most a value. Times before 1970 count as the last one.
+   */
+  public long lastAtMost(long value) {
+    return crossings(value + 1).getLast() - 1;
   }
 
   /** Returns a time at which it rises to the value, or {@link Lifetimes#NEVER}. */

@@ -14,6 +14,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -94,16 +95,33 @@ public record TimeCondition(Expr clock, String comparison, Expr value) {
     if (isNow(expr)) {
       return TIME;
     }
-    List<Expr> moving =
-        expr.children().stream()
-            .filter(child -> !(child instanceof Expr.Literal literal && literal.text() != null))
-            .toList();
+    List<Expr> moving = movingParts(expr);
     if (moving.size() != 1
         || !TIME_KINDS.contains(expr.type().kind())
         || !keepsOrder(expr, moving.getFirst())) {
       throw misuse();
     }
     return expr.mapChildren(child -> child instanceof Expr.Literal ? child : clock(child));
+  }
+
+  private static List<Expr> movingParts(Expr expr) {
+    return expr.children().stream()
+        .filter(child -> !(child instanceof Expr.Literal literal && literal.text() != null))
+        .toList();
+  }
+
+  /** Returns the timestamp of which an expression is a rising function, if it is one. */
+  public static Optional<Expr> risesWith(Expr expr) {
+    List<Expr> moving = movingParts(expr);
+    return moving.stream()
+        .findFirst()
+        .filter(operand ->
+            moving.size() == 1
+                && TimeSum.isTimestamp(operand)
+                && TIME_KINDS.contains(expr.type().kind()))
+        .filter(operand ->
+            expr.children().stream().noneMatch(TimeCondition::hasMonths)
+                && keepsOrder(expr, operand));
   }
 
   private static boolean keepsOrder(Expr expr, Expr operand) {

@@ -22,7 +22,8 @@ definition
   : 'create' 'source' ifNotExists? qualifiedName tableElements withOptions?       # createSource
   | 'create' 'table' ifNotExists? qualifiedName tableElements withOptions?        # createTable
   | 'create' ('or' replace='replace')? 'materialized' 'view' ifNotExists? qualifiedName
-      nameList? withOptions? 'as' query ('with' 'data')?                          # createView
+      nameList? withOptions? 'as' query
+      (emit='emit' 'on' 'window' 'close')? ('with' 'data')?                       # createView
   | 'create' ('or' replace='replace')? 'view' qualifiedName
         nameList? withOptions? 'as' query                                           # createPlainView
     | 'create' 'index' 'concurrently'? (ifNotExists? index=name)? 'on' qualifiedName
@@ -317,7 +318,7 @@ bareLabel
   | 'pg_catalog' | 'position' | 'prepare' | 'program' | 'quote' | 'read' | 'repeatable' | 'replace'
   | 'reset' | 'restrict' | 'resume' | 'role' | 'rollback' | 'row' | 'rows' | 'serializable' | 'session'
   | 'after' | 'every' | 'pin' | 'subscribe' | 'close' | 'recursive' | 'release' | 'savepoint' | 'unlisten'
-  | 'ordinality' | 'within' | 'watermark' | 'sink'
+  | 'ordinality' | 'within' | 'watermark' | 'sink' | 'emit'
   | 'set' | 'show' | 'source' | 'start' | 'stdin' | 'stdout' | 'substring' | 'time' | 'timestamp'
   | 'transaction' | 'trim' | 'uncommitted' | 'unknown' | 'update' | 'values' | 'varchar' | 'view'
   | 'work' | 'write' | 'zone' | 'add' | 'rename'

@@ -75,7 +75,7 @@ final class ViewBinder {
         query.columns(),
         binding.inputs().definition(sql),
         query.plan(),
-        options,
+        create.emit == null ? options : ViewOptions.emittingOnClose(options),
         List.of(),
         false);
   }

@@ -1,0 +1,86 @@
+package io.tidemark.dataflow.graph;
+
+import io.tidemark.dataflow.time.ClockInverse;
+import io.tidemark.plan.Expr;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.Timestamps;
+import io.tidemark.types.Vector;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Computes the last event times that can change rows. It belongs to one thread. */
+public final class Deadlines {
+  private final List<RelationId> sources;
+  private final List<List<List<Bound>>> causesBySource;
+
+  private record Bound(Finality.TimeBound plan, List<ClockInverse> inverses) {
+    long of(Vector[] columns, int row) {
+      LongVector column = (LongVector) columns[plan.column()];
+      if (column.isNull(row)) {
+        return -Timestamps.INFINITY;
+      }
+      long time = shifted(column.values[row], plan.shiftMicros());
+      for (int i = 0; i < inverses.size(); i++) {
+        time = shifted(inverses.get(i).lastAtMost(time), plan.roundings().get(i).shiftMicros());
+      }
+      return time;
+    }
+
+    private static long shifted(long time, long micros) {
+      return Math.clamp(
+              time,
+              -Timestamps.INFINITY - Math.min(0, micros),
+              Timestamps.INFINITY - Math.max(0, micros))
+          + micros;
+    }
+  }
+
+  public Deadlines(Finality finality) {
+    Map<Expr, ClockInverse> shared = new HashMap<>();
+    Function<Finality.TimeBound, Bound> prepared =
+        bound ->
+            new Bound(
+                bound,
+                bound.roundings().stream()
+                    .map(each -> shared.computeIfAbsent(each.function(), ClockInverse::new))
+                    .toList());
+    sources = finality.sources();
+    causesBySource =
+        sources.stream()
+            .map(source ->
+                finality.causes().stream()
+                    .filter(cause -> cause.source().equals(source))
+                    .map(cause -> cause.bounds().stream().map(prepared).toList())
+                    .toList())
+            .toList();
+  }
+
+  public List<RelationId> sources() {
+    return sources;
+  }
+
+  /** Returns the last time of an event of one of the {@link #sources} that can change a row. */
+  public long of(int source, Vector[] columns, int row) {
+    long last = Long.MIN_VALUE;
+    for (List<Bound> cause : causesBySource.get(source)) {
+      long least = Long.MAX_VALUE;
+      for (Bound bound : cause) {
+        least = Math.min(least, bound.of(columns, row));
+      }
+      last = Math.max(last, least);
+    }
+    return last;
+  }
+
+  /** Returns that of any source. */
+  public long of(Vector[] columns, int row) {
+    long last = Long.MIN_VALUE;
+    for (int source = 0; source < sources.size(); source++) {
+      last = Math.max(last, of(source, columns, row));
+    }
+    return last;
+  }
+}
