@@ -88,7 +88,17 @@ public enum Query {
     return new Query[] {CURRENT, CURRENT_GROUPS};
   }
 
-  public boolean hasParameter() {
+  /** Returns the queries that read all of a relation which has a sink. */
+public static Query[] sent() {
+return new Query[] {GROUPS, PRICED_GROUPS, UPSERT_GROUPS, ACCOUNTS};
+}
+
+/** Returns the relation of a query that reads all of one. */
+String relation() {
+return rest.substring(rest.lastIndexOf(' ') + 1);
+}
+
+public boolean hasParameter() {
     return rest.contains("?");
   }
 

@@ -104,7 +104,16 @@ public final class Schema {
     return view("new_" + number, definition(number));
   }
 
-  public static String dropView(int number) {
+  /** Returns the statement that sends the rows of one of {@link Query#sent}. */
+public static String createSink(Query query, String brokers, String topic) {
+String key = switch (query) { case ACCOUNTS -> "id"; case PRICED_GROUPS -> "version, g"; default -> "g"; };
+return """
+    CREATE SINK %1$s_out FROM %1$s WITH (connector = 'kafka', brokers = '%2$s', topic = '%3$s',
+      format = 'json', envelope = 'debezium', key = '%4$s', parallelism = 3)
+    """.formatted(query.relation(), brokers, topic, key);
+}
+
+public static String dropView(int number) {
     return "DROP MATERIALIZED VIEW check_new_" + number;
   }
 

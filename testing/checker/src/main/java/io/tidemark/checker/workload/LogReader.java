@@ -31,18 +31,7 @@ final class LogReader {
 
   /** Reads to the end of the logs once the producers have stopped. */
   void runWhile(BooleanSupplier producing) {
-    Map<String, Object> settings =
-        Map.of(
-            "bootstrap.servers",
-            topics.brokers(),
-            "isolation.level",
-            "read_committed",
-            "auto.offset.reset",
-            "earliest",
-            "max.poll.records",
-            100_000);
-    try (var consumer =
-        new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+    try (var consumer = topics.newConsumer()) {
       consumer.assign(partitions);
       while (producing.getAsBoolean()) {
         poll(consumer);

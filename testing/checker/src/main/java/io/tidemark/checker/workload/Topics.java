@@ -1,5 +1,7 @@
 package io.tidemark.checker.workload;
 
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.schema.Schema;
 import java.util.List;
@@ -15,6 +17,10 @@ record Topics(String brokers, List<String> names) {
   static Topics create(String brokers) {
     String prefix = "tidemark-check-" + Clock.now();
     List<String> names = List.of(prefix + "-plain", prefix + "-transactional", prefix + "-upserts");
+return create(brokers, names);
+}
+
+static Topics create(String brokers, List<String> names) {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", brokers))) {
       admin
           .createTopics(
@@ -32,4 +38,9 @@ record Topics(String brokers, List<String> names) {
   TopicPartition partition(int log) {
     return new TopicPartition(names.get(log / Schema.PARTITIONS), log % Schema.PARTITIONS);
   }
+
+KafkaConsumer<byte[], byte[]> newConsumer() {
+Map<String, Object> settings = Map.of("bootstrap.servers", brokers, "isolation.level", "read_committed", "auto.offset.reset", "earliest", "max.poll.records", 100_000);
+return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+}
 }

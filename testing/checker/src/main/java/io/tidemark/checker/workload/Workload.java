@@ -54,7 +54,11 @@ public final class Workload {
     if (load.changes) {
       List.of(Reload.setUp(), Migration.setUp(), Revoker.setUp()).forEach(workload::setUp);
     }
-    history.accept(new Entry.Start(Clock.now(), gateways.size(), load.keys));
+    SinkReader sinks = new SinkReader(topics, history);
+if (load.sinks) {
+workload.setUp(sinks.setUp());
+}
+history.accept(new Entry.Start(Clock.now(), gateways.size(), load.keys));
     try {
       workload.startEvents(topics, load);
       workload.startClients(load);
@@ -65,6 +69,9 @@ public final class Workload {
     } finally {
       workload.finish();
     }
+if (load.sinks) {
+sinks.readAll(gateways);
+}
   }
 
   private void setUp(List<String> statements) {
