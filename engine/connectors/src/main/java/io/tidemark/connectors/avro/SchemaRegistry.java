@@ -4,31 +4,17 @@ import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CLIENT_TIMEOUT;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_OK;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SourceOptions;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
+import io.tidemark.connectors.WebService;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
-import java.time.Duration;
-import java.util.Base64;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.apache.avro.Schema;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -36,36 +22,29 @@ import tools.jackson.databind.node.MissingNode;
 
 /** A schema registry with Confluent's interface. Its calls never block. */
 public final class SchemaRegistry {
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
-  private static final int MAX_ANSWER_BYTES = 4 << 20;
   private static final String DEFAULT_CONTEXT = "/contexts/\\.$";
 
   private final String topic;
   private final boolean checksContexts;
   private final String url;
-  private final Optional<String> authorization;
-  private final Optional<SSLContext> tls;
   private final boolean rejectsUnknown;
-  private @Nullable HttpClient client;
+  private final WebService service;
 
   /** With {@code rejectsAmbiguous}, an id that may mean several schemas is not guessed at. */
   public SchemaRegistry(SourceOptions options, boolean rejectsAmbiguous) {
-    String given = options.text("registry").replaceAll("/+$", "");
+    service =
+        new WebService(
+            options,
+            "registry",
+            "registry_ca",
+            options
+                .optionalText("registry_username")
+                .map(user -> user + ":" + options.text("registry_password")),
+            "registry_username and registry_password");
+    String given = service.url().replaceAll("/+$", "");
     url = given.replaceFirst(DEFAULT_CONTEXT, "");
     topic = options.text("topic");
     checksContexts = rejectsAmbiguous && !given.contains("/contexts/");
-    // Not quoted, since it may hold a password.
-    if (!url.matches("https?://[\\w.-]+(:\\d{1,5})?(/[\\w./~-]*)?")
-        || URI.create(url).getHost() == null) {
-      throw SourceOptions.error(
-          "option \"registry\" must be a URL such as https://host:8081; a login goes in registry_username and registry_password");
-    }
-    authorization =
-        options
-            .optionalText("registry_username")
-            .map(user -> user + ":" + options.text("registry_password"))
-            .map(login -> "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)));
-    tls = options.optionalText("registry_ca").map(SchemaRegistry::trusting);
     // Rejecting keeps one stray record from blocking its partition; no other gain was measured. It
     // is off because a
     // wrong registry would then lose every event. Turn it on once the schema is known to be gone.
@@ -101,9 +80,11 @@ public final class SchemaRegistry {
     String body = JsonMapper.shared().writeValueAsString(Map.of("schema", schema.toString()));
     try {
       HttpResponse<String> response =
-          send(HttpRequest.newBuilder(URI.create(url + "/subjects/" + subject + "/versions"))
-                  .header("Content-Type", "application/vnd.schemaregistry.v1+json")
-                  .POST(HttpRequest.BodyPublishers.ofString(body)))
+          service
+              .send(
+                  HttpRequest.newBuilder(URI.create(url + "/subjects/" + subject + "/versions"))
+                      .header("Content-Type", "application/vnd.schemaregistry.v1+json")
+                      .POST(HttpRequest.BodyPublishers.ofString(body)))
               .join();
       if (response.statusCode() == HTTP_CONFLICT) {
         throw new SinkFailure(
@@ -117,18 +98,7 @@ public final class SchemaRegistry {
   }
 
   CompletableFuture<HttpResponse<String>> get(String path) {
-    return send(HttpRequest.newBuilder(URI.create(url + path)));
-  }
-
-  private CompletableFuture<HttpResponse<String>> send(HttpRequest.Builder request) {
-    request.timeout(TIMEOUT);
-    authorization.ifPresent(value -> request.header("Authorization", value));
-    return client()
-        .sendAsync(
-            request.build(),
-            HttpResponse.BodyHandlers.limiting(
-                HttpResponse.BodyHandlers.ofString(), MAX_ANSWER_BYTES))
-        .orTimeout(2 * TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    return service.send(HttpRequest.newBuilder(URI.create(url + path)));
   }
 
   JsonNode bodyUnlessRefused(String path) {
@@ -143,16 +113,6 @@ public final class SchemaRegistry {
    */
   static boolean isRefusal(HttpResponse<String> answer) {
     return answer.statusCode() >= HTTP_BAD_REQUEST && answer.statusCode() < HTTP_CLIENT_TIMEOUT;
-  }
-
-  private synchronized HttpClient client() {
-    if (client == null) {
-      HttpClient.Builder builder =
-          HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
-      tls.ifPresent(builder::sslContext);
-      client = builder.build();
-    }
-    return client;
   }
 
   static HttpResponse<String> succeeded(HttpResponse<String> response) {
@@ -170,26 +130,6 @@ public final class SchemaRegistry {
     } catch (JacksonException _) {
       throw new IllegalStateException(
           "its answer with status " + response.statusCode() + " is not JSON");
-    }
-  }
-
-  private static SSLContext trusting(String pem) {
-    try {
-      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      for (Certificate certificate :
-          CertificateFactory.getInstance("X.509")
-              .generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8)))) {
-        trusted.setCertificateEntry("authority " + trusted.size(), certificate);
-      }
-      TrustManagerFactory trust =
-          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(trusted);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      return context;
-    } catch (GeneralSecurityException | IOException _) {
-      throw SourceOptions.error("option \"registry_ca\" must hold certificates in PEM format");
     }
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.connectors.kafka;
 import io.tidemark.connectors.SourceOptions;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.common.KafkaException;
@@ -11,6 +12,8 @@ import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.config.SslConfigs;
 import org.apache.kafka.common.network.ChannelBuilder;
+import org.apache.kafka.common.security.authenticator.DefaultLogin;
+import org.apache.kafka.common.security.oauthbearer.internals.OAuthBearerSaslClientProvider;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.security.scram.ScramLoginModule;
 import org.apache.kafka.common.utils.Time;
@@ -63,9 +66,14 @@ public final class BrokerLogin {
   }
 
   private void logInWith(SourceOptions options) {
-    String mechanism = options.choice("sasl_mechanism", "PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512");
+    String mechanism =
+        options.choice("sasl_mechanism", "PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512", "OAUTHBEARER");
     Class<?> module = mechanism.equals("PLAIN") ? PlainLoginModule.class : ScramLoginModule.class;
     settings.put(SaslConfigs.SASL_MECHANISM, mechanism);
+    if (mechanism.equals("OAUTHBEARER")) {
+      logInWithTokens(options);
+      return;
+    }
     settings.put(
         SaslConfigs.SASL_JAAS_CONFIG,
         "%s required username=%s password=%s;"
@@ -73,6 +81,21 @@ public final class BrokerLogin {
                 module.getName(),
                 quoted(options.text("sasl_username")),
                 quoted(options.text("sasl_password"))));
+  }
+
+  private void logInWithTokens(SourceOptions options) {
+    var _ = new TokenEndpoint(options);
+    OAuthBearerSaslClientProvider.initialize();
+    settings.put(SaslConfigs.SASL_CLIENT_CALLBACK_HANDLER_CLASS, TokenCallbacks.class);
+    // This login and its module do nothing but carry the options.
+    settings.put(SaslConfigs.SASL_LOGIN_CLASS, DefaultLogin.class);
+    settings.put(
+        SaslConfigs.SASL_JAAS_CONFIG,
+        TokenEndpoint.OPTIONS.stream()
+            .flatMap(name ->
+                options.optionalText(name).map(value -> name + "=" + quoted(value)).stream())
+            .collect(
+                Collectors.joining(" ", PlainLoginModule.class.getName() + " required ", ";")));
   }
 
   private void encryptWith(SourceOptions options) {

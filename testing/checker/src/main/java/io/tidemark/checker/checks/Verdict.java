@@ -36,9 +36,9 @@ public record Verdict(List<Finding> findings) {
       findings.add(check("Refusals", history, Errors::refusals));
     }
     if (history.all(Entry.SinksDrained.class).findAny().isPresent()) {
-findings.add(check("Sinks", history, Sinks::exactlyOnce));
-}
-if (history.faults().stream().anyMatch(Entry.Fault::planned)) {
+      findings.add(check("Sinks", history, Sinks::exactlyOnce));
+    }
+    if (history.faults().stream().anyMatch(Entry.Fault::planned)) {
       findings.add(
           check(
               "Planned changes",

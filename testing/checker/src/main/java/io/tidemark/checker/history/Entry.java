@@ -33,13 +33,15 @@ public sealed interface Entry {
   record Ingest(long time, int log, long firstOffset, long firstSerial, int count)
       implements Entry {}
 
-  /** A record of the sink from a query's relation, in its partition's order. An absent row is empty. */
-record Sent(Query query, long epoch, String key, long[] before, long[] after) implements Entry {}
+  /**
+   * A record of the sink from a query's relation, in its partition's order. An absent row is empty.
+   */
+  record Sent(Query query, long epoch, String key, long[] before, long[] after) implements Entry {}
 
-/** The sinks were waited for, and then said that they had sent all up to an epoch. */
-record SinksDrained(long sentEpoch, long wantedEpoch) implements Entry {}
+  /** The sinks were waited for, and then said that they had sent all up to an epoch. */
+  record SinksDrained(long sentEpoch, long wantedEpoch) implements Entry {}
 
-/** How a read chose its epoch. */
+  /** How a read chose its epoch. */
   enum Mode {
     LATEST,
     /** The latest, with {@code max_staleness} set to 2 s. */

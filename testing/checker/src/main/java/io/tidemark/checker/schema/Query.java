@@ -89,16 +89,16 @@ public enum Query {
   }
 
   /** Returns the queries that read all of a relation which has a sink. */
-public static Query[] sent() {
-return new Query[] {GROUPS, PRICED_GROUPS, UPSERT_GROUPS, ACCOUNTS};
-}
+  public static Query[] sent() {
+    return new Query[] {GROUPS, PRICED_GROUPS, UPSERT_GROUPS, ACCOUNTS};
+  }
 
-/** Returns the relation of a query that reads all of one. */
-String relation() {
-return rest.substring(rest.lastIndexOf(' ') + 1);
-}
+  /** Returns the relation of a query that reads all of one. */
+  String relation() {
+    return rest.substring(rest.lastIndexOf(' ') + 1);
+  }
 
-public boolean hasParameter() {
+  public boolean hasParameter() {
     return rest.contains("?");
   }
 

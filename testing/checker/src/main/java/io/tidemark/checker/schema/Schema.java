@@ -105,15 +105,21 @@ public final class Schema {
   }
 
   /** Returns the statement that sends the rows of one of {@link Query#sent}. */
-public static String createSink(Query query, String brokers, String topic) {
-String key = switch (query) { case ACCOUNTS -> "id"; case PRICED_GROUPS -> "version, g"; default -> "g"; };
-return """
+  public static String createSink(Query query, String brokers, String topic) {
+    String key =
+        switch (query) {
+          case ACCOUNTS -> "id";
+          case PRICED_GROUPS -> "version, g";
+          default -> "g";
+        };
+    return """
     CREATE SINK %1$s_out FROM %1$s WITH (connector = 'kafka', brokers = '%2$s', topic = '%3$s',
       format = 'json', envelope = 'debezium', key = '%4$s', parallelism = 3)
-    """.formatted(query.relation(), brokers, topic, key);
-}
+    """
+        .formatted(query.relation(), brokers, topic, key);
+  }
 
-public static String dropView(int number) {
+  public static String dropView(int number) {
     return "DROP MATERIALIZED VIEW check_new_" + number;
   }
 

@@ -31,8 +31,8 @@ public final class Load {
       description = "Adds large writes, transactions with DDL, new columns and revoked rights.")
   boolean changes;
 
-@Option(names = "--sinks", description = "Adds sinks from views, a replaced view and a table.")
-boolean sinks;
+  @Option(names = "--sinks", description = "Adds sinks from views, a replaced view and a table.")
+  boolean sinks;
 
   void validate() {
     if (eventsPerSecond < 100 || writersPerGateway < 1 || keys < Schema.ACCOUNTS) {

@@ -55,10 +55,10 @@ public final class Workload {
       List.of(Reload.setUp(), Migration.setUp(), Revoker.setUp()).forEach(workload::setUp);
     }
     SinkReader sinks = new SinkReader(topics, history);
-if (load.sinks) {
-workload.setUp(sinks.setUp());
-}
-history.accept(new Entry.Start(Clock.now(), gateways.size(), load.keys));
+    if (load.sinks) {
+      workload.setUp(sinks.setUp());
+    }
+    history.accept(new Entry.Start(Clock.now(), gateways.size(), load.keys));
     try {
       workload.startEvents(topics, load);
       workload.startClients(load);
@@ -69,9 +69,9 @@ history.accept(new Entry.Start(Clock.now(), gateways.size(), load.keys));
     } finally {
       workload.finish();
     }
-if (load.sinks) {
-sinks.readAll(gateways);
-}
+    if (load.sinks) {
+      sinks.readAll(gateways);
+    }
   }
 
   private void setUp(List<String> statements) {

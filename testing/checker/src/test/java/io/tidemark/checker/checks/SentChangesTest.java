@@ -1,9 +1,11 @@
 package io.tidemark.checker.checks;
 
-import org.junit.jupiter.api.Test;
+import static io.tidemark.checker.checks.Story.row;
+
 import io.tidemark.checker.history.Entry;
 import io.tidemark.checker.schema.Query;
-import static io.tidemark.checker.checks.Story.row;
+import org.junit.jupiter.api.Test;
+
 class SentChangesTest {
   private final Story story = new Story();
   private final Entry.Sent insert = new Entry.Sent(Query.GROUPS, 5, "1", row(), row(1, 1, 7));
