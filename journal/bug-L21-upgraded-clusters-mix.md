@@ -54,6 +54,15 @@ predate the upgrade would draw another, and shut out the very workers that can s
 **What no rule can tell.** A stray that is ahead of the log has the same bytes as a worker of a cluster whose log is old. The cluster stops, loses
 nothing, and names both causes.
 
-**What is left.** A stray worker passes if both clusters were stopped for the upgrade in the same generation, and within three epochs of each other.
-Its folder holds no random number that the log knows. With one replica, nothing tells it from the right folder. With more, a comparison of the replicas' rows
-would, at the cost of reading them all at the upgrade. That was not built, so this much of L21 stays among the known issues.
+**A stray with the right stamps.** A stray worker still passed if both clusters were stopped for the upgrade in the same generation, and within three epochs of each other.
+Its folder holds no random number that the log knows, so only the rows can tell. A worker whose folder does not name its cluster now reads its replicas once as it loads them.
+It reports sums of the rows' hashes for each epoch that may be the last commit, and gets the earlier epochs' sums from their changes. The sums are by relation, since
+each replica collects dropped tables in its own time. Other folders read and report nothing.
+
+`DigestCheck` lets no coordinator lead until the replicas agree. The leader logs the digests, and a worker that comes later with others is refused with its folder whole.
+Without that record, an honest late worker would have to copy all its shards anew, since the others have moved on. The test is `StrayFoldersTest`.
+
+A majority does not decide, since two strays would outvote the right folder. A lone replica waits until the shard's other workers have been heard. The price is that an upgrade with two
+workers down may wait, until they return or start on empty folders.
+
+If all the compared replicas of a shard are of one other cluster, nothing tells them from the right ones. That is a condition in the guarantees. Only the last commit is compared, not pinned epochs before it.

@@ -21,6 +21,7 @@ import io.tidemark.protocol.Command;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Receipts;
+import io.tidemark.protocol.ReplicaDigest;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.StateFormat;
 import io.tidemark.protocol.ToCoordinator;
@@ -70,6 +71,7 @@ public final class Coordinator {
   private final Announcer announcer;
   private final ClusterReporter reporter;
   private final HistoryCheck historyCheck;
+  private final DigestCheck digestCheck;
   private final Origins origins;
   private final WaitLog waitLog;
 
@@ -82,8 +84,8 @@ public final class Coordinator {
    */
   private boolean elected;
 
-  /** Whether a record on the workers that are ahead is on its way into the log. */
-  private boolean recordingAhead;
+  /** Whether a record of what the workers have shown is on its way into the log. */
+  private boolean recording;
 
   private @Nullable Leader leader;
   private long tickedNanos;
@@ -109,6 +111,7 @@ public final class Coordinator {
     announcer = new Announcer(network, platform.clock(), gateways, () -> leader != null);
     reporter = new ClusterReporter(platform, workers, gateways);
     historyCheck = new HistoryCheck(network.self(), machine, workers, formation.workers());
+    digestCheck = new DigestCheck(workers);
     origins = new Origins(network.self(), platform.disk());
     tickedNanos = platform.clock().nanos();
     waitLog = new WaitLog(network.self(), platform.clock());
@@ -206,7 +209,10 @@ public final class Coordinator {
   private String obstacle() {
     List<NodeId> voters = register().voters();
     String history = historyCheck.obstacle(state, voters.size());
-    return history.isEmpty() && !isFormed() ? origins.obstacle(voters) : history;
+    if (!history.isEmpty()) {
+      return history;
+    }
+    return isFormed() ? digestCheck.obstacle(state) : origins.obstacle(voters);
   }
 
   private boolean isFormed() {
@@ -220,14 +226,23 @@ public final class Coordinator {
 
   /** Starts or ends the leader's work, as what the workers know of the log's history allows. */
   private void reviewLead() {
-    if (!elected || recordingAhead) {
+    if (!elected || recording) {
       return;
     }
+    // Their statuses may have come before the log had the digests.
+    workers.forget(worker -> digestCheck.isStranger(state, worker));
     List<NodeId> ahead = historyCheck.ahead(state);
+    List<ReplicaDigest> digests = digestCheck.unlogged(state);
     if (!ahead.equals(state.workersAhead())) {
       closeLeader();
-      recordingAhead = true;
+      recording = true;
       log().append(Codec.encode(new CommitLogRecord.WorkersAhead(ahead)));
+    } else if (!digests.isEmpty()) {
+      closeLeader();
+      if (obstacle().isEmpty()) {
+        recording = true;
+        log().append(Codec.encode(new CommitLogRecord.Digests(digests)));
+      }
     } else if (leader == null && obstacle().isEmpty()) {
       leader =
           new Leader(
@@ -327,11 +342,12 @@ public final class Coordinator {
 
   private void accept(NodeId worker, WorkerStatus status, boolean direct) {
     workers.accept(worker, status, direct);
-    if (historyCheck.isStranger(state, worker)) {
+    digestCheck.heard(worker);
+    if (historyCheck.isStranger(state, worker) || digestCheck.isStranger(state, worker)) {
       workers.forget(worker::equals);
       if (log().isCaughtUp() && announcer.refuse(worker)) {
         LOG.warn(
-            "{} is refused, since its replicas may be those of another cluster with this id. To let it join, empty its data folder.",
+            "{} is refused, since its replicas may be those of another cluster with this id. Start it on its right folder, or to let it join, empty its data folder.",
             worker);
       }
       return;
@@ -345,7 +361,7 @@ public final class Coordinator {
     } else if (log().isCaughtUp()) {
       announcer.reconsider();
     }
-    if (leader == null || historyCheck.hasNews(state, worker)) {
+    if (leader == null || historyCheck.hasNews(state, worker) || status.anonymous()) {
       reviewLead();
     }
     if (leader != null) {
@@ -454,8 +470,9 @@ public final class Coordinator {
         platform.stateOpened();
       }
       announce();
-      if (record instanceof CommitLogRecord.WorkersAhead) {
-        recordingAhead = false;
+      if (record instanceof CommitLogRecord.WorkersAhead
+          || record instanceof CommitLogRecord.Digests) {
+        recording = false;
         reviewLead();
         return;
       }
@@ -530,7 +547,7 @@ public final class Coordinator {
     public void leadershipChanged(boolean leading) {
       closeLeader();
       elected = leading;
-      recordingAhead = false;
+      recording = false;
       reviewLead();
       ticker.within(TICK);
     }

@@ -57,6 +57,7 @@ class HistoryCheckTest {
             true,
             List.of(),
             List.of(),
+            List.of(),
             Work.idle(0, List.of()),
             0),
         true);

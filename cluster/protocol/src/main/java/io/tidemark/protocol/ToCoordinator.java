@@ -26,6 +26,7 @@ public sealed interface ToCoordinator {
    * @param placementVersion the newest placement that it has
    * @param history null until it has read its disk
    * @param anonymous whether nothing in its folder tells its replicas from those of another cluster
+   * @param digests of its replicas, while it is anonymous
    * @param durable what its disk holds
    * @param silentPeers the workers that have not answered it since it asked them for a replica
    * @param work its part in the newest generation that it has rolled back to
@@ -43,6 +44,7 @@ public sealed interface ToCoordinator {
       long placementVersion,
       @Nullable KnownHistory history,
       boolean anonymous,
+      List<ReplicaDigest> digests,
       List<Holding> durable,
       List<NodeId> silentPeers,
       Work work,

@@ -9,6 +9,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
+import io.tidemark.protocol.ReplicaDigest;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
@@ -51,6 +52,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -90,6 +92,7 @@ public final class Worker {
 
   private volatile ToWorker.@Nullable Committed committed;
   private volatile @Nullable Generation generation;
+  private volatile List<ReplicaDigest> digests = List.of();
   private Placement placement = Placement.NONE;
   private List<ToCoordinator.Holding> durable = List.of();
   private long noticeNanos;
@@ -110,9 +113,8 @@ public final class Worker {
     ticker = new Ticker(control, platform.clock(), this::tick);
     transferLoop = platform.newBulkLoop("copy");
 
-    keeper =
-        new StoreKeeper(
-            Stores.opener(platform, settings.storeBytes()), control, transferLoop, this::serve);
+    Supplier<Store> opener = Stores.opener(platform, settings.storeBytes());
+    keeper = new StoreKeeper(() -> load(opener), control, transferLoop, this::serve);
     utilisation = new Utilisation(platform.clock());
     uplink = new CoordinatorLink(platform, control, () -> settings.roster().get().coordinators());
     reports =
@@ -432,6 +434,7 @@ public final class Worker {
         spare,
         history.known(),
         !history.belongs(),
+        history.belongs() || keeper.store() == null ? List.of() : digests,
         durable,
         current == null ? List.of() : current.transfers().silentPeers(),
         current == null ? ToCoordinator.Work.idle(0, List.of()) : current.work());
@@ -463,6 +466,18 @@ public final class Worker {
 
   private void renewIncarnation() {
     incarnation = random.nextLong();
+  }
+
+  /** Runs on the loop for transfers, since it takes long. */
+  private Store load(Supplier<Store> opener) {
+    Store opened = opener.get();
+    try {
+      digests = history.belongs() ? List.of() : ReplicaDigests.of(opened);
+      return opened;
+    } catch (StorageFailure e) {
+      opened.close();
+      throw e;
+    }
   }
 
   private void serve(Store opened) {

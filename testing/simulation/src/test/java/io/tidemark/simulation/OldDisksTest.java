@@ -229,12 +229,17 @@ class OldDisksTest {
       five.disk(node).root().delete("generation");
       five.node(node).forgetCluster();
     }
+    List<SimulatedDisk.Image> late = List.of(five.disk(3).copy(), five.disk(4).copy());
+    five.disk(3).wipe();
+    five.disk(4).wipe();
     // Some shards start with one replica, and copying them takes long.
     five.simulation.network().dropIf(sent -> sent.channel() == Channel.COPY);
-    five.start(0, 1, 2);
+    five.start(0, 1, 2, 3, 4);
     five.simulation.runFor(Duration.ofSeconds(60));
 
-    five.kill(failing);
+    five.kill(failing, 3, 4);
+    five.disk(3).restore(late.get(0));
+    five.disk(4).restore(late.get(1));
     five.disk(failing).wipe();
     five.simulation.network().heal();
     five.start(failing, 3, 4);

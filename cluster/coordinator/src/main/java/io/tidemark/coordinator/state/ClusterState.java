@@ -12,6 +12,7 @@ import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.Receipts;
+import io.tidemark.protocol.ReplicaDigest;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.StateFormat;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,7 @@ public final class ClusterState {
   private long placementAuthor;
   private Membership membership;
   private List<NodeId> workersAhead;
+  private List<ReplicaDigest> digests;
   private StateFormat format;
 
   /** A snapshot of the log. */
@@ -61,7 +64,8 @@ public final class ClusterState {
       SortedMap<RelationId, CommitLogRecord.Submitted> builds,
       SortedMap<NodeId, SortedMap<Long, Receipts>> receipts,
       @JsonProperty("rules") LogFormat logFormat,
-      StateFormat stateFormat) {}
+      StateFormat stateFormat,
+      List<ReplicaDigest> digests) {}
 
   /** An outcome to send. */
   public record Reply(NodeId gateway, ToGateway.Settled message) {}
@@ -72,6 +76,7 @@ public final class ClusterState {
     placementAuthor = image.placed().author();
     membership = image.membership();
     workersAhead = image.workersAhead();
+    digests = image.digests();
     format = image.stateFormat();
     receipts = new ReceiptBook(image.receipts());
     stoppedSources = image.stoppedSources();
@@ -85,6 +90,7 @@ public final class ClusterState {
     placementAuthor = other.placementAuthor;
     membership = other.membership;
     workersAhead = other.workersAhead;
+    digests = other.digests;
     format = other.format;
     receipts = other.receipts.copy();
     stoppedSources = new TreeMap<>(other.stoppedSources);
@@ -109,7 +115,8 @@ public final class ClusterState {
             new TreeMap<>(),
             new TreeMap<>(),
             LogFormat.REQUESTS_OF_0_2,
-            StateFormat.UNMIGRATED));
+            StateFormat.UNMIGRATED,
+            List.of()));
   }
 
   public static ClusterState restore(byte[] snapshot) {
@@ -129,7 +136,8 @@ public final class ClusterState {
             builds,
             receipts.receipts(),
             logFormat,
-            format));
+            format,
+            digests));
   }
 
   public ReadableEpochs history() {
@@ -160,6 +168,11 @@ public final class ClusterState {
   /** Returns those of the last {@link CommitLogRecord.WorkersAhead}. */
   public List<NodeId> workersAhead() {
     return workersAhead;
+  }
+
+  /** Returns those of all {@link CommitLogRecord.Digests}. */
+  public List<ReplicaDigest> digests() {
+    return digests;
   }
 
   /** Returns a copy of why each stopped source has stopped. */
@@ -203,6 +216,8 @@ public final class ClusterState {
       }
       case CommitLogRecord.Place place -> place(place);
       case CommitLogRecord.WorkersAhead(List<NodeId> workers) -> workersAhead = workers;
+      case CommitLogRecord.Digests(var agreed) ->
+          digests = Stream.concat(digests.stream(), agreed.stream()).toList();
       case CommitLogRecord.Adopt adopt -> logFormat = adopt.format();
       case CommitLogRecord.BeginMigration(ReadableEpochs.Image migrated, StateFormat reached) -> {
         if (format == StateFormat.UNMIGRATED) {

@@ -9,6 +9,7 @@ import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.PlacementChange;
+import io.tidemark.protocol.ReplicaDigest;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.StateFormat;
@@ -94,6 +95,9 @@ public sealed interface CommitLogRecord {
    * served nor extended by anything else.
    */
   record WorkersAhead(List<NodeId> workers) implements CommitLogRecord {}
+
+  /** Adds what the replicas in folders that do not name their cluster have agreed on. */
+  record Digests(List<ReplicaDigest> agreed) implements CommitLogRecord {}
 
   /** A gateway's command. */
   record Submitted(NodeId gateway, RequestId id, Command command) implements CommitLogRecord {

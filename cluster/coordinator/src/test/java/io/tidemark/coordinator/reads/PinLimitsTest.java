@@ -65,6 +65,7 @@ class PinLimitsTest {
             false,
             List.of(),
             List.of(),
+            List.of(),
             Work.idle(0, List.of()),
             0),
         true);

@@ -2,6 +2,7 @@ package io.tidemark.worker.status;
 
 import io.tidemark.protocol.KnownHistory;
 import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.ReplicaDigest;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Clock;
@@ -60,6 +61,7 @@ public final class StatusReports {
       boolean isSpare,
       @Nullable KnownHistory history,
       boolean anonymous,
+      List<ReplicaDigest> digests,
       List<ToCoordinator.Holding> durable,
       List<NodeId> silentPeers,
       ToCoordinator.Work work) {}
@@ -125,6 +127,7 @@ public final class StatusReports {
             placement.version(),
             now.history(),
             now.anonymous(),
+            now.digests(),
             now.durable(),
             now.silentPeers(),
             now.work(),

@@ -1,0 +1,124 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.fakes.SimulatedDisk;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Disk;
+import io.tidemark.simulation.SimulatedCluster.Shape;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Two clusters with the same stamps and other rows, whose folders do not name them, as release
+ * 0.1.0 left them. Node 3 has the other's folder.
+ */
+class StrayFoldersTest {
+  private static final int ROWS = 20;
+
+  private final Payments own = stoppedWithIdsFrom(100);
+  private final SimulatedDisk.Image rightFolder = own.disk(3).copy();
+
+  StrayFoldersTest() {
+    own.disk(3).restore(stoppedWithIdsFrom(200).disk(3).copy());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replicasThatDifferStopTheUpgradeUntilTheFolderIsReplaced(boolean byAnEmptyOne) {
+    own.start(3, 0, 1, 2);
+    assertThat(rowsAt(0)).isEmpty();
+
+    own.kill(3);
+    if (byAnEmptyOne) {
+      own.disk(3).wipe();
+    } else {
+      own.disk(3).restore(rightFolder);
+    }
+    own.start(3);
+
+    assertWhole();
+  }
+
+  @Test
+  void aLateStrayIsLeftOutAndTheRightFolderJoins() {
+    own.start(0, 1, 2);
+    assertOwnRowsAt(0);
+
+    own.start(3);
+    own.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(rowsAt(3)).isEmpty();
+    IntStream.range(0, 3).forEach(this::assertOwnRowsAt);
+
+    own.kill(3);
+    own.disk(3).restore(rightFolder);
+    own.start(3);
+    assertWhole();
+  }
+
+  @Test
+  void aReplicaWaitsForASecondToBeComparedWith() {
+    Payments three = stoppedWithIdsFrom(100, Shape.small(3));
+    Disk replicas = three.disk(0).root().folder("shards");
+    replicas.list().forEach(replicas::delete);
+    // Only node 1 has replicas to show. The third coordinator runs, but its worker is not heard.
+    three
+        .simulation
+        .network()
+        .dropIf(sent ->
+            sent.from().equals(three.node(2).id()) && sent.channel() == Channel.COORDINATOR);
+
+    three.start(0, 1, 2);
+    three.simulation.runFor(Duration.ofSeconds(60));
+    assertThat(three.count(0)).isEmpty();
+
+    three.kill(2);
+    three.disk(2).wipe();
+    three.simulation.network().heal();
+    three.start(2);
+    three.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(three.count(0)).contains(ROWS);
+  }
+
+  private void assertWhole() {
+    own.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(own.nodesWhere("copies_in_sync > 0")).containsExactly(0, 1, 2, 3);
+    IntStream.range(0, 4).forEach(this::assertOwnRowsAt);
+    assertThat(own.pay(3, 1)).isTrue();
+  }
+
+  private void assertOwnRowsAt(int gateway) {
+    assertThat(rowsAt(gateway).orElseThrow())
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(100, 100 + ROWS).mapToObj(Integer::toString).toList());
+  }
+
+  private Optional<List<String>> rowsAt(int gateway) {
+    own.simulation.runFor(Duration.ofSeconds(10));
+    Session session = own.session(gateway);
+    return own.outcome(
+        session.latest().thenCompose(epoch -> session.query("SELECT id FROM payments", epoch)));
+  }
+
+  private static Payments stoppedWithIdsFrom(int first) {
+    return stoppedWithIdsFrom(first, Shape.small(4));
+  }
+
+  private static Payments stoppedWithIdsFrom(int first, Shape shape) {
+    Payments cluster = new Payments(shape);
+    for (int id = first; id < first + ROWS; id++) {
+      cluster.outcome(cluster.session(0).write("INSERT INTO payments VALUES ($1)", id));
+    }
+    for (int node = 0; node < cluster.simulation.nodes().size(); node++) {
+      cluster.kill(node);
+      cluster.disk(node).root().delete("generation");
+      cluster.node(node).forgetCluster();
+    }
+    return cluster;
+  }
+}
