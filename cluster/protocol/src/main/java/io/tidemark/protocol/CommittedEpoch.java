@@ -1,13 +1,16 @@
 package io.tidemark.protocol;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.SinkProgress;
 import io.tidemark.plan.ViewError;
+import io.tidemark.plan.ViewOptions;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +75,23 @@ public record CommittedEpoch(
     return progress == null || progress.watermark() == null
         ? WatermarkProgress.NONE
         : progress.watermark();
+  }
+
+  /**
+   * Returns an error for each view that may lack rows which its source's watermark has closed. Its
+   * own stands still during a burst, and takes a few epochs to follow.
+   */
+  public Stream<ViewError> unclosedRows(Catalog catalog) {
+    return sources.keySet().stream()
+        .map(this::watermarkOf)
+        .flatMap(source ->
+            source.views().keySet().stream().filter(view -> source.ofView(view) < source.micros()))
+        .distinct()
+        .filter(id ->
+            catalog.find(id).orElse(null) instanceof Relation.View view
+                && !view.building()
+                && ViewOptions.emitOnClose(view.options()))
+        .map(view -> ViewError.bursts(view, 1));
   }
 
   /** Returns how far a new view has read each partition of a source, if it has begun to. */

@@ -27,6 +27,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A committed epoch, read through a gateway's connection to the cluster. */
@@ -54,7 +55,12 @@ final class EpochSnapshot implements Snapshot {
     this.client = client;
     this.heard = heard;
     this.stamp = heard.epoch().stamp();
-    this.errors = ViewError.withSuspensions(heard.epoch().errors(), heard.catalog());
+    this.errors =
+        ViewError.withSuspensions(
+            Stream.concat(
+                    heard.epoch().errors().stream(), heard.epoch().unclosedRows(heard.catalog()))
+                .toList(),
+            heard.catalog());
     this.shardCount = shardCount;
     this.readers = new ShardReader[shardCount];
     this.heardNanos = client.clock().nanos();

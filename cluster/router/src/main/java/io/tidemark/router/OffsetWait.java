@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.plan.Relation;
-import io.tidemark.plan.RelationState;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.WatermarkProgress;
@@ -104,7 +103,7 @@ final class OffsetWait {
     WatermarkProgress watermark = epoch.committed().watermarkOf(read.id());
     dueMicros = requireNonNullElse(dueMicros, watermark.dueMicros());
     if (now.sightedMillis() > calledMillis) {
-      return isInForce(dueMicros, watermark, epoch);
+      return watermark.micros() >= dueMicros;
     }
     if (clock.nanos() - awaitedNanos > TIME_TO_NOTICE.toNanos()) {
       throw new SqlException(
@@ -113,20 +112,6 @@ final class OffsetWait {
               .formatted(source));
     }
     return false;
-  }
-
-  /** A view that is being built, or is worse off than in a burst, holds no caller back. */
-  private static boolean isInForce(long micros, WatermarkProgress watermark, EpochSnapshot epoch) {
-    return watermark.micros() >= micros
-        && watermark.views().keySet().stream()
-            .filter(
-                view -> watermark.ofView(view) < micros && !epoch.catalog().get(view).building())
-            .allMatch(view ->
-                epoch.errors().stream()
-                    .anyMatch(error ->
-                        error.view().equals(view)
-                            && !error.isOfRows()
-                            && error.kind() != RelationState.BURSTING));
   }
 
   /**

@@ -7,8 +7,10 @@ import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.OperatorTag;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Watermark;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.Timestamps;
 import io.tidemark.types.text.Zone;
 import java.time.Instant;
 import java.util.HashSet;
@@ -228,6 +230,42 @@ class ClosingTest {
             SqlException.class,
             e -> assertThat(e.state()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED))
         .hasMessageContaining("EMIT ON WINDOW CLOSE");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          WATERMARK FOR ts AS ts + INTERVAL '1 s'      | 0A000
+          WATERMARK FOR ts AS ts - INTERVAL '1 month'  | 0A000
+          WATERMARK FOR ts AS ts - k * INTERVAL '1 s'  | 0A000
+          WATERMARK FOR ts AS now()                    | 0A000
+          WATERMARK FOR ts AS ts, PRIMARY KEY (k)      | 0A000
+          WATERMARK FOR ts AS ts, WATERMARK FOR k AS k | 0A000
+          WATERMARK FOR ts AS ts - INTERVAL '-1 s'     | 22023
+          WATERMARK FOR k AS k                         | 42804
+          WATERMARK FOR other AS ts                    | 42703
+          """)
+  void otherWatermarksAreRefused(String clause, String state) {
+    assertThatThrownBy(() -> engine.create(Sql.source("s", "ts timestamptz, k int, " + clause)))
+        .isInstanceOfSatisfying(
+            SqlException.class, e -> assertThat(e.state().code()).isEqualTo(state));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"timestamptz", "timestamptz(3)", "timestamp(0)"})
+  void aDelayOfADayHas24HoursInEveryZone(String type) {
+    engine.create(
+        Sql.source(
+            "s",
+            "watermark %s, emit int, WATERMARK FOR watermark AS watermark - INTERVAL '1' DAY"
+                .formatted(type)),
+        Zone.named("Europe/Berlin"));
+    assertThat(Watermark.of((Relation.Source) engine.relation("s")).delayMicros())
+        .isEqualTo(Timestamps.MICROS_PER_DAY);
+    engine.create(closing("SELECT DISTINCT window_end FROM TUMBLE(s, watermark, '1 hour')"));
   }
 
   static Stream<Object[]> replacements() {

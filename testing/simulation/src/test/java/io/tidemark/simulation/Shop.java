@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -50,8 +49,6 @@ final class Shop {
 
   private final SortedMap<String, EventLog> logs;
   private final Map<String, Boolean> verdicts = new HashMap<>();
-
-  private final Map<String, NavigableMap<Long, Set<String>>> closed = new HashMap<>();
 
   private record Event(long payer, long time) {}
 
@@ -116,8 +113,8 @@ final class Shop {
     }
   }
 
-  /** Checks the answers of one epoch, in which all views may be known to have their watermarks. */
-  void check(Map<String, List<String>> answers, boolean isAtRest) {
+  /** Checks the answers of one epoch and, at the end, that the run has tested something. */
+  void check(Map<String, List<String>> answers, boolean isLast) {
     List<Event> wires = inTime("wires", answers);
     List<Event> cheques = inTime("cheques", answers);
     long wiresDone = watermark("wires", answers);
@@ -149,28 +146,14 @@ final class Shop {
                             && matches(wire, cheques) == 0)
                     .map(wire -> wire.time + " " + wire.payer);
           };
-      List<String> due = expected.map(Object::toString).sorted().toList();
-      if (name.charAt(0) < 'd' || isAtRest) {
-        assertThat(rows).as(name).isEqualTo(due);
-      } else {
-        // After a burst, a view's watermark trails its source's.
-        assertThat(rows).as(name).isSubsetOf(due);
-        assertStay(name, Long.parseLong(answers.get(EPOCH).getFirst()), Set.copyOf(rows));
-      }
+      assertThat(rows).as(name).isEqualTo(expected.map(Object::toString).sorted().toList());
     });
-    if (isAtRest) {
+    if (isLast) {
       assertThat(answers).hasSize(4 + 2 * QUERIES.size());
       assertThat(answers.get(LATE)).isNotEmpty();
       assertThat(wires.stream().filter(wire -> wire.time < watermark("wires", answers)))
           .hasSizeGreaterThan(wires.size() * 3 / 4);
     }
-  }
-
-  /** Checks that closed rows never leave, whichever version of a view has them. */
-  private void assertStay(String view, long epoch, Set<String> rows) {
-    NavigableMap<Long, Set<String>> seen = closed.computeIfAbsent(view, _ -> new TreeMap<>());
-    seen.put(epoch, rows);
-    assertThat(seen.headMap(epoch).values()).as(view).allMatch(rows::containsAll);
   }
 
   private static long matches(Event wire, List<Event> cheques) {
@@ -185,7 +168,6 @@ final class Shop {
   /** A restored cluster judges anew what came after its backup. */
   void forgetVerdicts() {
     verdicts.clear();
-    closed.clear();
   }
 
   private static long watermark(String source, Map<String, List<String>> answers) {

@@ -8,6 +8,7 @@ import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
 import io.tidemark.testkit.PostgresServer;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -37,13 +38,7 @@ class RecipesTest {
 
   @Test
   void throughAKillAMoveAPinAReplacementAndARestore() throws Exception {
-    List<String> recipes =
-        Pattern.compile("(?s)```sql\n(.*?)```")
-            .matcher(Files.readString(Commands.home().resolve("docs/recipes.md")))
-            .results()
-            .map(block -> block.group(1))
-            .filter(statement -> statement.contains("card_uses"))
-            .toList();
+    List<String> recipes = recipesOver("card_uses");
     Path backup = dir.resolve("backup");
     try (KafkaBroker kafka = KafkaBroker.start(dir.resolve("kafka"));
         PostgresServer server = PostgresServer.start();
@@ -90,6 +85,16 @@ class RecipesTest {
         assertAgree(sql, postgres);
       }
     }
+  }
+
+  /** Returns the page's blocks of SQL that mention a source. */
+  static List<String> recipesOver(String source) throws IOException {
+    return Pattern.compile("(?s)```sql\n(.*?)```")
+        .matcher(Files.readString(Commands.home().resolve("docs/recipes.md")))
+        .results()
+        .map(block -> block.group(1))
+        .filter(statement -> statement.contains(source))
+        .toList();
   }
 
   private static void define(String view, Connection sql, Connection postgres) throws SQLException {

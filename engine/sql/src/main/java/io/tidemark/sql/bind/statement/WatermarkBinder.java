@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.expression.function.Zoning;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
@@ -73,10 +74,12 @@ final class WatermarkBinder {
       return 0;
     }
     if (value instanceof Expr.Call(String function, List<Expr> operands, SqlType type)
-        && function.equals("-")
+        && (function.equals("-") || function.equals(Zoning.ADD))
         && type.kind() == time.type().kind()
         && operands.getFirst().equals(time)) {
-      return FixedIntervals.microsOf(operands.getLast(), "a watermark's delay", binding.typing());
+      Expr delay =
+          function.equals("-") ? operands.get(1) : binding.typing().call("-", operands.get(1));
+      return FixedIntervals.microsOf(delay, "a watermark's delay", binding.typing());
     }
     throw SqlException.unsupported("a watermark that is not its column less an interval");
   }
