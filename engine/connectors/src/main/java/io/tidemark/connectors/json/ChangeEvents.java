@@ -181,8 +181,10 @@ public final class ChangeEvents {
   }
 
   /** Returns the types for which a null in the new row may stand for a value. */
-  public UnsentValues unsentValues() {
-    return updates && !isDocument ? arrays.inUpdate(before, after) : UnsentValues.NONE;
+  public UnsentValues unsentValues(boolean changesKey) {
+    return (updates || changesKey) && !isDocument
+        ? arrays.inUpdate(before, after)
+        : UnsentValues.NONE;
   }
 
   public boolean isUpdate() {

@@ -27,14 +27,16 @@ public final class FlattenedPosition {
 
   public void addHeader(ByteBuffer name, @Nullable ByteBuffer value) {
     if (value != null && name.hasRemaining() && name.get(name.position()) == '_') {
-      byte[] bytes = new byte[value.remaining()];
-      value.get(bytes);
-      // Kafka Connect writes bare text, unless the headers' converter is that for JSON.
-      JsonValue text = new JsonValue(bytes, 0, bytes.length);
-      if (!text.startsWith('"') || text.isWellFormed()) {
-        var _ = addIfMetadata(UTF_8.decode(name).toString(), unwrapped(text));
-      }
+      var _ = addIfMetadata(UTF_8.decode(name).toString(), headerValue(value));
     }
+  }
+
+  /** Kafka Connect writes bare text, unless the headers' converter is that for JSON. */
+  static JsonValue headerValue(ByteBuffer value) {
+    byte[] bytes = new byte[value.remaining()];
+    value.get(bytes);
+    JsonValue text = new JsonValue(bytes, 0, bytes.length);
+    return !text.startsWith('"') || text.isWellFormed() ? unwrapped(text) : JsonValue.NULL;
   }
 
   public void addValue(byte[] bytes, int from, int end) {

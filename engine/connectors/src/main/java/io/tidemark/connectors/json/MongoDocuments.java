@@ -46,7 +46,7 @@ final class MongoDocuments {
     renamesId = isKey(KEY_FIELD) && !isKey(ID);
   }
 
-  /** Returns the type of the last id that was read since {@link #forgetId}. */
+  /** Returns the type of the last id that was read since {@link #forgetId}, if it is a key. */
   IdType idType() {
     return idType;
   }
@@ -122,7 +122,7 @@ final class MongoDocuments {
 
   /** In a column of JSON, an id keeps the name of its type if it would otherwise be a string. */
   private String forId(JsonValue id, SqlType column) throws UnreadableEvent {
-    idType = typeOfId(id);
+    idType = renamesId || isKey(ID) ? typeOfId(id) : IdType.NONE;
     String scalar = ValueParser.takesJson(column) ? unwrapped(id, column) : null;
     if (scalar == null || !scalar.startsWith("\"")) {
       return forColumn(id, column);

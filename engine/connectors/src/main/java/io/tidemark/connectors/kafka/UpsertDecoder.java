@@ -37,6 +37,9 @@ final class UpsertDecoder implements RecordDecoder {
   private static final ByteBuffer OLD_KEY_HEADER =
       StandardCharsets.US_ASCII.encode("__debezium.oldkey");
 
+  private static final ByteBuffer OPERATION_HEADER =
+      StandardCharsets.US_ASCII.encode(FlattenedUpdates.OPERATION_FIELD);
+
   private final List<Column> columns;
   private final int[] keyColumns;
   private final int addedColumns;
@@ -87,7 +90,8 @@ final class UpsertDecoder implements RecordDecoder {
         record.bytes,
         record.valueStart,
         record.valueStart + record.valueLength,
-        record.arrays);
+        contextOf(record),
+        inLog(record).header(OPERATION_HEADER));
   }
 
   @Override
@@ -96,8 +100,15 @@ final class UpsertDecoder implements RecordDecoder {
   }
 
   private static ChangeEvents.Context contextOf(RecordCursor record) {
-    RecordCursor inLog = record.original == null ? record : record.original;
-    return new ChangeEvents.Context(record.arrays, inLog.header(OLD_KEY_HEADER) != null);
+    return new ChangeEvents.Context(record.arrays, changesKey(record));
+  }
+
+  private static boolean changesKey(RecordCursor record) {
+    return inLog(record).header(OLD_KEY_HEADER) != null;
+  }
+
+  private static RecordCursor inLog(RecordCursor record) {
+    return record.original == null ? record : record.original;
   }
 
   @Override
@@ -225,8 +236,12 @@ final class UpsertDecoder implements RecordDecoder {
     return changes == null
         ? fields.ofChange(() ->
             flattened.unsentValues(
-                record.bytes, record.valueStart, record.valueStart + record.valueLength))
-        : fields.ofChange(changes::unsentValues);
+                record.bytes,
+                record.valueStart,
+                record.valueStart + record.valueLength,
+                changesKey(record),
+                inLog(record).header(OPERATION_HEADER)))
+        : fields.ofChange(() -> changes.unsentValues(changesKey(record)));
   }
 
   private @Nullable ChangePosition positionOf(RecordCursor record, boolean unread) {
@@ -249,8 +264,7 @@ final class UpsertDecoder implements RecordDecoder {
 
   private static @Nullable ChangePosition flattenedPositionOf(RecordCursor record) {
     FlattenedPosition flattened = new FlattenedPosition();
-    var _ =
-        (record.original == null ? record : record.original).forEachHeader(flattened::addHeader);
+    var _ = inLog(record).forEachHeader(flattened::addHeader);
     if (record.valueLength >= 0 && (flattened.hasFields() || record.valueHas('_', '_'))) {
       flattened.addValue(record.bytes, record.valueStart, record.valueStart + record.valueLength);
     }

@@ -34,8 +34,22 @@ class KeyChangeTest {
     assertThat(reasonToStop("null")).isNull();
   }
 
+  @Test
+  void soItDoesInAFlattenedInsert() throws Exception {
+    String row = "{\"prices\":null,\"__op\":\"c\"}";
+    assertThat(reasonToStop("upsert", row, OLD_KEY)).contains("primary key", "on_null_array");
+    assertThat(reasonToStop("upsert", "{\"prices\":null}", OLD_KEY)).contains("primary key");
+    assertThat(reasonToStop("upsert", "{\"prices\":[1.5]}", OLD_KEY)).isNull();
+    assertThat(reasonToStop("upsert", row)).isNull();
+  }
+
   private static String reasonToStop(String prices, Header... headers) throws Exception {
     String event = "{\"op\":\"c\",\"after\":{\"id\":2,\"prices\":%s}}".formatted(prices);
+    return reasonToStop("debezium", event, headers);
+  }
+
+  private static String reasonToStop(String envelope, String event, Header... headers)
+      throws Exception {
     ByteArrayOutputStream log = new ByteArrayOutputStream();
     DefaultRecord.writeTo(
         new DataOutputStream(log), 0, 0, UTF_8.encode("2"), UTF_8.encode(event), headers);
@@ -43,7 +57,8 @@ class KeyChangeTest {
     record.bytes = log.toByteArray();
     record.end = record.bytes.length;
     assertThat(record.next()).isTrue();
-    Relation.Source plain = Sources.source(COLUMNS, "format=json envelope=debezium key_version=4");
+    Relation.Source plain =
+        Sources.source(COLUMNS, "format=json key_version=4 envelope=" + envelope);
     Relation.Source source =
         new Relation.Source(plain.id(), plain.name(), COLUMNS, List.of(0), plain.options(), false);
     return new SourceFormat(source, new SourceOptions(source.options()))

@@ -27,7 +27,7 @@ final class Topics implements AutoCloseable {
   private static final Pattern OPTION = Pattern.compile("\\btopic\\s*=\\s*'([^']+)'");
   private static final Pattern HEX = Pattern.compile("<hex ([0-9a-fA-F ]*)>");
   private static final Pattern AVRO = Pattern.compile("<avro (\\d+)>(.*)");
-
+  private static final Pattern HEADER = Pattern.compile("<header ([^=]+)=([^>]*)> ");
   private static final Pattern FRAMED = Pattern.compile("<schema (\\d+)>(.*)");
 
   private final KafkaBroker kafka;
@@ -62,7 +62,7 @@ final class Topics implements AutoCloseable {
 
   void send(String name, String record)
       throws IOException, ExecutionException, InterruptedException {
-    String[] parts = record.split(" => ", 2);
+    String[] parts = HEADER.matcher(record).replaceAll("").split(" => ", 2);
     byte[] key = parts.length == 2 ? bytesOf(parts[0]) : null;
     byte[] value = bytesOf(parts[parts.length - 1]);
     schemas.forEach((id, schema) -> {
@@ -70,8 +70,11 @@ final class Topics implements AutoCloseable {
         registry.addVersion(topic(name) + "-value", schema);
       }
     });
-    lastOffsets.put(
-        name, producer.send(new ProducerRecord<>(topic(name), key, value)).get().offset());
+    var sent = new ProducerRecord<>(topic(name), key, value);
+    for (Matcher header = HEADER.matcher(record); header.find(); ) {
+      sent.headers().add(header.group(1), header.group(2).getBytes(UTF_8));
+    }
+    lastOffsets.put(name, producer.send(sent).get().offset());
   }
 
   /** Returns the offset of each topic's last record, by the case's name for the topic. */
