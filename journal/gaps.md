@@ -39,8 +39,20 @@ In the cases below the source goes on, and [the guarantees](../docs/guarantees.m
 | What the source sees | Harmless | A loss | A stop would hit |
 | --- | --- | --- | --- |
 | The same settings at two looks, and a gap | The cleaner removed an overwritten value. | `delete.retention.ms` was low between the looks, and a delete went. Kafka gives settings no version. | Every upsert source that trails the cleaner. |
-| Missing offsets before a transaction, in a topic never seen compacted | Redpanda's fences, also of transactions whose records come in a later fetch. | Events that went by unwatched compaction, or that the broker lost. | Every topic with transactions on Redpanda. |
+| Missing offsets before a transaction, in a topic never seen compacted | Redpanda's fences, as long as the count below comes out even. | Events that went by unwatched compaction, or that the broker lost. | Every topic with transactions on Redpanda. |
 | A new replica of a compacted log, whose next epoch begins at or after the position | That epoch did begin there. | It began earlier, over a lost tail, and compaction removed its first records before the copy. | Every source whose compacted partition moves to a new broker during a pause. |
 
-Fences are counted within one fetch. Counting them on to the log's end would find some of those losses later, but open transactions blur that count,
-and it would have to be committed. It was not built.
+## Counting fences across fetches
+
+Fences were first counted within one fetch, and up to 64 without a transaction passed if the log went on. So a small loss in a backlog nearly always passed.
+Now such a fetch waits while the count goes on through the log, until it comes out even (`FenceSearch`). If the log ends first, its gaps are judged like any others.
+Counting behind the reader would have needed a committed count, and would have stopped only after wrong answers. Looking ahead shares the search for markers.
+
+Open transactions do not make it stop needlessly, since only offsets below the last stable one count. In Redpanda's source a transaction's first offset
+is its fence (`producer_state.cc`), so that holds the stable offset back. This was read, not run.
+
+A transaction whose own fence is not counted can still stand for one lost offset:
+
+- It was open where the reader began. Its fence has no producer's name, so only a count from the log's start could place it, and retention removes that start.
+- It began and ended behind an open one. The same bytes result if it began at the lost offset, and another has begun since without writing.
+  Only a moment with no open transaction tells the two apart, and a busy topic may never have one.

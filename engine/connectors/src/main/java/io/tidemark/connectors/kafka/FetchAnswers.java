@@ -218,11 +218,13 @@ final class FetchAnswers {
       return Next.MAKE_ROOM;
     }
     try {
+      FetchedBatches brought =
+          gapRule.upToEndOfWaiver(partition.index, asked.offset(), FetchedBatches.of(data, granted));
       FetchedBatches fetched =
-          gapRule.withoutFences(
+          partition.lossAfter == asked.offset() ? brought : gapRule.withoutFences(
               partition.index,
               asked.offset(),
-              FetchedBatches.of(data, granted),
+              brought,
               data.highWatermark(),
               layout.isRedpanda());
       if (fetched == null) {

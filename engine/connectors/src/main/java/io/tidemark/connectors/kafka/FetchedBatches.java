@@ -115,26 +115,29 @@ record FetchedBatches(
   /**
    * Returns whether each missing offset can be the fence with which Redpanda begins a transaction.
    * A fence takes an offset, but is never served. So a transaction must follow each, among these
-   * batches or in the rest of the log.
+   * batches or in the rest of the log, where a {@link FenceSearch} then has to find it.
    */
   boolean gapsFitFences(long offset, long logEnd) {
-    Set<Long> writing = new HashSet<>();
-    long expected = offset;
-    long fences = 0;
+    FenceCount count = new FenceCount(offset, Long.MAX_VALUE, Set.of());
     for (DefaultRecordBatch batch : all) {
-      fences += Math.max(0, batch.baseOffset() - expected);
-      if (!isWhole(batch) || fences > MOST_OPEN_FENCES) {
+      count.add(batch);
+      if (!isWhole(batch) || count.unmatched() >= MOST_OPEN_FENCES) {
         return false;
       }
-      if (batch.isTransactional() && writing.add(batch.producerId())) {
-        fences = Math.max(0, fences - 1);
-      }
-      if (batch.isControlBatch()) {
-        writing.remove(batch.producerId());
-      }
-      expected = Math.max(expected, batch.nextOffset());
     }
-    return fences <= Math.max(0, logEnd - expected);
+    return count.unmatched() <= Math.max(0, logEnd - count.offset());
+  }
+
+  /** Returns what a shorter fetch would have brought: the batches that begin before an offset. */
+  FetchedBatches before(long end) {
+    List<DefaultRecordBatch> kept =
+        committed.stream().filter(batch -> batch.baseOffset() < end).toList();
+    return new FetchedBatches(
+        kept,
+        all.stream().filter(batch -> batch.baseOffset() < end).toList(),
+        kept.isEmpty() ? 0 : heapBytes,
+        emptied,
+        gapless);
   }
 
   FetchedBatches asGapless() {

@@ -91,6 +91,17 @@ final class GapRule {
     return settings.compacts() ? fetched : fetched.asGapless();
   }
 
+  /**
+   * Ends a fetch where the waived offsets end. A loss among those would otherwise keep the later
+   * gaps from passing for fences.
+   */
+  FetchedBatches upToEndOfWaiver(int partition, long offset, FetchedBatches fetched) {
+    long end = needed.deletes.firstNeeded(partition, offset);
+    return end > offset && fetched.hasTransactions() && fetched.all().getFirst().baseOffset() < end
+        ? fetched.before(end)
+        : fetched;
+  }
+
   private boolean wasWatched(int partition, long offset) {
     NeededRecords.Uncompacted watched = needed.deletes.uncompacted();
     return offset >= watched.start(partition)

@@ -27,7 +27,7 @@ final class PartitionBuffer {
   /** A batch, and the bytes that are free once it is read: batches of one fetch share an array. */
   private record Held(DefaultRecordBatch batch, long freedBytes, long writtenAfterMillis) {}
 
-  /** A fetch that waits for the markers of its transactions. */
+  /** A fetch that waits for the markers of its transactions, or the transactions of its fences. */
   private record Unsettled(FetchedBatches fetched, Moment asked, boolean first) {}
 
   final String identity;
@@ -62,10 +62,14 @@ final class PartitionBuffer {
   /** What has to be found out before anything more is fetched for its events. */
   @Nullable GapSurvey survey;
 
+  /** The offset of a fetch whose gaps have turned out not to be all fences, or -1. */
+  volatile long lossAfter = -1;
+
   private final Object lock;
   private final FetchBudget budget;
   private final Deque<Held> batches = new ArrayDeque<>();
   private final TransactionEnds transactions = new TransactionEnds();
+  private final FenceSearch fences = new FenceSearch();
   private @Nullable Unsettled unsettled;
   private long heldBytes;
   private @Nullable OpenBatch resting;
@@ -233,11 +237,16 @@ final class PartitionBuffer {
   /** Takes what a fetch from there has brought. */
   void searched(Iterable<? extends RecordBatch> later, long logEnd) {
     transactions.search(later);
-    if (transactions.isSearching() && transactions.searchOffset() >= logEnd) {
+    fences.search(later);
+    if (isSearching() && transactions.searchOffset() >= logEnd) {
       // The marker lies beyond what a new leader shows so far.
       abandonSearch();
     }
     settle();
+  }
+
+  private boolean isSearching() {
+    return transactions.isSearching() || fences.isSearching();
   }
 
   /** Gives up the fetch that waits for markers, so that it is made again. */
@@ -260,6 +269,7 @@ final class PartitionBuffer {
     // It falls if an unread tail is lost. Kept higher, it would stand for an endless backlog.
     stableEnd = lastStableOffset < 0 ? stableEnd : lastStableOffset;
     transactions.begin(fetched, logEnd);
+    fences.begin(fetchOffset, fetched, lastStableOffset, logEnd);
     unsettled = new Unsettled(fetched, asked, first);
     settle();
   }
@@ -267,9 +277,15 @@ final class PartitionBuffer {
   /** Lets the last fetch be read, once it is known how all its transactions end. */
   private void settle() {
     Unsettled waited = unsettled;
-    if (waited == null || transactions.isSearching()) {
+    if (waited == null || isSearching()) {
       return;
     }
+    if (fences.hasFoundLoss()) {
+      lossAfter = fetchOffset;
+      abandonSearch();
+      return;
+    }
+    fences.finish(waited.fetched);
     unsettled = null;
     FetchedBatches fetched = transactions.finish(waited.fetched);
     free(waited.fetched.heapBytes() - fetched.heapBytes());
@@ -338,6 +354,7 @@ final class PartitionBuffer {
     deletesKnown = fetchOffset == position ? deletesKnown : null;
     endSeenMillis = fetchOffset == position ? endSeenMillis : 0;
     unsettled = null;
+    fences.rewind();
     fetchOffset = position;
     fetchedMark = deliveredMark;
     leastNextEpoch = SourceReader.NO_MARK;

@@ -44,6 +44,8 @@ public final class BrokerFront implements AutoCloseable {
   private void serve() {
     try (Socket near = accept();
         Socket far = new Socket(server.getInetAddress(), brokerPort)) {
+      near.setTcpNoDelay(true);
+      far.setTcpNoDelay(true);
       while (true) {
         ByteBuffer request = receive(near);
         send(far, hidesTruncation ? withoutLastEpochs(request) : request);

@@ -47,11 +47,11 @@ class UnusualBrokersTest implements SourceReader.Sink {
       new LoopbackBroker(surroundings.clock(), _ -> "{}".getBytes(UTF_8));
   private final BrokerFront front = new BrokerFront(broker.address());
   private final SourceReader reader =
-      source("").reader(surroundings, new WantedColumns(new BitSet()));
+      source(front, "").reader(surroundings, new WantedColumns(new BitSet()));
 
   UnusualBrokersTest() throws IOException {
     broker.flow(600);
-    reader.seek(awaitFound(source("")).identity(), 0, 0);
+    reader.seek(awaitFound(source(front, "")).identity(), 0, 0);
     readUntil(() -> reader.position(0) > 0);
   }
 
@@ -66,7 +66,7 @@ class UnusualBrokersTest implements SourceReader.Sink {
   @ParameterizedTest
   @CsvSource({"redpanda.1f0c, false", "MkU3OEVBNTcwNTJENDM2Qk, true"})
   void onlyRedpandaHasFencesAmongOffsetsThatNobodyWatched(String clusterId, boolean stops) {
-    String identity = awaitFound(source("")).identity();
+    String identity = awaitFound(source(front, "")).identity();
     var policy = new DescribeConfigsResourceResult().setName("cleanup.policy").setValue("delete");
     front.change =
         (_, answer) -> {
@@ -85,7 +85,7 @@ class UnusualBrokersTest implements SourceReader.Sink {
           }
         };
 
-    try (SourceReader fresh = source("").reader(surroundings, new WantedColumns(new BitSet()))) {
+    try (SourceReader fresh = source(front, "").reader(surroundings, new WantedColumns(new BitSet()))) {
       fresh.needs(NeededRecords.events(true, 0, List.of()));
       fresh.seek(identity, 0, 0);
       TestTopic.await(
@@ -128,10 +128,10 @@ class UnusualBrokersTest implements SourceReader.Sink {
           }
         };
 
-    assertThat(awaitFound(source(" start_at=2020-01-01")).chosen()).isNotNull();
+    assertThat(awaitFound(source(front, " start_at=2020-01-01")).chosen()).isNotNull();
   }
 
-  private KafkaSource source(String options) {
+  static KafkaSource source(BrokerFront front, String options) {
     Relation.Source relation =
         Sources.source(
             List.of(new Column("n", SqlType.INTEGER)),

@@ -1,0 +1,161 @@
+package io.tidemark.connectors.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.connectors.RealSurroundings;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.TestTopic;
+import io.tidemark.plan.NeededRecords;
+import io.tidemark.plan.SourceGaps;
+import io.tidemark.plan.WantedColumns;
+import io.tidemark.types.Batch;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Reads logs as Redpanda would serve them. In each, a dot is an offset that is not served, a small
+ * letter is a producer's event, and its capital is the commit. A bar marks the last stable offset.
+ */
+class FenceSearchTest implements SourceReader.Sink {
+  private static final String STOPS = "may have removed events that views count";
+
+  private List<SourceGaps.Gap> waived = List.of();
+  private long events;
+
+  @ParameterizedTest
+  @CsvSource({
+    "..aA.aA.aA.aA, 2, 0",
+    "...abA.aB.bA.aBA, 3, 0",
+    ".aa.aA, 2, 2",
+    ".aa.A.aA, 2, 2",
+    "..aA.aA|.a, 9, 0"
+  })
+  void aLossStopsTheReaderBeforeItPassesIt(String log, int batchesPerFetch, int before)
+      throws IOException {
+    assertThat(read(log, batchesPerFetch)).contains(STOPS);
+    assertThat(events).isLessThanOrEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"..aA.aA.aAbB, 4", "..aAB, 1", "..aA|.cbB, 1", "..aA|.bB., 1", "aA.aA, 2"})
+  void fencesPassWhereverTheirTransactionsFollow(String log, int count) throws IOException {
+    assertThat(read(log, 1)).isEmpty();
+    assertThat(events).isEqualTo(count);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 7, 50})
+  void soDoThoseOfManyProducersAtOnce(int batchesPerFetch) throws IOException {
+    Random random = new Random(batchesPerFetch);
+    StringBuilder log = new StringBuilder();
+    BitSet open = new BitSet();
+    while (log.length() < 500) {
+      int producer = random.nextInt(12);
+      boolean ends = open.get(producer) && random.nextBoolean();
+      log.append(open.get(producer) ? (char) ((ends ? 'A' : 'a') + producer) : '.');
+      open.set(producer, !ends);
+    }
+    open.stream().forEach(producer -> log.append((char) ('A' + producer)));
+
+    assertThat(read(log.toString(), batchesPerFetch)).isEmpty();
+    assertThat(events).isEqualTo(log.chars().filter(Character::isLowerCase).count());
+    assertThat(read(log.insert(250, '.').toString(), batchesPerFetch)).contains(STOPS);
+  }
+
+  @Test
+  void fencesAfterAWaivedLossPassInTheSameFetch() throws IOException {
+    waived = List.of(new SourceGaps.Gap(0, 0, 4));
+    assertThat(read("..aA.aA.aA", 9)).isEmpty();
+    assertThat(events).isEqualTo(3);
+  }
+
+  /** Returns why the reader stopped, or nothing if it came to the last stable offset. */
+  private String read(String log, int batchesPerFetch) throws IOException {
+    int stableEnd = (log + "|").indexOf('|');
+    try (var surroundings = new RealSurroundings();
+        var broker = new LoopbackBroker(surroundings.clock(), _ -> new byte[0]);
+        var front = new BrokerFront(broker.address())) {
+      KafkaSource source = UnusualBrokersTest.source(front, "");
+      String identity;
+      try (SourceMonitor monitor = source.monitor(surroundings)) {
+        TestTopic.await(() -> monitor.latest() instanceof SourceMonitor.Found);
+        identity = ((SourceMonitor.Found) monitor.latest()).identity();
+      }
+      front.change = new Log(log.replace("|", ""), stableEnd, batchesPerFetch)::serve;
+      try (SourceReader reader = source.reader(surroundings, new WantedColumns(new BitSet()))) {
+        reader.needs(NeededRecords.events(true, 0, waived));
+        reader.seek(identity, 0, 0);
+        TestTopic.await(() -> {
+          events += reader.poll(1000, SourceReader.UNLIMITED, this);
+          return reader.failure().isPresent() || reader.position(0) >= stableEnd;
+        });
+        return reader.failure().orElse("");
+      }
+    }
+  }
+
+  private record Log(String offsets, int stableEnd, int batchesPerFetch) {
+    void serve(ApiMessage request, ApiMessage answer) {
+      var policy = new DescribeConfigsResourceResult().setName("cleanup.policy").setValue("delete");
+      switch (answer) {
+        case MetadataResponseData metadata -> metadata.setClusterId("redpanda.1f0c");
+        case DescribeConfigsResponseData settings ->
+            settings.results().add(new DescribeConfigsResult().setConfigs(List.of(policy)));
+        case FetchResponseData fetched ->
+            fetched.responses().getFirst().partitions().getFirst()
+                .setErrorCode((short) 0)
+                .setHighWatermark(offsets.length())
+                .setLastStableOffset(stableEnd)
+                .setRecords(batchesFor((FetchRequestData) request));
+        default -> {}
+      }
+    }
+
+    private MemoryRecords batchesFor(FetchRequestData fetch) {
+      int from = (int) fetch.topics().getFirst().partitions().getFirst().fetchOffset();
+      ByteBuffer bytes = ByteBuffer.allocate(100 * batchesPerFetch);
+      IntStream.range(from, fetch.isolationLevel() == 0 ? offsets.length() : stableEnd)
+          .filter(offset -> offsets.charAt(offset) != '.')
+          .limit(batchesPerFetch)
+          .forEach(offset -> bytes.put(batchAt(offset).buffer()));
+      return MemoryRecords.readableRecords(bytes.flip());
+    }
+
+    private MemoryRecords batchAt(int offset) {
+      char producer = Character.toLowerCase(offsets.charAt(offset));
+      var event = new SimpleRecord("{}".getBytes(UTF_8));
+      var commit = new EndTransactionMarker(ControlRecordType.COMMIT, 0);
+      return producer == offsets.charAt(offset)
+          ? MemoryRecords.withTransactionalRecords(offset, Compression.NONE, producer, (short) 0, 0, 0, event)
+          : MemoryRecords.withEndTransactionMarker(offset, 0, 0, producer, (short) 0, commit);
+    }
+  }
+
+  @Override
+  public void events(Batch batch) {}
+
+  @Override
+  public void rejected(int partition, long offset, String reason, byte[] payload) {}
+}
