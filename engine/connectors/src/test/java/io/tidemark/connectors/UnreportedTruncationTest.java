@@ -31,7 +31,7 @@ class UnreportedTruncationTest {
     broker = KafkaBroker.start(dir);
     front = new BrokerFront(broker.address());
     front.hideTruncation();
-    for (String name : List.of("intact", "level", "compacted", "live")) {
+    for (String name : List.of("intact", "level", "unnamed", "compacted", "live")) {
       broker.createTopic(
           name,
           1,
@@ -42,7 +42,7 @@ class UnreportedTruncationTest {
     live.seek(0, 0);
     live.readTo(0, 1);
     broker.kill();
-    for (String name : List.of("level", "compacted", "live")) {
+    for (String name : List.of("level", "unnamed", "compacted", "live")) {
       Files.write(broker.logDir().resolve(name + "-0/" + "0".repeat(20) + ".log"), new byte[0]);
     }
     broker.restart();
@@ -92,6 +92,21 @@ class UnreportedTruncationTest {
       });
     }
     assertTruncated("compacted");
+  }
+
+  @Test
+  void itIsNoticedIfOnlyTheRecordsShowTheNewLeader() throws IOException {
+    write("unnamed", 2, 3);
+    try (BrokerFront silent = new BrokerFront(broker.address())) {
+      silent.hideTruncation();
+      silent.hideLeaderEpochs();
+      try (TestTopic topic = new TestTopic(silent.address(), "unnamed")) {
+        topic.seek(0, 1);
+        topic.reader.expect(0, 0);
+        topic.readUntil(() -> topic.reader.failure().isPresent() || topic.reader.position(0) > 1);
+        assertThat(topic.reader.failure().orElse("it reads on")).contains("truncated to offset 0");
+      }
+    }
   }
 
   private static void assertTruncated(String name) {

@@ -212,6 +212,11 @@ final class FetchAnswers {
       throws UnreadableLog {
     PartitionBuffer partition = asked.partition();
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
+    synchronized (partitions) {
+      if (partition.needsCheckBefore(records.firstBatch())) {
+        return Next.GO_ON;
+      }
+    }
     Integer batchBytes = records.firstBatchSize();
     long granted = FetchedBatches.heapBytes(records);
     if (granted > 0 && !budget.fetched.tryTake(granted)) {
@@ -219,14 +224,17 @@ final class FetchAnswers {
     }
     try {
       FetchedBatches brought =
-          gapRule.upToEndOfWaiver(partition.index, asked.offset(), FetchedBatches.of(data, granted));
+          gapRule.upToEndOfWaiver(
+              partition.index, asked.offset(), FetchedBatches.of(data, granted));
       FetchedBatches fetched =
-          partition.lossAfter == asked.offset() ? brought : gapRule.withoutFences(
-              partition.index,
-              asked.offset(),
-              brought,
-              data.highWatermark(),
-              layout.isRedpanda());
+          partition.lossAfter == asked.offset()
+              ? brought
+              : gapRule.withoutFences(
+                  partition.index,
+                  asked.offset(),
+                  brought,
+                  data.highWatermark(),
+                  layout.isRedpanda());
       if (fetched == null) {
         return Next.GO_ON;
       }

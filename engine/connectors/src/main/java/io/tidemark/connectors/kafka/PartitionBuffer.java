@@ -105,6 +105,9 @@ final class PartitionBuffer {
   /** The epoch of the latest leader whose log is known to have all that was fetched. */
   private int checkedEpoch = SourceReader.NO_MARK;
 
+  /** The epoch of the record after the fetch offset, in case the metadata names no such leader. */
+  private int shownEpoch = SourceReader.NO_MARK;
+
   PartitionBuffer(Object lock, FetchBudget budget, String identity, int index, long offset) {
     this.lock = lock;
     this.budget = budget;
@@ -166,8 +169,14 @@ final class PartitionBuffer {
    */
   boolean needsCheckUnder(int leaderEpoch) {
     return lastEpoch() >= 0
-        && leaderEpoch > Math.max(lastEpoch(), checkedEpoch)
+        && Math.max(leaderEpoch, shownEpoch) > Math.max(lastEpoch(), checkedEpoch)
         && searchOffset() < 0;
+  }
+
+  /** Returns whether a fetch's first batch shows a leader that has yet to pass that check. */
+  boolean needsCheckBefore(@Nullable RecordBatch first) {
+    shownEpoch = first == null ? SourceReader.NO_MARK : first.partitionLeaderEpoch();
+    return needsCheckUnder(shownEpoch);
   }
 
   /** Takes where the {@link #lastEpoch} ends in a leader's log, or -1 if that has no such place. */
@@ -175,7 +184,7 @@ final class PartitionBuffer {
     if (Math.max(0, endOffset) < fetchOffset) {
       throw endOffset < 0 ? truncation() : UnreadableLog.truncated(endOffset, fetchOffset);
     }
-    checkedEpoch = leaderEpoch;
+    checkedEpoch = Math.max(leaderEpoch, shownEpoch);
     // A log that never had that epoch names the end of an earlier one.
     beginLookBack();
   }

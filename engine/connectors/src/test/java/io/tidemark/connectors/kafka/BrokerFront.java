@@ -37,6 +37,18 @@ public final class BrokerFront implements AutoCloseable {
     hidesTruncation = true;
   }
 
+  /** Has metadata name no leader epochs from now on, as the protocol allows. */
+  public void hideLeaderEpochs() {
+    change =
+        (_, answer) -> {
+          if (answer instanceof MetadataResponseData metadata) {
+            metadata
+                .topics()
+                .forEach(topic -> topic.partitions().forEach(p -> p.setLeaderEpoch(-1)));
+          }
+        };
+  }
+
   public String address() {
     return server.getInetAddress().getHostAddress() + ":" + server.getLocalPort();
   }
@@ -44,8 +56,6 @@ public final class BrokerFront implements AutoCloseable {
   private void serve() {
     try (Socket near = accept();
         Socket far = new Socket(server.getInetAddress(), brokerPort)) {
-      near.setTcpNoDelay(true);
-      far.setTcpNoDelay(true);
       while (true) {
         ByteBuffer request = receive(near);
         send(far, hidesTruncation ? withoutLastEpochs(request) : request);

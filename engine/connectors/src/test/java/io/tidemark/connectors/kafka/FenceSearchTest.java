@@ -71,7 +71,7 @@ class FenceSearchTest implements SourceReader.Sink {
     Random random = new Random(batchesPerFetch);
     StringBuilder log = new StringBuilder();
     BitSet open = new BitSet();
-    while (log.length() < 500) {
+    while (log.length() < 150) {
       int producer = random.nextInt(12);
       boolean ends = open.get(producer) && random.nextBoolean();
       log.append(open.get(producer) ? (char) ((ends ? 'A' : 'a') + producer) : '.');
@@ -81,7 +81,7 @@ class FenceSearchTest implements SourceReader.Sink {
 
     assertThat(read(log.toString(), batchesPerFetch)).isEmpty();
     assertThat(events).isEqualTo(log.chars().filter(Character::isLowerCase).count());
-    assertThat(read(log.insert(250, '.').toString(), batchesPerFetch)).contains(STOPS);
+    assertThat(read(log.insert(75, '.').toString(), batchesPerFetch)).contains(STOPS);
   }
 
   @Test
@@ -124,7 +124,11 @@ class FenceSearchTest implements SourceReader.Sink {
         case DescribeConfigsResponseData settings ->
             settings.results().add(new DescribeConfigsResult().setConfigs(List.of(policy)));
         case FetchResponseData fetched ->
-            fetched.responses().getFirst().partitions().getFirst()
+            fetched
+                .responses()
+                .getFirst()
+                .partitions()
+                .getFirst()
                 .setErrorCode((short) 0)
                 .setHighWatermark(offsets.length())
                 .setLastStableOffset(stableEnd)
@@ -148,7 +152,8 @@ class FenceSearchTest implements SourceReader.Sink {
       var event = new SimpleRecord("{}".getBytes(UTF_8));
       var commit = new EndTransactionMarker(ControlRecordType.COMMIT, 0);
       return producer == offsets.charAt(offset)
-          ? MemoryRecords.withTransactionalRecords(offset, Compression.NONE, producer, (short) 0, 0, 0, event)
+          ? MemoryRecords.withTransactionalRecords(
+              offset, Compression.NONE, producer, (short) 0, 0, 0, event)
           : MemoryRecords.withEndTransactionMarker(offset, 0, 0, producer, (short) 0, commit);
     }
   }

@@ -85,7 +85,8 @@ class UnusualBrokersTest implements SourceReader.Sink {
           }
         };
 
-    try (SourceReader fresh = source(front, "").reader(surroundings, new WantedColumns(new BitSet()))) {
+    try (SourceReader fresh =
+        source(front, "").reader(surroundings, new WantedColumns(new BitSet()))) {
       fresh.needs(NeededRecords.events(true, 0, List.of()));
       fresh.seek(identity, 0, 0);
       TestTopic.await(
