@@ -62,7 +62,7 @@ final class WindowCompiler {
             plan,
             rangeOffsets(window.calls()).allMatch(this::rises),
             new WindowOperator.Tables(
-                compiler.newTable(false), compiler.newTable(true), compiler.newTable(true)));
+                compiler.newTable(false), compiler.newTable(true), compiler.newTable(true), compiler.newTable(true)));
     List<Integer> outputs =
         IntStream.range(0, plan.types().size())
             .filter(column -> column < width || column >= columns.size())

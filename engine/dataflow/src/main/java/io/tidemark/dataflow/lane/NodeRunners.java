@@ -331,6 +331,7 @@ record NodeRunners(
             node.window(),
             node.input().key(),
             node.limitsRise(),
+            -1,
             node.tables(),
             new TurnBudget(scheduler, view),
             failedRows(view, node.input().types()));
@@ -338,7 +339,7 @@ record NodeRunners(
     return (turn, inputs, activeRoutes) -> {
       boolean wasBehind = lag.exists(turn.state());
       boolean isBehind =
-          window.process(inputs.getFirst(), wasBehind, turn.state(), activeRoutes::publish);
+          window.process(inputs.getFirst(), wasBehind, Long.MIN_VALUE, turn.state(), activeRoutes::publish);
       lag.note(wasBehind, isBehind, turn.timeMicros(), turn.state());
     };
   }

@@ -12,4 +12,17 @@ interface Call {
    * tree has that row: it has just come, or is about to go.
    */
   void invalidate(long position);
+
+  /** Returns frames that have all the rows on which a result depends. */
+  Frames frames();
+
+  /** Returns how many of a partition's first rows it reads for ever. */
+  default long keptHead() {
+    return 0;
+  }
+
+  /** Returns the first other row that it may read for the rows from a position on. */
+  default long firstRead(long open, Sweeper.Watermark watermark) {
+    return frames().leastBound(open, watermark);
+  }
 }

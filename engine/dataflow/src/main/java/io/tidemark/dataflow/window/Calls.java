@@ -41,9 +41,9 @@ record Calls(RowTree tree, List<Field> order, boolean limitsRise) {
         : new RangeFrames(tree, call.frame(), order, limitsRise);
   }
 
-  private static Call withCount(Expr count, LongFunction<Call> call) {
+  private Call withCount(Expr count, LongFunction<Call> call) {
     OptionalLong value = integerOf(count);
-    return value.isPresent() ? call.apply(value.getAsLong()) : new AlwaysNull();
+    return value.isPresent() ? call.apply(value.getAsLong()) : new AlwaysNull(new RowFrames(tree, 0, 0));
   }
 
   /** Returns the value of a constant, unless it is NULL. */
@@ -56,7 +56,7 @@ record Calls(RowTree tree, List<Field> order, boolean limitsRise) {
     return ((Expr.ColumnRef) column).index();
   }
 
-  private record AlwaysNull() implements Call {
+  private record AlwaysNull(Frames frames) implements Call {
     @Override
     public void append(long position, Vector out) {
       out.addNull();

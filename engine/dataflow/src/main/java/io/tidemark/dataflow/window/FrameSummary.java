@@ -64,6 +64,21 @@ abstract sealed class FrameSummary<S extends Summary> implements Call
   abstract boolean ignores(Effect<S> effect);
 
   @Override
+  public final Frames frames() {
+    return frames;
+  }
+
+  @Override
+  public final long firstRead(long open, Sweeper.Watermark watermark) {
+    return frames.leastBound(open, watermark) - shift();
+  }
+
+  /** Returns by how many rows one row can move the ends of other rows' frames. */
+  private int shift() {
+    return frames instanceof RowFrames ? 1 : 0;
+  }
+
+  @Override
   public final void append(long position, Vector out) {
     long start = frames.start(position);
     long end = Math.max(start, frames.end(position));
@@ -142,7 +157,7 @@ abstract sealed class FrameSummary<S extends Summary> implements Call
         lost = edge(rows.from + toLast + 1, last + toLast + 1);
       }
     }
-    int shift = frames instanceof RowFrames ? 1 : 0;
+    int shift = shift();
     long coreStart = frames.start(last + shift);
     long coreEnd = frames.end(rows.from - shift);
     Range excluded = excludedBy(rows);

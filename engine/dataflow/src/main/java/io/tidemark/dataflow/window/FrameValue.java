@@ -12,6 +12,11 @@ final class FrameValue {
   /** {@code first_value} and {@code nth_value}, whose number counts from 1. */
   record Nth(RowTree tree, Frames frames, int column, long number) implements Call {
     @Override
+    public long keptHead() {
+      return frames.startAtFirstRow() ? number : 0;
+    }
+
+    @Override
     public void append(long position, Vector out) {
       long chosen = frames.start(position) + number - 1;
       if (chosen < frames.end(position)) {
@@ -37,6 +42,11 @@ final class FrameValue {
 
   /** {@code last_value}. */
   record Last(RowTree tree, Frames frames, int column) implements Call {
+    @Override
+    public long firstRead(long open, Sweeper.Watermark watermark) {
+      return frames.leastBound(open, watermark) - (frames.startAtFirstRow() ? 1 : 0);
+    }
+
     @Override
     public void append(long position, Vector out) {
       long chosen = frames.end(position) - 1;

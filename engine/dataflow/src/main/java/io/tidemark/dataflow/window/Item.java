@@ -38,6 +38,13 @@ abstract sealed class Item {
     }
   }
 
+  /** Rows that a {@link Sweeper} has freed, of which only the number and the summaries are left. */
+  static final class Freed extends Item {
+    Freed(byte[] key) {
+      super(key);
+    }
+  }
+
   /** Rows, or else further nodes. It is stored as one value. */
   static final class Node extends Item {
     final long id;

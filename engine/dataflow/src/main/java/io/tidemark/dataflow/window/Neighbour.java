@@ -46,4 +46,9 @@ final class Neighbour implements Call {
       tree.markStale(position - offset, Math.min(position, tree.size() - offset));
     }
   }
+
+  @Override
+  public Frames frames() {
+    return new RowFrames(tree, offset, offset);
+  }
 }

@@ -50,4 +50,10 @@ final class Place implements Call {
         };
     tree.markStale(first, tree.size());
   }
+
+  @Override
+  public Frames frames() {
+    boolean isFraction = function == WindowCall.Function.PERCENT_RANK || function == WindowCall.Function.CUME_DIST;
+    return new RowFrames(tree, -RowFrames.UNBOUNDED, isFraction ? RowFrames.UNBOUNDED : 0);
+  }
 }

@@ -1,5 +1,10 @@
 package io.tidemark.dataflow.window;
 
+import java.util.Arrays;
+import com.google.common.math.LongMath;
+import io.tidemark.types.LongVector;
+import java.util.stream.Stream;
+import io.tidemark.types.Timestamps;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.WindowCall;
@@ -17,6 +22,13 @@ final class RangeFrames implements Frames {
   private final LongUnaryOperator start;
   private final LongUnaryOperator end;
 
+  private final WindowCall.Frame frame;
+  private final boolean limitsRise;
+  private final List<WindowCall.Bound> offsets;
+
+  /** For each of those bounds, what gives a row's limit as a key. */
+  private final List<LongFunction<byte[]>> limits = new ArrayList<>();
+
   /** The measures of the furthest limit so far. */
   private final List<Integer> furthestLimits = new ArrayList<>();
 
@@ -28,25 +40,28 @@ final class RangeFrames implements Frames {
    */
   RangeFrames(RowTree tree, WindowCall.Frame frame, List<Field> order, boolean limitsRise) {
     this.tree = tree;
-    start = locator(frame.start(), false, order, limitsRise);
-    end = locator(frame.end(), true, order, limitsRise);
+    this.frame = frame;
+    this.limitsRise = limitsRise;
+    offsets = Stream.of(frame.start(), frame.end()).filter(bound -> !bound.values().isEmpty()).toList();
+    start = locator(frame.start(), false, order);
+    end = locator(frame.end(), true, order);
   }
 
-  private LongUnaryOperator locator(
-      WindowCall.Bound bound, boolean isEnd, List<Field> order, boolean limitsRise) {
+  private LongUnaryOperator locator(WindowCall.Bound bound, boolean isEnd, List<Field> order) {
     return switch (bound.side()) {
       case UNBOUNDED_PRECEDING -> _ -> 0;
       case UNBOUNDED_FOLLOWING -> _ -> tree.size();
       case CURRENT_ROW -> isEnd ? tree::peerEnd : tree::peerStart;
       case PRECEDING, FOLLOWING -> {
         Field field = order.getFirst().at(Calls.columnOf(bound.values().getFirst()));
-        LongFunction<byte[]> limit = limits(field, limitsRise);
+        LongFunction<byte[]> limit = limitsOf(field);
+        limits.add(limit);
         yield position -> tree.countBefore(limit.apply(position), isEnd);
       }
     };
   }
 
-  private LongFunction<byte[]> limits(Field field, boolean limitsRise) {
+  private LongFunction<byte[]> limitsOf(Field field) {
     KeyCodec codec = new KeyCodec(List.of(field));
     LongFunction<byte[]> own = position -> tree.columns.encode(tree.rowAt(position), codec);
     if (limitsRise) {
@@ -95,11 +110,63 @@ final class RangeFrames implements Frames {
     }
   }
 
+  @Override
+  public boolean startAtFirstRow() {
+    return frame.start().side() == WindowCall.Side.UNBOUNDED_PRECEDING;
+  }
+
+  @Override
+  public long firstOpen(long settled, Sweeper.Watermark watermark) {
+    if (frame.end().side() == WindowCall.Side.UNBOUNDED_FOLLOWING) {
+      return 0;
+    }
+    // Where a future row's limits cannot be told, those of the last settled row stand for them.
+    long open = limitsRise ? settled : settled - 1;
+    if (frame.end().side() != WindowCall.Side.FOLLOWING) {
+      return open;
+    }
+    LongFunction<byte[]> limit = limits.getLast();
+    return Math.min(open, first(settled, row -> Arrays.compareUnsigned(limit.apply(row), watermark.key()) >= 0));
+  }
+
+  @Override
+  public long leastBound(long open, Sweeper.Watermark watermark) {
+    long least = tree.size();
+    if (open < tree.size()) {
+      least = startAtFirstRow() ? end(open) : Math.min(start(open), end(open));
+    }
+    for (WindowCall.Bound bound : offsets) {
+      if (limitsRise && bound.side() == WindowCall.Side.PRECEDING) {
+        long limit = LongMath.saturatedSubtract(watermark.micros(), distance(bound, open - 1));
+        least = Math.min(least, tree.countBefore(new Sweeper.Watermark(limit).key(), false));
+      }
+    }
+    return least;
+  }
+
+  @Override
+  public long spanMicros(long position) {
+    long span = 0;
+    for (WindowCall.Bound bound : offsets) {
+      span = Math.max(span, distance(bound, position));
+    }
+    return span;
+  }
+
+  /** Returns how far a row's limit lies from its time, or the most if that is NULL or infinite. */
+  private long distance(WindowCall.Bound bound, long position) {
+    LongVector limit = (LongVector) tree.valueAt(position, Calls.columnOf(bound.values().getFirst()));
+    LongVector time = (LongVector) tree.valueAt(position, Calls.columnOf(bound.values().getLast()));
+    return time.isNull(0) || !Timestamps.isFinite(time.values[0])
+        ? Long.MAX_VALUE
+        : LongMath.saturatedSubtract(Math.max(limit.values[0], time.values[0]), Math.min(limit.values[0], time.values[0]));
+  }
+
   /** Returns the row from which on a test holds, in steps that double from a likely one. */
   private long first(long likely, LongPredicate test) {
-    long fails = -1;
+    long fails = tree.finalRows() - 1;
     long holds = tree.size();
-    long next = Math.clamp(likely, fails + 1, holds - 1);
+    long next = Math.max(fails + 1, Math.min(likely, holds - 1));
     for (long step = 1; holds - fails > 1; step = Math.min(2 * step, tree.size())) {
       long row = fails < next && next < holds ? next : (fails + holds) / 2;
       if (test.test(row)) {

@@ -5,7 +5,7 @@ import io.tidemark.plan.WindowCall;
 /** Frames of {@code ROWS}, given how far their first and last row lie after the current one. */
 record RowFrames(RowTree tree, long first, long last) implements Frames {
   /** More than any partition has rows. */
-  private static final long UNBOUNDED = 1L << 60;
+  static final long UNBOUNDED = 1L << 60;
 
   RowFrames(RowTree tree, WindowCall.Frame frame) {
     this(tree, offsetOf(frame.start()), offsetOf(frame.end()));
@@ -43,6 +43,21 @@ record RowFrames(RowTree tree, long first, long last) implements Frames {
   @Override
   public long firstEndingAfter(long position) {
     return firstBeyond(position, last + 1);
+  }
+
+  @Override
+  public boolean startAtFirstRow() {
+    return first == -UNBOUNDED;
+  }
+
+  @Override
+  public long firstOpen(long settled, Sweeper.Watermark watermark) {
+    return settled - Math.max(0, Math.max(first, last));
+  }
+
+  @Override
+  public long leastBound(long open, Sweeper.Watermark watermark) {
+    return open + (startAtFirstRow() ? last : Math.min(first, last));
   }
 
   private long firstBeyond(long position, long offset) {

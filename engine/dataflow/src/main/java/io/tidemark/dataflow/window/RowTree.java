@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.window;
 
+import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.budget.TurnBudget;
@@ -28,15 +29,20 @@ final class RowTree {
   private static final byte[] LEAST_KEY = {};
 
   final RowColumns columns;
-  private final NodeStore store;
+  private final NodeTable store;
   private @Nullable ShardWriter state;
   private byte[] partition = {};
-  private Item.Node root = new Item.Node(LEAST_KEY, NodeStore.ROOT);
+  private Item.Node root = new Item.Node(LEAST_KEY, NodeTable.ROOT);
   private long lastId;
+  private long finalRows;
+
+  /** The watermark at which the partition has asked for a visit. */
+  private long due;
+
   private long heldBytes;
   private long version;
 
-  RowTree(NodeStore store, RowColumns columns) {
+  RowTree(NodeTable store, RowColumns columns) {
     this.store = store;
     this.columns = columns;
   }
@@ -51,9 +57,11 @@ final class RowTree {
     state = shard;
     partition = partitionKey;
     columns.enter(partitionKey);
-    root = new Item.Node(LEAST_KEY, NodeStore.ROOT);
+    root = new Item.Node(LEAST_KEY, NodeTable.ROOT);
     NodeReader stored = roots.isNull(row) ? null : new NodeReader(roots, row);
-    lastId = stored == null ? NodeStore.ROOT : stored.number();
+    lastId = stored == null ? NodeTable.ROOT : stored.number();
+    finalRows = stored == null ? 0 : stored.number();
+    due = stored != null && stored.flag() ? stored.number() : Sweeper.NEVER;
     root.hold(stored == null ? new ArrayList<>() : store.itemsOf(stored));
     heldBytes = 0;
     version++;
@@ -61,9 +69,18 @@ final class RowTree {
 
   /** Hands the changes to the store, which must be flushed before the partition is opened again. */
   void close() {
-    store.save(partition, root, lastId);
+    store.save(partition, root, this::writeHeader);
     if (store.unflushedBytes() > ShardWriter.PAGE_BYTES) {
       store.flush(requireNonNull(state));
+    }
+  }
+
+  private void writeHeader(NodeWriter out) {
+    out.number(lastId);
+    out.number(finalRows);
+    out.flag(due != Sweeper.NEVER);
+    if (due != Sweeper.NEVER) {
+      out.number(due);
     }
   }
 
@@ -84,6 +101,26 @@ final class RowTree {
 
   long size() {
     return root.size;
+  }
+
+  /** Returns how many of the first rows have results that can no longer change. */
+  long finalRows() {
+    return finalRows;
+  }
+
+  /** Raises the number of final rows, and returns it. */
+  long finishBefore(long position) {
+    finalRows = Math.max(finalRows, position);
+    return finalRows;
+  }
+
+  long due() {
+    return due;
+  }
+
+  void setDue(long micros) {
+    root.changed |= micros != due;
+    due = micros;
   }
 
   long staleRows() {
@@ -115,6 +152,10 @@ final class RowTree {
   }
 
   Item.Row rowAt(long position) {
+    return (Item.Row) itemAt(position);
+  }
+
+  private Item itemAt(long position) {
     Item item = root;
     for (long left = position; item instanceof Item.Node node; ) {
       List<Item> items = read(node);
@@ -124,7 +165,7 @@ final class RowTree {
       }
       item = items.get(index);
     }
-    return (Item.Row) item;
+    return item;
   }
 
   /** Returns a vector with one value, which lasts until another row is asked for. */
@@ -204,9 +245,11 @@ final class RowTree {
     return all;
   }
 
+  /** Marks the rows of a range that are not final. */
   void markStale(long from, long to) {
-    if (!isStale(from, to)) {
-      markStale(root, from, to);
+    long first = Math.max(from, finalRows);
+    if (!isStale(first, to)) {
+      markStale(root, first, to);
     }
   }
 
@@ -269,6 +312,7 @@ final class RowTree {
   long insert(byte[] key) {
     version++;
     long position = insert(root, new Item.Row(key, Item.Row.NOT_SHOWN, 1), 0);
+    requireOpen(position);
     if (isOverfull(root)) {
       List<Item> halves = new ArrayList<>(List.of(newNode(LEAST_KEY, read(root))));
       split(halves, 0, position);
@@ -336,20 +380,58 @@ final class RowTree {
     if (position < 0 || !Arrays.equals(rowAt(position).key, key)) {
       throw new InvariantViolation("a window is to lose a row that it does not have");
     }
+    requireOpen(position);
     return position;
   }
 
-  /** Removes a row. Nodes go once they are empty, and are never merged. */
+  private void requireOpen(long position) {
+    if (position < finalRows) {
+      throw new InvariantViolation("a window got a change from before its watermark");
+    }
+  }
+
+  /** Returns the position after the freed rows that start at a position, if any do. */
+  long endOfFreed(long from) {
+    return from < size() && itemAt(from) instanceof Item.Freed freed ? from + freed.size : from;
+  }
+
+  /**
+   * Frees a range of final rows, whose start is the same each time, and returns whether it got to
+   * the end.
+   *
+   * @param pay takes the bytes of a row, and returns whether to go on
+   */
+  boolean free(long from, long to, IntPredicate pay) {
+    long end = endOfFreed(from);
+    for (boolean mayGoOn = true; end < to && mayGoOn; end++) {
+      Item row = itemAt(end);
+      Item freed = new Item.Freed(from == 0 ? LEAST_KEY : row.key);
+      Summary[] summaries = store.summariesOf(row);
+      if (end > from) {
+        Summary[] earlier = store.summariesOf(itemAt(from));
+        Arrays.setAll(summaries, i -> earlier[i].then(summaries[i]));
+        remove(from);
+      }
+      freed.size = end + 1 - from;
+      freed.summaries = summaries;
+      replace(root, from, freed);
+      trim(0);
+      mayGoOn = pay.test(row.key.length);
+    }
+    return end >= to;
+  }
+
+  /** Removes a row, or the freed ones. Nodes go once they are empty, and are never merged. */
   void remove(long position) {
-    version++;
-    remove(root, position);
+    replace(root, position, null);
     while (read(root).size() == 1 && read(root).getFirst() instanceof Item.Node only) {
       root.hold(edit(only));
       store.delete(partition, only);
     }
   }
 
-  private void remove(Item.Node node, long position) {
+  private void replace(Item.Node node, long position, @Nullable Item other) {
+    version++;
     List<Item> items = edit(node);
     long left = position;
     int index = 0;
@@ -357,13 +439,15 @@ final class RowTree {
       left -= items.get(index).size;
     }
     if (items.get(index) instanceof Item.Node child) {
-      remove(child, left);
+      replace(child, left, other);
       if (child.size == 0) {
         store.delete(partition, child);
         items.remove(index);
       }
-    } else {
+    } else if (other == null) {
       items.remove(index);
+    } else {
+      items.set(index, other);
     }
     node.hold(items);
   }

@@ -42,4 +42,9 @@ public final class Tile implements Call {
       tree.trim(0);
     }
   }
+
+  @Override
+  public Frames frames() {
+    return new RowFrames(tree, -RowFrames.UNBOUNDED, RowFrames.UNBOUNDED);
+  }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.window;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Records;
@@ -35,10 +36,11 @@ public final class WindowOperator {
   private final Tables tables;
   private final TurnBudget budget;
   private final KeyCodec partitions;
-  private final NodeStore store;
+  private final NodeTable store;
   private final RowTree tree;
   private final List<Call> calls;
   private final WindowOutput results;
+  private final @Nullable Sweeper sweeper;
   private final Records roots = new Records();
 
   /**
@@ -47,8 +49,9 @@ public final class WindowOperator {
    * @param nodes is hashed, and has the trees
    * @param stale is ordered, and has the partitions with stale rows
    * @param copies is ordered, and has the rows of which many copies have yet to come or go
+   * @param visits is ordered, and has the partitions that wait for a watermark
    */
-  public record Tables(TableId nodes, TableId stale, TableId copies) {}
+  public record Tables(TableId nodes, TableId stale, TableId copies, TableId visits) {}
 
   /** So many copies of a row are to come or go. With none, its partition is only visited. */
   private record Change(byte[] partition, byte[] key, long weight) {
@@ -64,12 +67,14 @@ public final class WindowOperator {
    *
    * @param key how the input is encoded: by the partition, the window's order, and all the rest
    * @param limitsRise as for {@link RangeFrames}
+   * @param timeColumn the column by whose watermark state is freed, as for {@link Sweeper}, or -1
    * @param failures hears of the rows whose results are out of range
    */
   public WindowOperator(
       Rel.Window plan,
       List<SortKey> key,
       boolean limitsRise,
+      int timeColumn,
       Tables tables,
       TurnBudget budget,
       JoinOperator.FailedPairs failures) {
@@ -78,25 +83,28 @@ public final class WindowOperator {
     List<SqlType> types = plan.input().types();
     List<Field> order = SortKey.fields(plan.order(), types);
     partitions = KeyCodec.of(types, plan.partition());
-    store = new NodeStore(tables.nodes);
+    store = new NodeTable(tables.nodes);
     tree = new RowTree(store, new RowColumns(types, key, order.subList(0, plan.peerKeys())));
     calls = plan.calls().stream().map(new Calls(tree, order, limitsRise)::of).toList();
     results = new WindowOutput(plan, key, failures);
+    sweeper = timeColumn < 0 ? null : new Sweeper(tree, calls, plan, timeColumn);
   }
 
   /**
    * Takes some changes, and returns whether work is left for later.
    *
    * @param wasBehind what the last call for this shard returned
+   * @param watermark before which no row changes now or later, or the least long if none is known
    */
   public boolean process(
-      Records input, boolean wasBehind, ShardWriter state, Consumer<Batch> output) {
+      Records input, boolean wasBehind, long watermark, ShardWriter state, Consumer<Batch> output) {
     budget.beginTurn();
     budget.countInput(TurnBudget.bytesOf(input.keys));
-    Turn turn = new Turn(state, output, wasBehind);
+    Turn turn = new Turn(state, output, wasBehind, watermark);
     turn.apply(changesOf(input.keys, row -> Counts.read(input.values, row)));
     boolean isBehind =
         turn.mayBeBehind && !(turn.workOff(tables.copies) && turn.workOff(tables.stale));
+    turn.visitDue();
     results.flush(output);
     return isBehind;
   }
@@ -133,6 +141,8 @@ public final class WindowOperator {
   private final class Turn {
     private final ShardWriter state;
     private final Consumer<Batch> output;
+    private final long watermark;
+    private final @Nullable Visits visits;
 
     /** While this is false, the tables of put-off work are known to be empty. */
     private boolean mayBeBehind;
@@ -140,10 +150,44 @@ public final class WindowOperator {
     private boolean hasBudget = budget.isLeft();
     private long unpaidBytes;
 
-    Turn(ShardWriter state, Consumer<Batch> output, boolean wasBehind) {
+    Turn(ShardWriter state, Consumer<Batch> output, boolean wasBehind, long watermark) {
       this.state = state;
       this.output = output;
+      this.watermark = watermark;
       mayBeBehind = wasBehind;
+      visits = sweeper == null ? null : new Visits(tables.visits, state);
+      if (sweeper != null) {
+        sweeper.setWatermark(watermark);
+      }
+    }
+
+    /** No result waits for this, so what the budget leaves undone is no backlog. */
+    void visitDue() {
+      if (visits == null) {
+        return;
+      }
+      for (boolean mayBeMore = true; mayBeMore && hasBudget; ) {
+        BytesVector due = visits.take(watermark, PAGE_ROWS);
+        apply(changesOf(due, _ -> 0));
+        mayBeMore = due.size > 0;
+        hasBudget &= mayBeMore && budget.pay(TurnBudget.bytesOf(due));
+      }
+      visits.flush();
+    }
+
+    private void sweep(byte[] partition) {
+      if (sweeper == null || visits == null) {
+        return;
+      }
+      if (tree.due() <= watermark) {
+        tree.setDue(Sweeper.NEVER);
+      }
+      // A partition with stale rows gets another visit anyway.
+      long wanted = tree.staleRows() > 0 ? Sweeper.NEVER : sweeper.sweep(this::pay);
+      if (wanted < tree.due()) {
+        visits.cancel(partition, tree.due());
+        tree.setDue(visits.add(partition, wanted));
+      }
     }
 
     /** Visits what a table of put-off work lists, and returns whether it is empty now. */
@@ -185,6 +229,7 @@ public final class WindowOperator {
         boolean wasStale = tree.staleRows() > 0;
         page.get(i).forEach(this::applyCopies);
         refresh(partition);
+        sweep(partition);
         tree.close();
         if (wasStale != (tree.staleRows() > 0)) {
           putOff(tables.stale, new Change(partition, new byte[0], wasStale ? 0 : 1));
@@ -246,13 +291,14 @@ public final class WindowOperator {
       }
     }
 
-    /** Pays for a row. That reads the clock, so small amounts add up first. */
-    private void pay(int rowBytes) {
+    /** Pays for a row, and returns whether budget is left. That reads the clock, so small amounts add up first. */
+    private boolean pay(int rowBytes) {
       unpaidBytes += rowBytes + TurnBudget.ROW_OVERHEAD_BYTES;
       if (unpaidBytes >= PAGE_ROWS * TurnBudget.ROW_OVERHEAD_BYTES) {
         hasBudget &= budget.pay(unpaidBytes);
         unpaidBytes = 0;
       }
+      return hasBudget;
     }
 
     private long owedCopies(Change change) {

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.window;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.exchange.Records;
@@ -13,15 +14,16 @@ import java.util.List;
 
 /**
  * The nodes of all partitions' trees, in a hashed table. A root's key is its partition, and its
- * value starts with the last id in use. Another node's key is its partition and its id.
+ * value starts with a header. Another node's key is its partition and its id.
  */
-final class NodeStore {
+final class NodeTable {
   static final long ROOT = 0;
 
   // The kinds of item.
   private static final int CURRENT_ROW = 0;
   private static final int STALE_ROW = 1;
   private static final int NODE = 2;
+  private static final int FREED = 3;
 
   private final TableId table;
   private final List<Measure> measures = new ArrayList<>();
@@ -29,7 +31,7 @@ final class NodeStore {
   private final Records written = new Records();
   private final NodeWriter out = new NodeWriter(written.values);
 
-  NodeStore(TableId table) {
+  NodeTable(TableId table) {
     this.table = table;
   }
 
@@ -57,9 +59,11 @@ final class NodeStore {
       long kind = in.number();
       byte[] key = in.bytes();
       items.add(
-          kind == NODE
-              ? summarized(new Item.Node(key, in.number()), in)
-              : new Item.Row(key, in.bytes(), kind == STALE_ROW ? 1 : 0));
+          switch ((int) kind) {
+            case NODE -> summarized(new Item.Node(key, in.number()), in);
+            case FREED -> summarized(new Item.Freed(key), in);
+            default -> new Item.Row(key, in.bytes(), kind == STALE_ROW ? 1 : 0);
+          });
     }
     return items;
   }
@@ -98,7 +102,7 @@ final class NodeStore {
   }
 
   /** Writes what has changed of a node and of those below it, by the next {@link #flush}. */
-  void save(byte[] partition, Item.Node node, long lastId) {
+  void save(byte[] partition, Item.Node node, Consumer<NodeWriter> header) {
     if (!node.changed) {
       return;
     }
@@ -110,13 +114,13 @@ final class NodeStore {
     }
     addKey(partition, node, written.keys);
     if (node.id == ROOT) {
-      out.number(lastId);
+      header.accept(out);
     }
     items.forEach(this::write);
     out.end();
     for (Item item : items) {
       if (item instanceof Item.Node child) {
-        save(partition, child, lastId);
+        save(partition, child, header);
       }
     }
   }
@@ -127,6 +131,11 @@ final class NodeStore {
         out.number(row.stale > 0 ? STALE_ROW : CURRENT_ROW);
         out.bytes(row.key);
         out.bytes(row.shown);
+      }
+      case Item.Freed freed -> {
+        out.number(FREED);
+        out.bytes(freed.key);
+        writeSummaries(freed);
       }
       case Item.Node node -> {
         out.number(NODE);

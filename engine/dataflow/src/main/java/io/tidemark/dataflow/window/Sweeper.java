@@ -1,0 +1,134 @@
+package io.tidemark.dataflow.window;
+
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.List;
+import com.google.common.math.LongMath;
+import io.tidemark.types.LongVector;
+import io.tidemark.plan.Rel;
+import io.tidemark.types.codec.Varints;
+/**
+ * Frees the rows of a partition that no change at or after a watermark can reach. What they show
+ * stays in the output.
+ */
+final class Sweeper {
+  /** A time at which no partition needs a visit. */
+  static final long NEVER = Long.MAX_VALUE;
+
+  private final RowTree tree;
+  private final List<Call> calls;
+  private final int column;
+  private final boolean closesPartitions;
+  private final long keptHead;
+  private final boolean needsFreedRows;
+  private Watermark watermark = new Watermark(Long.MIN_VALUE);
+
+  /** No row before this time comes or goes any more. The key is that of such a time. */
+  record Watermark(long micros, byte[] key) {
+    Watermark(long micros) {
+      this(micros, keyOf(micros));
+    }
+
+    private static byte[] keyOf(long micros) {
+      byte[] key = new byte[Varints.MAX_BYTES];
+      return Arrays.copyOf(key, Varints.write(key, 0, micros));
+    }
+  }
+
+  /** Takes the column that the watermark bounds: one of the partition, or the first of the order. */
+  Sweeper(RowTree tree, List<Call> calls, Rel.Window plan, int column) {
+    this.tree = tree;
+    this.calls = calls;
+    this.column = column;
+    closesPartitions = plan.partition().contains(column);
+    keptHead = calls.stream().mapToLong(Call::keptHead).max().orElseThrow();
+    needsFreedRows = calls.stream().anyMatch(call -> call.frames().startAtFirstRow());
+  }
+
+  void setWatermark(long micros) {
+    watermark = new Watermark(micros);
+  }
+
+  /**
+   * Sweeps the open partition, which has no stale rows, and returns the watermark at which it needs
+   * another visit.
+   *
+   * @param pay takes the bytes of a freed row, and returns whether there is budget for another
+   */
+  long sweep(IntPredicate pay) {
+    if (closesPartitions) {
+      return tree.size() == 0 ? NEVER : sweepWhole(pay);
+    }
+    long settled = tree.countBefore(watermark.key, false);
+    long oldest = tree.endOfFreed(keptHead);
+    long open = settled > oldest ? finish(settled) : 0;
+    if (open > oldest && !tree.free(keptHead, firstRead(open), pay)) {
+      return watermark.micros;
+    }
+    if (!needsFreedRows && tree.size() > 0 && tree.endOfFreed(0) == tree.size()) {
+      tree.remove(0);
+    }
+    // A watermark that has fallen may lie among the freed rows.
+    return nextVisit(Math.max(settled, tree.finalRows()));
+  }
+
+  /** Makes those of the settled rows final whose results cannot change, and counts them. */
+  private long finish(long settled) {
+    long open = settled;
+    for (Call call : calls) {
+      open = Math.min(open, call.frames().firstOpen(settled, watermark));
+    }
+    return tree.finishBefore(open);
+  }
+
+  private long firstRead(long open) {
+    long read = open < tree.size() ? tree.peerStart(open) : open;
+    for (Call call : calls) {
+      read = Math.min(read, call.firstRead(open, watermark));
+    }
+    return read;
+  }
+
+  private long sweepWhole(IntPredicate pay) {
+    long closesAt = after(0, 0);
+    while (closesAt <= watermark.micros && tree.size() > 0) {
+      boolean mayGoOn = pay.test(tree.rowAt(0).key.length);
+      tree.remove(0);
+      if (!mayGoOn) {
+        break;
+      }
+    }
+    return tree.size() == 0 ? NEVER : closesAt;
+  }
+
+  /** Each change sweeps its partition too, so visits need only clear up after the last one. */
+  private long nextVisit(long settled) {
+    long oldest = tree.endOfFreed(keptHead);
+    if (oldest >= tree.size()) {
+      return NEVER;
+    }
+    long span = 0;
+    for (Call call : calls) {
+      span = Math.max(span, call.frames().spanMicros(oldest));
+    }
+    if (span == 0) {
+      // One row more than is needed is not worth a visit.
+      return settled + 1 < tree.size() ? after(settled + 1, 0) : NEVER;
+    }
+    for (long position : new long[] {oldest, Math.max(oldest, settled - 1), settled}) {
+      long due = position < tree.size() ? after(position, LongMath.saturatedMultiply(2, span)) : NEVER;
+      if (due > watermark.micros) {
+        return due;
+      }
+    }
+    return NEVER;
+  }
+
+  /** Returns the first time that lies more than so much after a row's. */
+  private long after(long position, long micros) {
+    LongVector time = (LongVector) tree.valueAt(position, column);
+    return time.isNull(0)
+        ? NEVER
+        : LongMath.saturatedAdd(LongMath.saturatedAdd(time.values[0], micros), 1);
+  }
+}
