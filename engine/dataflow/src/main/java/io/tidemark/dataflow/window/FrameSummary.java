@@ -29,11 +29,11 @@ abstract sealed class FrameSummary<S extends Summary> implements Call
   private final Class<S> kind;
   private final S ofNull;
 
-  // The last frame, from which the next one of a running total differs only at its end.
+  // The last frame from a little after its start on. The next rows' frames mostly have all of that.
   private long lastVersion = -1;
-  private long lastStart;
+  private long sharedStart;
   private long lastEnd;
-  private @Nullable Summary lastSummary;
+  private @Nullable Summary shared;
 
   private record Range(long from, long to) {}
 
@@ -95,14 +95,15 @@ abstract sealed class FrameSummary<S extends Summary> implements Call
   }
 
   private @Nullable Summary continued(long start, long end) {
-    lastSummary =
-        lastVersion == tree.version() && start == lastStart && end >= lastEnd
-            ? Summary.join(lastSummary, summary(lastEnd, end))
-            : summary(start, end);
-    lastVersion = tree.version();
-    lastStart = start;
+    if (lastVersion != tree.version() || start > sharedStart || end < lastEnd) {
+      lastVersion = tree.version();
+      sharedStart = start == 0 ? 0 : Math.min(end, start + RowTree.MAX_ITEMS);
+      lastEnd = sharedStart;
+      shared = null;
+    }
+    shared = Summary.join(shared, summary(lastEnd, end));
     lastEnd = end;
-    return lastSummary;
+    return Summary.join(summary(start, sharedStart), shared);
   }
 
   private Range excludedBy(Range rows) {

@@ -91,7 +91,8 @@ final class RangeFrames implements Frames {
 
   @Override
   public long firstStartingAfter(long position) {
-    return first(position, row -> start(row) > position);
+    boolean mayStartLater = !limitsRise || frame.start().side() == WindowCall.Side.FOLLOWING;
+    return first(position, row -> (mayStartLater || row > position) && start(row) > position);
   }
 
   @Override

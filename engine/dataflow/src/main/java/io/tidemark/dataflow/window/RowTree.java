@@ -42,6 +42,11 @@ final class RowTree {
   private long heldBytes;
   private long version;
 
+  // The leaf that was found last, since most questions are about a row and its neighbours.
+  private List<Item> leaf = List.of();
+  private long leafStart;
+  private long leafVersion;
+
   RowTree(NodeTable store, RowColumns columns) {
     this.store = store;
     this.columns = columns;
@@ -96,6 +101,7 @@ final class RowTree {
         }
       }
       heldBytes = 0;
+      leaf = List.of();
     }
   }
 
@@ -156,9 +162,18 @@ final class RowTree {
   }
 
   private Item itemAt(long position) {
+    if (leafVersion == version && position >= leafStart && position < leafStart + leaf.size()) {
+      return leaf.get((int) (position - leafStart));
+    }
     Item item = root;
     for (long left = position; item instanceof Item.Node node; ) {
       List<Item> items = read(node);
+      if (items.size() == node.size && isLeaf(items)) {
+        leaf = items;
+        leafStart = position - left;
+        leafVersion = version;
+        return items.get((int) left);
+      }
       int index = 0;
       for (; left >= items.get(index).size; index++) {
         left -= items.get(index).size;
@@ -174,11 +189,21 @@ final class RowTree {
   }
 
   long peerStart(long position) {
-    return countBefore(columns.peerKey(rowAt(position)), false);
+    byte[] peers = columns.peerKey(rowAt(position));
+    return hasPrefix(position - 1, peers) ? countBefore(peers, false) : position;
   }
 
   long peerEnd(long position) {
-    return countBefore(columns.peerKey(rowAt(position)), true);
+    byte[] peers = columns.peerKey(rowAt(position));
+    return hasPrefix(position + 1, peers) ? countBefore(peers, true) : position + 1;
+  }
+
+  private boolean hasPrefix(long position, byte[] prefix) {
+    return position >= 0 && position < size() && compare(itemAt(position).key, prefix) == 0;
+  }
+
+  private static int compare(byte[] key, byte[] prefix) {
+    return Arrays.compareUnsigned(key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length);
   }
 
   /** Counts the rows whose keys sort before a prefix, and perhaps those that start with it. */
@@ -200,10 +225,7 @@ final class RowTree {
     int low = first;
     for (int high = items.size(); low < high; ) {
       int middle = (low + high) >>> 1;
-      byte[] key = items.get(middle).key;
-      int order =
-          Arrays.compareUnsigned(
-              key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length);
+      int order = compare(items.get(middle).key, prefix);
       if (order < 0 || (order == 0 && inclusive)) {
         low = middle + 1;
       } else {
@@ -235,7 +257,9 @@ final class RowTree {
     long start = 0;
     for (Item item : read(node)) {
       long end = start + item.size;
-      if (from <= start && end <= to) {
+      if (start >= to) {
+        break;
+      } else if (from <= start && end <= to) {
         all = Summary.join(all, store.summariesOf(item)[measure]);
       } else if (from < end && start < to) {
         all = Summary.join(all, summary((Item.Node) item, measure, from - start, to - start));

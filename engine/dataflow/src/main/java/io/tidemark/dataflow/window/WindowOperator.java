@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.window;
 
+import com.google.common.primitives.Longs;
 import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.bytes.Counts;
@@ -53,13 +54,21 @@ public final class WindowOperator {
    */
   public record Tables(TableId nodes, TableId stale, TableId copies, TableId visits) {}
 
-  /** So many copies of a row are to come or go. With none, its partition is only visited. */
-  private record Change(byte[] partition, byte[] key, long weight) {
+  /** So many copies of a row are to come or go. With none, its partition is only visited.
+ @param head the first bytes of the partition, which settle most comparisons */
+  private record Change(byte[] partition, byte[] key, long weight, long head) {
     static final Comparator<Change> ORDER =
         (a, b) -> {
+          if (a.head != b.head) {
+            return Long.compareUnsigned(a.head, b.head);
+          }
           int order = Arrays.compareUnsigned(a.partition, b.partition);
           return order != 0 ? order : Arrays.compareUnsigned(a.key, b.key);
         };
+
+    Change(byte[] partition, byte[] key, long weight) {
+      this(partition, key, weight, Longs.fromByteArray(Arrays.copyOf(partition, Long.BYTES)));
+    }
   }
 
   /**
