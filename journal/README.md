@@ -72,6 +72,7 @@ The [bugs](bugs.md) have a short page each.
 | [An aggregate's state as the table](state-as-the-table.md) | A view stores only its aggregate's state, and computes its columns when it is read. |
 | [Combining before the exchange](combining-before-the-exchange.md) | Lanes add up rows in a small table, or send them in packed blocks where that saves little. |
 | [Aggregates under retraction](aggregates-under-retraction.md) | Each group keeps enough to take any row back exactly, with its error. |
+| [Window functions in views](windows-in-views.md) | A partition is a tree with summaries, and a change marks as stale only the rows that it affects. |
 | [Top-N over hot rows](top-n.md) | Shards pass on only the changes before a shared threshold. |
 | [Avoiding ordered tables](ordered-tables.md) | Joins, rankings and expiry pack many rows into one hashed value. |
 | [Storing fewer keys and bytes](fewer-stored-bytes.md) | Over input that only grows, operators keep only the rows that can still matter. |

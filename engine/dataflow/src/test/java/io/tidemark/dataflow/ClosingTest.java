@@ -57,6 +57,11 @@ class ClosingTest {
     return Stream.of(
         COUNTS,
         "SELECT DISTINCT k, ts FROM a",
+        "SELECT n, sum(n) OVER (PARTITION BY k ORDER BY ts RANGE BETWEEN '9 s' PRECEDING AND '50 s' FOLLOWING) FROM a",
+        "SELECT n, max(n) OVER (PARTITION BY k ORDER BY ts RANGE '9 s' PRECEDING), count(*) OVER (ORDER BY ts RANGE '5 s' PRECEDING) FROM a",
+        "SELECT n, lead(n) OVER (PARTITION BY k, date_trunc('minute', ts) ORDER BY ts DESC) FROM a",
+        "SELECT k, rank() OVER (PARTITION BY w ORDER BY s) FROM (" + COUNTS + ") c",
+        "SELECT k, sum(s) OVER (PARTITION BY k ORDER BY w RANGE '1 minute' PRECEDING) FROM (" + COUNTS + ") c",
         "SELECT window_end, count(DISTINCT md5(n::text)) FROM HOP(a, ts, '20 s', '60 s') GROUP BY 1",
         "SELECT window_start, k, count(*) FROM HOP(a, ts, '20 s', '50 s') GROUP BY 1, 2",
         "SELECT window_start, count(*) FROM HOP(a, ts, '2 s', '70 s') WHERE k = 0 GROUP BY 1",
@@ -85,7 +90,6 @@ class ClosingTest {
   static Stream<String> framed() {
     return Stream.of(
         "SELECT n, lag(n) OVER (PARTITION BY k ORDER BY ts, n) FROM a",
-        "SELECT n, sum(n) OVER (PARTITION BY k ORDER BY ts RANGE BETWEEN '9 s' PRECEDING AND '50 s' FOLLOWING) FROM a",
         "SELECT DISTINCT ON (n) * FROM a ORDER BY n, ts, k");
   }
 

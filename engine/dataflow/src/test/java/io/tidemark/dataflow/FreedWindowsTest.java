@@ -58,7 +58,7 @@ class FreedWindowsTest {
               node.window(),
               node.input().key(),
               node.limitsRise(),
-              frees ? node.input().types().indexOf(SqlType.TIMESTAMPTZ) : -1,
+              frees,
               node.tables(),
               new TurnBudget(scheduler, view.id()),
               (_, _, error) -> {
@@ -108,8 +108,8 @@ class FreedWindowsTest {
   void withRandomCallsAndChanges() {
     for (int round = 0; round < 400; round++) {
       String query =
-          "SELECT x, %s AS a, %s AS b FROM t WINDOW w AS (PARTITION BY %s ORDER BY ts)"
-              .formatted(call(), pick("0", call()), pick("k", "k", "k", "k", "ts"));
+          "SELECT x, %s AS a, %s AS b FROM t WINDOW w AS (PARTITION BY k ORDER BY ts)"
+              .formatted(call(), pick("0", call()));
       Window freeing = new Window(query, true);
       Window keeping = new Window(query, false);
       List<long[]> live = new ArrayList<>();
@@ -175,7 +175,6 @@ class FreedWindowsTest {
           """
           max(x) OVER (w RANGE INTERVAL '5 hours' PRECEDING) | 0
           sum(x) OVER (w RANGE BETWEEN CURRENT ROW AND INTERVAL '5 hours' FOLLOWING) | 0
-          sum(x) OVER (PARTITION BY ts) | 0
           lag(x) OVER w | 50
           lead(x) OVER w | 50
           sum(x) OVER w | 50

@@ -115,6 +115,26 @@ class WindowFunctionsTest {
   }
 
   @Test
+  void narrowRowsThatGetWideResultsAreNotReadTogether() {
+    view("SELECT sum(length(w)) FROM (SELECT first_value(repeat('w', x)) OVER (ORDER BY id) w FROM t) r");
+    engine.insert("t", rows(100, _ -> 0)).commit().insert("t", "1,100000").catchUp();
+    assertThat(engine.insert("t", "51,0").catchUp().read("v")).containsExactly("10200000");
+    assertThat(engine.shard(0).largestGetBytes()).isLessThan(500_000);
+  }
+
+  @Test
+  void aNewFormulaAboveAnAggregateKeepsTheWindowBelowIt() {
+    String query = "SELECT sum(gap) %s FROM (SELECT x - lag(x) OVER (ORDER BY id) gap FROM e) r";
+    view(query.formatted("AS s"));
+    engine.insert("e", "1,10", "3,30").commit();
+    engine.replace("CREATE OR REPLACE MATERIALIZED VIEW v AS " + query.formatted("* 2 AS s"));
+    assertThat(engine.catalog().views().filter(Relation::building))
+        .singleElement()
+        .satisfies(next -> assertThat(next.inheritance().of(0)).isPresent());
+    assertThat(engine.publish().insert("e", "4,35").commit().read("v")).containsExactly("50");
+  }
+
+  @Test
   void anUpsertMovesItsRow() {
     view("SELECT id, lag(id) OVER (ORDER BY x) FROM u");
     engine.insert("u", "1,10", "2,20", "3,30").commit().insert("u", "1,25").commit();

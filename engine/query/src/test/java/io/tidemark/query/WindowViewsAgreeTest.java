@@ -1,5 +1,6 @@
 package io.tidemark.query;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.testkit.PostgresServer;
@@ -67,7 +68,27 @@ class WindowViewsAgreeTest {
   @MethodSource("seeds")
   void underRandomWrites(int seed) throws SQLException {
     random.setSeed(seed * 7919L);
-    List<String> queries = Stream.generate(this::query).limit(4).toList();
+    assertAgree(Stream.generate(this::query).limit(4).toList(), true);
+  }
+
+  /** PostgreSQL leaves these ties open. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n, lag(id) OVER (ORDER BY k), lead(id) OVER (PARTITION BY g ORDER BY d), row_number() OVER (ORDER BY g) FROM m",
+        "SELECT id, rank() OVER (ORDER BY g, k DESC), row_number() OVER (ORDER BY g) FROM m",
+        "SELECT id, row_number() OVER (PARTITION BY g) FROM (SELECT id, g FROM m UNION ALL SELECT k, g FROM m) u",
+        "SELECT id, lag(id) OVER (ORDER BY g) FROM (SELECT * FROM m ORDER BY k DESC) s",
+        "SELECT id, e, lag(e) OVER (PARTITION BY g) FROM m, unnest(ARRAY[k, id]) e",
+        "WITH w AS (SELECT id, lag(id) OVER (ORDER BY k) FROM m) SELECT a.id, b.lag FROM w a JOIN w b ON a.lag = b.id",
+        "SELECT id, sum(k * 0.1::float8) OVER (ORDER BY d ROWS 30 PRECEDING), max(n) OVER (ORDER BY d) FROM m"
+      })
+  void tiesAndFloatsAreAsInTheQuery(String query) throws SQLException {
+    random.setSeed(1);
+    assertAgree(List.of(query), false);
+  }
+
+  private void assertAgree(List<String> queries, boolean withPostgres) throws SQLException {
     Database database = Database.onHeap(3).create(TABLE);
     for (int i = 0; i < queries.size(); i++) {
       database.create("CREATE MATERIALIZED VIEW v%d AS %s".formatted(i, queries.get(i)));
@@ -83,7 +104,7 @@ class WindowViewsAgreeTest {
           List<String> view = sorted(client.query("SELECT * FROM v" + i));
           assertThat(view).as(query).isEqualTo(sorted(client.query(query)));
           // The key that settles ties for PostgreSQL would also give it other peers.
-          if (step % 5 == 0 && !(query.contains(TIES) && SEES_PEERS.matcher(query).find())) {
+          if (withPostgres && step % 5 == 0 && !(query.contains(TIES) && SEES_PEERS.matcher(query).find())) {
             assertThat(view)
                 .as("PostgreSQL's " + query)
                 .isEqualTo(expected(query.replace(TIES, ", id")));

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.compiler;
 
+import io.tidemark.dataflow.graph.Finality;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
@@ -61,6 +63,7 @@ final class WindowCompiler {
             input,
             plan,
             rangeOffsets(window.calls()).allMatch(this::rises),
+ timeOf(plan, input.edges()),
             new WindowOperator.Tables(
                 compiler.newTable(false), compiler.newTable(true), compiler.newTable(true), compiler.newTable(true)));
     List<Integer> outputs =
@@ -71,6 +74,21 @@ final class WindowCompiler {
     return compiler
         .add(node, plan.types(), new Traits(input.placement(), input.traits().uniqueKey(), true))
         .with(all -> all.select(outputs));
+  }
+
+  /** Returns the finality of the order's first key, unless whole partitions can be freed instead. */
+  private @Nullable Finality timeOf(Rel.Window plan, List<Edge> rows) {
+    if (plan.peerKeys() == 0 || compiler.finalityOf(rows, plan.partition()) != null) {
+      return null;
+    }
+    SortKey key = plan.order().getFirst();
+    return isTimestamp(plan.types().get(key.column())) && !key.descending() && !key.nullsFirst()
+        ? compiler.finalityOf(rows, List.of(key.column()))
+        : null;
+  }
+
+  private static boolean isTimestamp(SqlType type) {
+    return type.kind() == SqlType.Kind.TIMESTAMP || type.kind() == SqlType.Kind.TIMESTAMPTZ;
   }
 
   /** Refuses a call, or returns it with columns for its values and literals for its counts. */
@@ -179,8 +197,7 @@ final class WindowCompiler {
   /** Returns whether a limit is known to lie at the same distance from every key. */
   private boolean rises(Bound bound) {
     Expr limit = bound.values().getFirst();
-    SqlType.Kind kind = limit.type().kind();
-    if (kind != SqlType.Kind.TIMESTAMP && kind != SqlType.Kind.TIMESTAMPTZ) {
+    if (!isTimestamp(limit.type())) {
       return true;
     }
     return limit instanceof Expr.ColumnRef column

@@ -128,13 +128,19 @@ public sealed interface OperatorNode {
    *
    * @param input has all columns as its key, in the order of the window
    * @param limitsRise whether the limits of its ranges are known to be in the order of their rows
+   * @param time that of the first key of its order, if it frees rows by that
    */
   record Windowing(
-      NodeInput input, Rel.Window window, boolean limitsRise, WindowOperator.Tables tables)
+      NodeInput input, Rel.Window window, boolean limitsRise, @Nullable Finality time, WindowOperator.Tables tables)
       implements Unary {
     @Override
     public TableId table() {
       return tables.nodes();
+    }
+
+    @Override
+    public boolean runsWithoutInput(int shard) {
+      return time != null;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.graph.Finality;
+import io.tidemark.plan.Watermark;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.aggregate.FailedGroups;
@@ -326,20 +328,22 @@ record NodeRunners(
   }
 
   private NodeRunner windowing(RelationId view, OperatorNode.Windowing node) {
+    Finality time = node.time();
     WindowOperator window =
         new WindowOperator(
             node.window(),
             node.input().key(),
             node.limitsRise(),
-            -1,
+            time != null,
             node.tables(),
             new TurnBudget(scheduler, view),
             failedRows(view, node.input().types()));
     Lag lag = lagOf(node.table());
     return (turn, inputs, activeRoutes) -> {
+      long watermark = time == null ? Watermark.NONE : time.frontier(turn.epoch().watermarks(), view);
       boolean wasBehind = lag.exists(turn.state());
       boolean isBehind =
-          window.process(inputs.getFirst(), wasBehind, Long.MIN_VALUE, turn.state(), activeRoutes::publish);
+          window.process(inputs.getFirst(), wasBehind, watermark, turn.state(), activeRoutes::publish);
       lag.note(wasBehind, isBehind, turn.timeMicros(), turn.state());
     };
   }

@@ -239,6 +239,15 @@ final class RowTree {
     return items.isEmpty() || !(items.getFirst() instanceof Item.Node);
   }
 
+  /** Returns the item that has the row with so many before it. */
+  private static int indexOf(List<Item> items, long offset) {
+    int index = 0;
+    for (long left = offset; left >= items.get(index).size; index++) {
+      left -= items.get(index).size;
+    }
+    return index;
+  }
+
   private static long sizeOf(List<Item> items, int count) {
     long size = 0;
     for (int i = 0; i < count; i++) {
@@ -337,11 +346,7 @@ final class RowTree {
     version++;
     long position = insert(root, new Item.Row(key, Item.Row.NOT_SHOWN, 1), 0);
     requireOpen(position);
-    if (isOverfull(root)) {
-      List<Item> halves = new ArrayList<>(List.of(newNode(LEAST_KEY, read(root))));
-      split(halves, 0, position);
-      root.hold(halves);
-    }
+    splitAbove(position);
     return position;
   }
 
@@ -356,12 +361,35 @@ final class RowTree {
       items.add(index, row);
       return start;
     }
-    Item.Node child = (Item.Node) items.get(index);
-    long position = insert(child, row, start);
-    if (isOverfull(child)) {
-      split(items, index, position);
+    return insert((Item.Node) items.get(index), row, start);
+  }
+
+  /** Hears that a row has got results of so many bytes. */
+  void widened(long position, int resultBytes) {
+    if (resultBytes > MAX_LEAF_BYTES / MAX_ITEMS) {
+      splitAbove(position);
     }
-    return position;
+  }
+
+  /** Splits the nodes that hold a row, where they are too full. */
+  private void splitAbove(long position) {
+    splitBelow(root, position, position);
+    if (isOverfull(root)) {
+      List<Item> halves = new ArrayList<>(List.of(newNode(LEAST_KEY, read(root))));
+      split(halves, 0, position);
+      root.hold(halves);
+    }
+  }
+
+  private void splitBelow(Item.Node node, long offset, long position) {
+    List<Item> items = edit(node);
+    int index = indexOf(items, offset);
+    if (items.get(index) instanceof Item.Node child) {
+      splitBelow(child, offset - sizeOf(items, index), position);
+      if (isOverfull(child)) {
+        split(items, index, position);
+      }
+    }
   }
 
   private boolean isOverfull(Item.Node node) {
@@ -457,13 +485,9 @@ final class RowTree {
   private void replace(Item.Node node, long position, @Nullable Item other) {
     version++;
     List<Item> items = edit(node);
-    long left = position;
-    int index = 0;
-    for (; left >= items.get(index).size; index++) {
-      left -= items.get(index).size;
-    }
+    int index = indexOf(items, position);
     if (items.get(index) instanceof Item.Node child) {
-      replace(child, left, other);
+      replace(child, position - sizeOf(items, index), other);
       if (child.size == 0) {
         store.delete(partition, child);
         items.remove(index);

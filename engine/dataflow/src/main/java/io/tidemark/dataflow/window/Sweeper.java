@@ -18,7 +18,6 @@ final class Sweeper {
   private final RowTree tree;
   private final List<Call> calls;
   private final int column;
-  private final boolean closesPartitions;
   private final long keptHead;
   private final boolean needsFreedRows;
   private Watermark watermark = new Watermark(Long.MIN_VALUE);
@@ -35,12 +34,11 @@ final class Sweeper {
     }
   }
 
-  /** Takes the column that the watermark bounds: one of the partition, or the first of the order. */
-  Sweeper(RowTree tree, List<Call> calls, Rel.Window plan, int column) {
+  /** Takes the column of the time by which the rows rise. */
+  Sweeper(RowTree tree, List<Call> calls, int column) {
     this.tree = tree;
     this.calls = calls;
     this.column = column;
-    closesPartitions = plan.partition().contains(column);
     keptHead = calls.stream().mapToLong(Call::keptHead).max().orElseThrow();
     needsFreedRows = calls.stream().anyMatch(call -> call.frames().startAtFirstRow());
   }
@@ -56,9 +54,6 @@ final class Sweeper {
    * @param pay takes the bytes of a freed row, and returns whether there is budget for another
    */
   long sweep(IntPredicate pay) {
-    if (closesPartitions) {
-      return tree.size() == 0 ? NEVER : sweepWhole(pay);
-    }
     long settled = tree.countBefore(watermark.key, false);
     long oldest = tree.endOfFreed(keptHead);
     long open = settled > oldest ? finish(settled) : 0;
@@ -87,18 +82,6 @@ final class Sweeper {
       read = Math.min(read, call.firstRead(open, watermark));
     }
     return read;
-  }
-
-  private long sweepWhole(IntPredicate pay) {
-    long closesAt = after(0, 0);
-    while (closesAt <= watermark.micros && tree.size() > 0) {
-      boolean mayGoOn = pay.test(tree.rowAt(0).key.length);
-      tree.remove(0);
-      if (!mayGoOn) {
-        break;
-      }
-    }
-    return tree.size() == 0 ? NEVER : closesAt;
   }
 
   /** Each change sweeps its partition too, so visits need only clear up after the last one. */

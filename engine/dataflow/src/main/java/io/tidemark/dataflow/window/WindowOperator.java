@@ -76,14 +76,14 @@ public final class WindowOperator {
    *
    * @param key how the input is encoded: by the partition, the window's order, and all the rest
    * @param limitsRise as for {@link RangeFrames}
-   * @param timeColumn the column by whose watermark state is freed, as for {@link Sweeper}, or -1
+   * @param frees whether the order starts with a rising time that a watermark bounds
    * @param failures hears of the rows whose results are out of range
    */
   public WindowOperator(
       Rel.Window plan,
       List<SortKey> key,
       boolean limitsRise,
-      int timeColumn,
+      boolean frees,
       Tables tables,
       TurnBudget budget,
       JoinOperator.FailedPairs failures) {
@@ -96,7 +96,7 @@ public final class WindowOperator {
     tree = new RowTree(store, new RowColumns(types, key, order.subList(0, plan.peerKeys())));
     calls = plan.calls().stream().map(new Calls(tree, order, limitsRise)::of).toList();
     results = new WindowOutput(plan, key, failures);
-    sweeper = timeColumn < 0 ? null : new Sweeper(tree, calls, plan, timeColumn);
+    sweeper = frees ? new Sweeper(tree, calls, order.getFirst().column()) : null;
   }
 
   /**
@@ -294,6 +294,7 @@ public final class WindowOperator {
           }
           row.shown = current;
           results.add(partition, row, 1, output);
+          tree.widened(position, current.length);
         }
         pay(bytes + current.length);
         tree.trim(current.length);

@@ -33,6 +33,7 @@ import org.antlr.v4.runtime.ParserRuleContext;
 public final class Binding {
   private final Catalog catalog;
   private final boolean definesView;
+  private InputOrder.Use orderUse;
   private final boolean readsSources;
   private final Inputs inputs;
   private final ColumnIds ids = new ColumnIds();
@@ -64,6 +65,7 @@ public final class Binding {
       Catalog catalog, Parameters parameters, ParserRuleContext statement, Inputs inputs) {
     this.catalog = catalog;
     this.definesView = statement instanceof CreateViewContext;
+    orderUse = definesView ? InputOrder.Use.VIEW : InputOrder.Use.QUERY;
     this.readsSources = statement instanceof DefinitionContext;
     this.inputs = inputs;
     this.typing = new Typing(parameters, inputs);
@@ -100,7 +102,14 @@ public final class Binding {
 
   /** Returns what keeps the order of rows for a SELECT that reads these values. */
   public InputOrder inputOrder(Collection<Expr> read) {
-    return new InputOrder(catalog, ids, definesView, Exprs.columns(read));
+    return new InputOrder(catalog, ids, orderUse, Exprs.columns(read));
+  }
+
+  /** Notes that the statement has window functions, and returns whether it must be bound again. */
+  public boolean noteWindows() {
+    boolean isNews = orderUse == InputOrder.Use.VIEW;
+    orderUse = isNews ? InputOrder.Use.WINDOWED_VIEW : orderUse;
+    return isNews;
   }
 
   public Subqueries subqueries() {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * all, so that order has to become keys of the operator.
  */
 public final class InputOrder {
-  private static final InputOrder KNOWN = new InputOrder(Catalog.EMPTY, null, false, Set.of());
+  private static final InputOrder KNOWN = new InputOrder(Catalog.EMPTY, null, Use.QUERY, Set.of());
 
   private final Catalog catalog;
 
@@ -36,7 +36,16 @@ public final class InputOrder {
   private final @Nullable ColumnIds ids;
 
   private final boolean inView;
+  private final boolean sparesKeys;
   private final Set<ColumnRef> read;
+
+  /** What a plan is for. */
+  public enum Use {
+    QUERY,
+    VIEW,
+    /** A view with window functions, which breaks every tie as its query would. */
+    WINDOWED_VIEW
+  }
 
   /**
    * The orders that count, each with those before it. A view takes only those that its query can be
@@ -55,10 +64,11 @@ public final class InputOrder {
   private record Rows(LogicalNode node, List<Order> order) {}
 
   /** {@code read} are the columns that the SELECT reads. */
-  public InputOrder(Catalog catalog, @Nullable ColumnIds ids, boolean inView, Set<ColumnRef> read) {
+  public InputOrder(Catalog catalog, @Nullable ColumnIds ids, Use use, Set<ColumnRef> read) {
     this.catalog = catalog;
     this.ids = ids;
-    this.inView = inView;
+    inView = use != Use.QUERY;
+    sparesKeys = use == Use.VIEW;
     this.read = read;
   }
 
@@ -82,7 +92,7 @@ public final class InputOrder {
     if (!goesByArrival || !Sorts.readsTable(node)) {
       return node;
     }
-    InputOrder order = new InputOrder(Catalog.EMPTY, ids, false, Set.of());
+    InputOrder order = new InputOrder(Catalog.EMPTY, ids, Use.QUERY, Set.of());
     return LogicalNodes.mapInputs(
         node,
         input -> {
@@ -125,7 +135,7 @@ public final class InputOrder {
           when calls.values().stream().anyMatch(WindowCall::seesTies)
               && (Sorts.readsTable(input) || !arrivesInOrder(input)) -> {
         // Views and queries break ties alike: by all of the given order, and then by value.
-        Rows rows = new InputOrder(catalog, ids, false, read).given(input, Reach.ALL);
+        Rows rows = given(input, Reach.ALL);
         List<Order> ties =
             deciding(
                 rows.order(),
@@ -200,7 +210,7 @@ public final class InputOrder {
             .filter(key -> !isConstant(key.column(), input))
             .toList();
     Reach reach = Reach.ALL;
-    if (inView && !(own.isEmpty() && partition.isEmpty())) {
+    if (sparesKeys && !(own.isEmpty() && partition.isEmpty())) {
       reach = own.isEmpty() ? Reach.POSITIONS : Reach.SORTS;
     }
     Rows rows = given(input, reach);
@@ -237,7 +247,7 @@ public final class InputOrder {
         LogicalNode below = LogicalNodes.inputs(node).getFirst();
         boolean isWindow = node instanceof LogicalNode.Rank || node instanceof LogicalNode.Window;
         List<Order> own = isWindow && reach != Reach.ALL ? List.of() : Sorts.ownOrder(node);
-        if (inView && !own.isEmpty()) {
+        if (sparesKeys && !own.isEmpty()) {
           yield new Rows(node, untilUnique(own, below));
         }
         Rows input = given(below, reach);

@@ -111,6 +111,11 @@ final class ViewBinder {
             Optimizer.optimizeView(bound.node(), bound.values(), binding.ids()),
             new BoundQuery(bound.node(), outputs).description());
     binding.inputs().refuseLostColumns(planned.plan());
-    return planned;
+    // Only the finished plan tells a top-N from a ranking of all rows.
+    return hasWindow(planned.plan()) && binding.noteWindows() ? query(view, names, query, binding) : planned;
+  }
+
+  private static boolean hasWindow(Rel plan) {
+    return plan instanceof Rel.Window || plan.inputs().stream().anyMatch(ViewBinder::hasWindow);
   }
 }
