@@ -61,7 +61,9 @@ class ClosingTest {
         "SELECT n, max(n) OVER (PARTITION BY k ORDER BY ts RANGE '9 s' PRECEDING), count(*) OVER (ORDER BY ts RANGE '5 s' PRECEDING) FROM a",
         "SELECT n, lead(n) OVER (PARTITION BY k, date_trunc('minute', ts) ORDER BY ts DESC) FROM a",
         "SELECT k, rank() OVER (PARTITION BY w ORDER BY s) FROM (" + COUNTS + ") c",
-        "SELECT k, sum(s) OVER (PARTITION BY k ORDER BY w RANGE '1 minute' PRECEDING) FROM (" + COUNTS + ") c",
+        "SELECT k, sum(s) OVER (PARTITION BY k ORDER BY w RANGE '1 minute' PRECEDING) FROM ("
+            + COUNTS
+            + ") c",
         "SELECT window_end, count(DISTINCT md5(n::text)) FROM HOP(a, ts, '20 s', '60 s') GROUP BY 1",
         "SELECT window_start, k, count(*) FROM HOP(a, ts, '20 s', '50 s') GROUP BY 1, 2",
         "SELECT window_start, count(*) FROM HOP(a, ts, '2 s', '70 s') WHERE k = 0 GROUP BY 1",

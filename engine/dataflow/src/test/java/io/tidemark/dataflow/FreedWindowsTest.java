@@ -1,35 +1,36 @@
 package io.tidemark.dataflow;
 
-import io.tidemark.types.SqlType;
-import java.util.ArrayList;
-import io.tidemark.types.Batch;
-import java.nio.ByteBuffer;
-import io.tidemark.types.BytesVector;
-import io.tidemark.dataflow.bytes.CountedRows;
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import io.tidemark.dataflow.budget.EpochScheduler;
-import java.util.HashMap;
-import io.tidemark.dataflow.heap.HeapShard;
-import java.util.stream.IntStream;
-import io.tidemark.storage.KeyRange;
-import java.util.List;
-import java.util.stream.LongStream;
-import io.tidemark.types.LongVector;
-import java.util.Map;
-import io.tidemark.dataflow.graph.OperatorNode;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidemark.dataflow.pipeline.PipelineRunner;
-import java.util.Random;
-import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.plan.Relation;
-import io.tidemark.types.codec.RowCodec;
-import org.junit.jupiter.api.Test;
-import io.tidemark.types.Timestamps;
 import io.tidemark.dataflow.budget.TurnBudget;
-import io.tidemark.types.Vector;
+import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.compiler.ViewGraphs;
+import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.heap.HeapShard;
+import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.window.WindowOperator;
-import static org.assertj.core.api.Assertions.assertThat;import static org.assertj.core.api.Assertions.assertThatCode;
+import io.tidemark.plan.Relation;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.Timestamps;
+import io.tidemark.types.Vector;
+import io.tidemark.types.codec.RowCodec;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A window that frees rows by a watermark gives what one that keeps them gives. */
 class FreedWindowsTest {
@@ -49,9 +50,12 @@ class FreedWindowsTest {
     Window(String query, boolean frees) {
       Engine engine =
           new Engine(1, 1)
-              .create("CREATE TABLE t (ts timestamptz, k int, x int); CREATE MATERIALIZED VIEW v AS " + query);
+              .create(
+                  "CREATE TABLE t (ts timestamptz, k int, x int); CREATE MATERIALIZED VIEW v AS "
+                      + query);
       Relation.View view = (Relation.View) engine.relation("v");
-      node = (OperatorNode.Windowing) new ViewGraphs(engine.catalog(), 1).of(view).nodes().getFirst();
+      node =
+          (OperatorNode.Windowing) new ViewGraphs(engine.catalog(), 1).of(view).nodes().getFirst();
       input = new PipelineRunner(node.edges().getFirst().pipeline());
       operator =
           new WindowOperator(
@@ -93,7 +97,9 @@ class FreedWindowsTest {
       RowCodec.of(node.window().types()).encode(rows, encoded);
       for (int row = 0; row < rows.size(); row++) {
         output.merge(
-            ByteBuffer.wrap(encoded.bytes(row)), rows.weight(row), (a, b) -> a + b == 0 ? null : a + b);
+            ByteBuffer.wrap(encoded.bytes(row)),
+            rows.weight(row),
+            (a, b) -> a + b == 0 ? null : a + b);
       }
     }
 
@@ -118,7 +124,10 @@ class FreedWindowsTest {
         now += HOUR * random.nextInt(random.nextInt(6) == 0 ? 400 : 4);
         List<long[]> changes = new ArrayList<>();
         for (int i = random.nextInt(busy); i > 0; i--) {
-          live.add(new long[] {now + HOUR * random.nextInt(30), random.nextInt(2), random.nextInt(9), 1});
+          live.add(
+              new long[] {
+                now + HOUR * random.nextInt(30), random.nextInt(2), random.nextInt(9), 1
+              });
           changes.add(live.getLast());
         }
         long[] gone = live.size() < 3 ? null : live.remove(live.size() - 3);
@@ -126,7 +135,9 @@ class FreedWindowsTest {
           changes.add(new long[] {gone[0], gone[1], gone[2], -1});
         }
         long watermark = random.nextInt(8) == 0 ? now - 50 * HOUR : now;
-        assertThatCode(() -> freeing.process(changes, watermark)).as(query).doesNotThrowAnyException();
+        assertThatCode(() -> freeing.process(changes, watermark))
+            .as(query)
+            .doesNotThrowAnyException();
         keeping.process(changes, watermark);
         assertThat(freeing.output.equals(keeping.output)).as(query).isTrue();
       }
@@ -141,10 +152,22 @@ class FreedWindowsTest {
             .formatted(
                 isRange ? "RANGE" : "ROWS",
                 bound(first, isRange),
-                bound(random.nextInt(10) == 0 ? 4 : random.nextInt(Math.max(1, first), 4), isRange));
+                bound(
+                    random.nextInt(10) == 0 ? 4 : random.nextInt(Math.max(1, first), 4), isRange));
     return switch (random.nextInt(4)) {
-      case 0 -> pick("row_number()", "rank()", "dense_rank()", "ntile(2)", "lag(x)", "lag(x, 20)", "lead(x, 2)") + " OVER w";
-      case 1 -> "%s OVER (w %s)".formatted(pick("first_value(x)", "last_value(x)", "nth_value(x, 20)"), frame);
+      case 0 ->
+          pick(
+                  "row_number()",
+                  "rank()",
+                  "dense_rank()",
+                  "ntile(2)",
+                  "lag(x)",
+                  "lag(x, 20)",
+                  "lead(x, 2)")
+              + " OVER w";
+      case 1 ->
+          "%s OVER (w %s)"
+              .formatted(pick("first_value(x)", "last_value(x)", "nth_value(x, 20)"), frame);
       default ->
           "%s OVER (w %s EXCLUDE %s)"
               .formatted(
@@ -183,11 +206,13 @@ class FreedWindowsTest {
           """)
   void stateStopsGrowingAndAQuietKeyKeepsLittle(String call, int bytesPerKey) {
     Window window =
-        new Window("SELECT %s FROM t WINDOW w AS (PARTITION BY k ORDER BY ts)".formatted(call), true);
+        new Window(
+            "SELECT %s FROM t WINDOW w AS (PARTITION BY k ORDER BY ts)".formatted(call), true);
     int early = 0;
     for (long hour = 0; hour < 200; hour++) {
       long now = hour * HOUR;
-      window.process(LongStream.range(0, 200).mapToObj(i -> new long[] {now + i, i % 10, i, 1}).toList(), now);
+      window.process(
+          LongStream.range(0, 200).mapToObj(i -> new long[] {now + i, i % 10, i, 1}).toList(), now);
       early = hour == 20 ? window.storedBytes() : early;
     }
     assertThat(window.storedBytes()).isLessThan(early * 5 / 4);

@@ -116,10 +116,11 @@ class WindowFunctionsTest {
 
   @Test
   void narrowRowsThatGetWideResultsAreNotReadTogether() {
-    view("SELECT sum(length(w)) FROM (SELECT first_value(repeat('w', x)) OVER (ORDER BY id) w FROM t) r");
-    engine.insert("t", rows(100, _ -> 0)).commit().insert("t", "1,100000").catchUp();
-    assertThat(engine.insert("t", "51,0").catchUp().read("v")).containsExactly("10200000");
-    assertThat(engine.shard(0).largestGetBytes()).isLessThan(500_000);
+    view(
+        "SELECT sum(length(w)) FROM (SELECT first_value(repeat('w', x)) OVER (ORDER BY id) w FROM t) r");
+    engine.insert("t", rows(100, _ -> 0)).commit().insert("t", "1,4000").catchUp();
+    assertThat(engine.insert("t", "51,0").catchUp().read("v")).containsExactly("408000");
+    assertThat(engine.shard(0).largestGetBytes()).isLessThan(20_000);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.tidemark.query;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.testkit.PostgresServer;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Random views with window functions, under random writes, equal their query here and on
@@ -104,7 +104,9 @@ class WindowViewsAgreeTest {
           List<String> view = sorted(client.query("SELECT * FROM v" + i));
           assertThat(view).as(query).isEqualTo(sorted(client.query(query)));
           // The key that settles ties for PostgreSQL would also give it other peers.
-          if (withPostgres && step % 5 == 0 && !(query.contains(TIES) && SEES_PEERS.matcher(query).find())) {
+          if (withPostgres
+              && step % 5 == 0
+              && !(query.contains(TIES) && SEES_PEERS.matcher(query).find())) {
             assertThat(view)
                 .as("PostgreSQL's " + query)
                 .isEqualTo(expected(query.replace(TIES, ", id")));

@@ -45,6 +45,10 @@ final class Shop {
           SELECT extract(epoch FROM ts)::bigint AS t, payer, $ AS version FROM wires w WHERE NOT EXISTS (
             SELECT FROM cheques c WHERE c.payer = w.payer AND c.ts BETWEEN w.ts AND w.ts + INTERVAL '5 seconds')
           EMIT ON WINDOW CLOSE
+          """,
+          """
+          SELECT payer, count(*) OVER (w RANGE '5 seconds' PRECEDING), sum(payer) OVER w, $ AS version
+          FROM wires WINDOW w AS (PARTITION BY payer / 10 ORDER BY ts)
           """);
 
   private final SortedMap<String, EventLog> logs;
@@ -130,6 +134,7 @@ final class Shop {
             case 'a' -> wires.stream().map(wire -> wire.payer + " " + wire.time);
             case 'b' -> Stream.of(wires.stream().distinct().count());
             case 'c' -> Stream.of(wires.stream().mapToLong(wire -> matches(wire, cheques)).sum());
+            case 'f' -> wires.stream().map(wire -> framed(wire, wires));
             case 'd' ->
                 wires.stream()
                     .map(wire -> (wire.time / WINDOW + 1) * WINDOW)
@@ -154,6 +159,18 @@ final class Shop {
       assertThat(wires.stream().filter(wire -> wire.time < watermark("wires", answers)))
           .hasSizeGreaterThan(wires.size() * 3 / 4);
     }
+  }
+
+  private static String framed(Event wire, List<Event> wires) {
+    List<Event> soFar =
+        wires.stream()
+            .filter(other -> other.payer / 10 == wire.payer / 10 && other.time <= wire.time)
+            .toList();
+    return "%d %d %d"
+        .formatted(
+            wire.payer,
+            soFar.stream().filter(other -> other.time >= wire.time - WINDOW).count(),
+            soFar.stream().mapToLong(Event::payer).sum());
   }
 
   private static long matches(Event wire, List<Event> cheques) {

@@ -1,8 +1,7 @@
 package io.tidemark.dataflow.compiler;
 
-import io.tidemark.dataflow.graph.Finality;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.Finality;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.Traits;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the node of one window, for a {@link ViewCompiler}. */
 final class WindowCompiler {
@@ -63,9 +63,12 @@ final class WindowCompiler {
             input,
             plan,
             rangeOffsets(window.calls()).allMatch(this::rises),
- timeOf(plan, input.edges()),
+            timeOf(plan, input.edges()),
             new WindowOperator.Tables(
-                compiler.newTable(false), compiler.newTable(true), compiler.newTable(true), compiler.newTable(true)));
+                compiler.newTable(false),
+                compiler.newTable(true),
+                compiler.newTable(true),
+                compiler.newTable(true)));
     List<Integer> outputs =
         IntStream.range(0, plan.types().size())
             .filter(column -> column < width || column >= columns.size())
@@ -76,7 +79,9 @@ final class WindowCompiler {
         .with(all -> all.select(outputs));
   }
 
-  /** Returns the finality of the order's first key, unless whole partitions can be freed instead. */
+  /**
+   * Returns the finality of the order's first key, unless whole partitions can be freed instead.
+   */
   private @Nullable Finality timeOf(Rel.Window plan, List<Edge> rows) {
     if (plan.peerKeys() == 0 || compiler.finalityOf(rows, plan.partition()) != null) {
       return null;

@@ -1,7 +1,11 @@
 package io.tidemark.dataflow.graph;
 
+import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.time.ClockInverse;
+import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.Watermark;
+import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Timestamps;
@@ -16,7 +20,21 @@ public final class Deadlines {
   private final List<RelationId> sources;
   private final List<List<List<Bound>>> causesBySource;
 
-  private record Bound(Finality.TimeBound plan, List<ClockInverse> inverses) {
+  private record Bound(
+      Finality.TimeBound plan, List<ClockInverse> inverses, List<Evaluator> roundings) {
+    /** Returns the value below which a watermark makes all rows final. */
+    long frontier(long watermark) {
+      long time = watermark;
+      for (int i = roundings.size() - 1; i >= 0; i--) {
+        LongVector value = new LongVector();
+        value.add(shifted(time, -plan.roundings().get(i).shiftMicros()));
+        time =
+            ((LongVector) roundings.get(i).evaluate(new Batch(new Vector[] {value}, 1)).column(0))
+                .values[0];
+      }
+      return shifted(time, -plan.shiftMicros());
+    }
+
     long of(Vector[] columns, int row) {
       LongVector column = (LongVector) columns[plan.column()];
       if (column.isNull(row)) {
@@ -46,6 +64,9 @@ public final class Deadlines {
                 bound,
                 bound.roundings().stream()
                     .map(each -> shared.computeIfAbsent(each.function(), ClockInverse::new))
+                    .toList(),
+                bound.roundings().stream()
+                    .map(each -> Evaluator.strict(List.of(each.function())))
                     .toList());
     sources = finality.sources();
     causesBySource =
@@ -75,7 +96,28 @@ public final class Deadlines {
     return last;
   }
 
-  /** Returns that of any source. */
+  /**
+   * For a finality of one column, returns a value below which all rows are final, or {@link
+   * Watermark#NONE}.
+   */
+  public long frontier(Dataflow.Watermarks watermarks, RelationId view) {
+    long least = Long.MAX_VALUE;
+    for (int source = 0; source < sources.size(); source++) {
+      long watermark = watermarks.of(view, sources.get(source));
+      if (watermark == Watermark.NONE) {
+        return watermark;
+      }
+      for (List<Bound> cause : causesBySource.get(source)) {
+        least =
+            Math.min(
+                least,
+                cause.stream().mapToLong(bound -> bound.frontier(watermark)).max().orElseThrow());
+      }
+    }
+    return least;
+  }
+
+  /** Returns the last time of an event of any source that can change a row. */
   public long of(Vector[] columns, int row) {
     long last = Long.MIN_VALUE;
     for (int source = 0; source < sources.size(); source++) {

@@ -1,8 +1,6 @@
 package io.tidemark.dataflow.graph;
 
-import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Watermark;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,25 +97,5 @@ public record Finality(List<Cause> causes) {
 
   public List<RelationId> sources() {
     return causes.stream().map(Cause::source).distinct().toList();
-  }
-
-  /**
-   * For a finality of one column, returns a value below which all rows are final, or {@link
-   * Watermark#NONE}. A column that has been rounded gives that too.
-   */
-  public long frontier(Dataflow.Watermarks watermarks, RelationId view) {
-    long least = Long.MAX_VALUE;
-    for (Cause cause : causes) {
-      long watermark = watermarks.of(view, cause.source);
-      least =
-          Math.min(
-              least,
-              cause.bounds.stream()
-                  .filter(bound -> bound.roundings.isEmpty() && watermark != Watermark.NONE)
-                  .mapToLong(bound -> watermark - bound.shiftMicros)
-                  .max()
-                  .orElse(Watermark.NONE));
-    }
-    return least;
   }
 }

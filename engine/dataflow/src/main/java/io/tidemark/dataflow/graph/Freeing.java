@@ -18,7 +18,8 @@ public record Freeing(Finality keys, boolean keepsRows) {
     return switch (node) {
       case OperatorNode.Grouping grouping -> List.of(grouping.spec().keys());
       case OperatorNode.Joining _,
-          OperatorNode.Bounding _, OperatorNode.Windowing _,
+          OperatorNode.Bounding _,
+          OperatorNode.Windowing _,
           OperatorNode.SmallTopN _,
           OperatorNode.Ranking _ ->
           node.inputs().stream().map(input -> input.placement().shardColumns()).toList();

@@ -131,7 +131,11 @@ public sealed interface OperatorNode {
    * @param time that of the first key of its order, if it frees rows by that
    */
   record Windowing(
-      NodeInput input, Rel.Window window, boolean limitsRise, @Nullable Finality time, WindowOperator.Tables tables)
+      NodeInput input,
+      Rel.Window window,
+      boolean limitsRise,
+      @Nullable Finality time,
+      WindowOperator.Tables tables)
       implements Unary {
     @Override
     public TableId table() {

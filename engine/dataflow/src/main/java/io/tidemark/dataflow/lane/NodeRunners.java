@@ -1,13 +1,12 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.graph.Finality;
-import io.tidemark.plan.Watermark;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.aggregate.FailedGroups;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.exchange.Distribution;
+import io.tidemark.dataflow.graph.Deadlines;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
@@ -43,6 +42,7 @@ import io.tidemark.dataflow.window.WindowOperator;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.ViewError;
+import io.tidemark.plan.Watermark;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
@@ -328,7 +328,7 @@ record NodeRunners(
   }
 
   private NodeRunner windowing(RelationId view, OperatorNode.Windowing node) {
-    Finality time = node.time();
+    Deadlines time = node.time() == null ? null : new Deadlines(node.time());
     WindowOperator window =
         new WindowOperator(
             node.window(),
@@ -340,10 +340,12 @@ record NodeRunners(
             failedRows(view, node.input().types()));
     Lag lag = lagOf(node.table());
     return (turn, inputs, activeRoutes) -> {
-      long watermark = time == null ? Watermark.NONE : time.frontier(turn.epoch().watermarks(), view);
+      long watermark =
+          time == null ? Watermark.NONE : time.frontier(turn.epoch().watermarks(), view);
       boolean wasBehind = lag.exists(turn.state());
       boolean isBehind =
-          window.process(inputs.getFirst(), wasBehind, watermark, turn.state(), activeRoutes::publish);
+          window.process(
+              inputs.getFirst(), wasBehind, watermark, turn.state(), activeRoutes::publish);
       lag.note(wasBehind, isBehind, turn.timeMicros(), turn.state());
     };
   }

@@ -43,7 +43,9 @@ record Calls(RowTree tree, List<Field> order, boolean limitsRise) {
 
   private Call withCount(Expr count, LongFunction<Call> call) {
     OptionalLong value = integerOf(count);
-    return value.isPresent() ? call.apply(value.getAsLong()) : new AlwaysNull(new RowFrames(tree, 0, 0));
+    return value.isPresent()
+        ? call.apply(value.getAsLong())
+        : new AlwaysNull(new RowFrames(tree, 0, 0));
   }
 
   /** Returns the value of a constant, unless it is NULL. */

@@ -7,7 +7,10 @@ sealed interface Frames permits RowFrames, RangeFrames {
   /** Returns the position after the frame. In an empty frame it may lie before the start. */
   long end(long position);
 
-  /** Returns the first row whose frame starts after a position, or else the partition's size. It may pass over final rows. */
+  /**
+   * Returns the first row whose frame starts after a position, or else the partition's size. It may
+   * pass over final rows.
+   */
   long firstStartingAfter(long position);
 
   /** Does the same for the {@link #end}. */

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.window;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.exchange.Records;
@@ -11,6 +10,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The nodes of all partitions' trees, in a hashed table. A root's key is its partition, and its

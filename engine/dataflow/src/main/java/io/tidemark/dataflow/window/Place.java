@@ -53,7 +53,8 @@ final class Place implements Call {
 
   @Override
   public Frames frames() {
-    boolean isFraction = function == WindowCall.Function.PERCENT_RANK || function == WindowCall.Function.CUME_DIST;
+    boolean isFraction =
+        function == WindowCall.Function.PERCENT_RANK || function == WindowCall.Function.CUME_DIST;
     return new RowFrames(tree, -RowFrames.UNBOUNDED, isFraction ? RowFrames.UNBOUNDED : 0);
   }
 }

@@ -1,20 +1,20 @@
 package io.tidemark.dataflow.window;
 
-import java.util.Arrays;
-import com.google.common.math.LongMath;
-import io.tidemark.types.LongVector;
-import java.util.stream.Stream;
-import io.tidemark.types.Timestamps;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import io.tidemark.plan.WindowCall;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.Timestamps;
 import io.tidemark.types.codec.Field;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 
 /** Frames of a {@code RANGE}. Each row has the limits of its own as columns. */
 final class RangeFrames implements Frames {
@@ -42,7 +42,8 @@ final class RangeFrames implements Frames {
     this.tree = tree;
     this.frame = frame;
     this.limitsRise = limitsRise;
-    offsets = Stream.of(frame.start(), frame.end()).filter(bound -> !bound.values().isEmpty()).toList();
+    offsets =
+        Stream.of(frame.start(), frame.end()).filter(bound -> !bound.values().isEmpty()).toList();
     start = locator(frame.start(), false, order);
     end = locator(frame.end(), true, order);
   }
@@ -127,7 +128,9 @@ final class RangeFrames implements Frames {
       return open;
     }
     LongFunction<byte[]> limit = limits.getLast();
-    return Math.min(open, first(settled, row -> Arrays.compareUnsigned(limit.apply(row), watermark.key()) >= 0));
+    return Math.min(
+        open,
+        first(settled, row -> Arrays.compareUnsigned(limit.apply(row), watermark.key()) >= 0));
   }
 
   @Override
@@ -156,11 +159,13 @@ final class RangeFrames implements Frames {
 
   /** Returns how far a row's limit lies from its time, or the most if that is NULL or infinite. */
   private long distance(WindowCall.Bound bound, long position) {
-    LongVector limit = (LongVector) tree.valueAt(position, Calls.columnOf(bound.values().getFirst()));
+    LongVector limit =
+        (LongVector) tree.valueAt(position, Calls.columnOf(bound.values().getFirst()));
     LongVector time = (LongVector) tree.valueAt(position, Calls.columnOf(bound.values().getLast()));
     return time.isNull(0) || !Timestamps.isFinite(time.values[0])
         ? Long.MAX_VALUE
-        : LongMath.saturatedSubtract(Math.max(limit.values[0], time.values[0]), Math.min(limit.values[0], time.values[0]));
+        : LongMath.saturatedSubtract(
+            Math.max(limit.values[0], time.values[0]), Math.min(limit.values[0], time.values[0]));
   }
 
   /** Returns the row from which on a test holds, in steps that double from a likely one. */

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.window;
 
-import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.budget.TurnBudget;
@@ -11,6 +10,7 @@ import io.tidemark.types.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -203,7 +203,8 @@ final class RowTree {
   }
 
   private static int compare(byte[] key, byte[] prefix) {
-    return Arrays.compareUnsigned(key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length);
+    return Arrays.compareUnsigned(
+        key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length);
   }
 
   /** Counts the rows whose keys sort before a prefix, and perhaps those that start with it. */

@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.window;
 
-import java.util.Arrays;
-import java.util.function.IntPredicate;
-import java.util.List;
 import com.google.common.math.LongMath;
 import io.tidemark.types.LongVector;
-import io.tidemark.plan.Rel;
 import io.tidemark.types.codec.Varints;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+
 /**
  * Frees the rows of a partition that no change at or after a watermark can reach. What they show
  * stays in the output.
@@ -99,7 +99,8 @@ final class Sweeper {
       return settled + 1 < tree.size() ? after(settled + 1, 0) : NEVER;
     }
     for (long position : new long[] {oldest, Math.max(oldest, settled - 1), settled}) {
-      long due = position < tree.size() ? after(position, LongMath.saturatedMultiply(2, span)) : NEVER;
+      long due =
+          position < tree.size() ? after(position, LongMath.saturatedMultiply(2, span)) : NEVER;
       if (due > watermark.micros) {
         return due;
       }

@@ -1,12 +1,13 @@
 package io.tidemark.dataflow.window;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import io.tidemark.types.BytesVector;
-import io.tidemark.storage.KeyRange;
 import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
 /**
  * The partitions that wait for a watermark, in an ordered table. A key is that time and the
  * partition. The empty key has the last one that was taken, so that no scan goes over deleted keys.

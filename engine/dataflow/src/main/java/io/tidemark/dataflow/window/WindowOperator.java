@@ -1,7 +1,6 @@
 package io.tidemark.dataflow.window;
 
 import com.google.common.primitives.Longs;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Records;
@@ -22,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The functions of one window, kept up to date.
@@ -54,8 +54,11 @@ public final class WindowOperator {
    */
   public record Tables(TableId nodes, TableId stale, TableId copies, TableId visits) {}
 
-  /** So many copies of a row are to come or go. With none, its partition is only visited.
- @param head the first bytes of the partition, which settle most comparisons */
+  /**
+   * So many copies of a row are to come or go. With none, its partition is only visited.
+   *
+   * @param head the first bytes of the partition, which settle most comparisons
+   */
   private record Change(byte[] partition, byte[] key, long weight, long head) {
     static final Comparator<Change> ORDER =
         (a, b) -> {
@@ -301,7 +304,10 @@ public final class WindowOperator {
       }
     }
 
-    /** Pays for a row, and returns whether budget is left. That reads the clock, so small amounts add up first. */
+    /**
+     * Pays for a row, and returns whether budget is left. That reads the clock, so small amounts
+     * add up first.
+     */
     private boolean pay(int rowBytes) {
       unpaidBytes += rowBytes + TurnBudget.ROW_OVERHEAD_BYTES;
       if (unpaidBytes >= PAGE_ROWS * TurnBudget.ROW_OVERHEAD_BYTES) {

@@ -112,7 +112,9 @@ final class ViewBinder {
             new BoundQuery(bound.node(), outputs).description());
     binding.inputs().refuseLostColumns(planned.plan());
     // Only the finished plan tells a top-N from a ranking of all rows.
-    return hasWindow(planned.plan()) && binding.noteWindows() ? query(view, names, query, binding) : planned;
+    return hasWindow(planned.plan()) && binding.noteWindows()
+        ? query(view, names, query, binding)
+        : planned;
   }
 
   private static boolean hasWindow(Rel plan) {
