@@ -208,6 +208,31 @@ class ClosingTest {
   }
 
   @Test
+  void aGroupThatFailsDoesSoOnceItCloses() {
+    engine.create(closing("SELECT date_trunc('day', ts), sum(6 / n) FROM a GROUP BY 1"));
+    assertThat(engine.insert("a", START + ",1,0").catchUp().read("v")).isEmpty();
+    advance(START.plusSeconds(86_400));
+    assertThatThrownBy(() -> engine.read("v")).hasMessageContaining("division by zero");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT n, ts FROM a",
+        "SELECT n FROM a WHERE NOT EXISTS (SELECT FROM b WHERE" + NEAR + ")"
+      })
+  void manyRowsCloseOverSeveralEpochsAndARestart(String query) {
+    engine.create(closing(query));
+    engine.insert(
+        "a",
+        IntStream.range(0, 20_000).mapToObj(n -> START + "," + n + "," + n).toArray(String[]::new));
+    engine.watermark("a", START.plusSeconds(99)).watermark("b", START.plusSeconds(99)).catchUp();
+    engine.limitFanOut(1000).restart().step();
+    assertThat(engine.isBehind()).isTrue();
+    assertThat(engine.restart().catchUp().read("v")).hasSize(20_000).doesNotHaveDuplicates();
+  }
+
+  @Test
   void aFormulaDoesNotFailOnAnOpenWindow() {
     engine.create(closing("SELECT 6 / sum(n) FROM a GROUP BY date_trunc('day', ts)"));
     assertThat(engine.insert("a", START + ",1,0").catchUp().read("v")).isEmpty();

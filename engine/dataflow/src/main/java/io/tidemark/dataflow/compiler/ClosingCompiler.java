@@ -2,10 +2,12 @@ package io.tidemark.dataflow.compiler;
 
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Finality;
+import io.tidemark.dataflow.graph.Freeing;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.Traits;
 import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.plan.KeptState;
 import io.tidemark.plan.ViewOptions;
 import io.tidemark.types.SqlException;
 import java.util.HashMap;
@@ -48,11 +50,36 @@ record ClosingCompiler(ViewCompiler compiler, Finalities finalities) {
     if (!rows.traits().retractable()) {
       return rows;
     }
+    int position = ((Edge.Upstream) rows.origin()).node();
+    if (finalities.nodes().get(position) instanceof OperatorNode.Grouping
+        && knowsOpenKeys(position)) {
+      finalities.closing().add(position);
+      Traits traits = rows.atOrigin();
+      return new Edge(
+          rows.origin(),
+          new Traits(traits.placement(), traits.uniqueKey(), false),
+          rows.pipeline());
+    }
+    finalities.closing().add(finalities.nodes().size());
     NodeInput input = ViewCompiler.leftInPlace(List.of(rows));
     return compiler.add(
         new OperatorNode.Closing(input, finality, compiler.newTable(true)),
         input.types(),
         new Traits(input.placement(), input.traits().uniqueKey(), false));
+  }
+
+  /**
+   * An aggregate holds its groups back itself, unless it is kept from a version where it did not.
+   */
+  private boolean knowsOpenKeys(int position) {
+    KeptState state = finalities.view().inheritance();
+    KeptState.Kept kept = state == null ? null : state.of(position).orElse(null);
+    if (state == null || kept == null) {
+      return true;
+    }
+    Freeing earlier =
+        finalities.others().tagsOf(state.predecessor()).get(kept.earlierOperator()).freeing();
+    return earlier != null && earlier.rows() == Freeing.Fate.EMITTED;
   }
 
   /** A replacement may read the closed rows that an earlier version has stored. */
@@ -61,7 +88,7 @@ record ClosingCompiler(ViewCompiler compiler, Finalities finalities) {
       return false;
     }
     OperatorNode node = finalities.nodes().get(position);
-    return node instanceof OperatorNode.Closing
+    return finalities.closing().contains(position)
         || (node.holdsOnlyRows() && node.edges().stream().allMatch(this::isClosed));
   }
 }

@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,8 +30,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds when the rows that pass between a view's nodes are final. Null stands for rows that may
  * change at any time, as those of tables do, and those of every node that is not known here.
+ *
+ * @param closing the nodes that emit their rows only when the watermark has passed them already
  */
-record Finalities(Relation.View view, ViewGraphs others, List<OperatorNode> nodes) {
+record Finalities(
+    Relation.View view, ViewGraphs others, List<OperatorNode> nodes, Set<Integer> closing) {
   /** Returns what some columns of rows tell, numbered by their places in the list. */
   @Nullable Finality of(List<Edge> rows, List<Integer> columns) {
     return select(of(rows), columns);
@@ -56,7 +60,11 @@ record Finalities(Relation.View view, ViewGraphs others, List<OperatorNode> node
     }
     // A rounding that fails must fail the statement, and not each epoch.
     var _ = new Deadlines(keys);
-    return new Freeing(keys, position == nodes.size() - 1);
+    return new Freeing(
+        keys,
+        closing.contains(position)
+            ? Freeing.Fate.EMITTED
+            : position == nodes.size() - 1 ? Freeing.Fate.KEPT : Freeing.Fate.DELETED);
   }
 
   /**
@@ -94,6 +102,7 @@ record Finalities(Relation.View view, ViewGraphs others, List<OperatorNode> node
   private @Nullable Finality from(Edge.Origin origin, List<Pipeline> pipelines) {
     return switch (origin) {
       case Edge.Events(RelationId source) -> after(ofEvents(source), pipelines);
+      case Edge.Upstream(int node) when closing.contains(node) -> null;
       case Edge.Upstream(int node) when nodes.get(node) instanceof OperatorNode.Expanding wide ->
           after(
               of(wide.edges()),

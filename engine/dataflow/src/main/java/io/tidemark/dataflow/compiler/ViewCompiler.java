@@ -17,7 +17,6 @@ import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.rewrite.AggregateJoinRewrite;
 import io.tidemark.dataflow.rewrite.ConstantJoin;
 import io.tidemark.dataflow.rewrite.EagerAggregation;
-import io.tidemark.dataflow.rewrite.IntervalJoin;
 import io.tidemark.dataflow.rewrite.KeptRows;
 import io.tidemark.dataflow.rewrite.MovingBound;
 import io.tidemark.dataflow.rewrite.ReuseErrorMasking;
@@ -82,7 +81,7 @@ public final class ViewCompiler {
     this.view = view;
     this.others = others;
     tables = new TableNames(view);
-    finalities = new Finalities(view, others, nodes);
+    finalities = new Finalities(view, others, nodes, new HashSet<>());
   }
 
   /** Returns when rows are final by some of their columns alone, or null if they never are. */
@@ -159,6 +158,7 @@ public final class ViewCompiler {
     if (!SkippedRows.areKept(view)
         && rows.size() == 1
         && rows.getFirst().origin() instanceof Edge.Upstream
+        && !finalities.closing().contains(nodes.size() - 1)
         && nodes.getLast() instanceof OperatorNode.Grouping grouping) {
       return storedIn(grouping, rows.getFirst().pipeline());
     }
@@ -349,7 +349,7 @@ public final class ViewCompiler {
                       join, view.defersErrors() && SkippedRows.areKept(view)))
               .map(this::edges)
               .or(() -> ConstantJoin.of(join).map(this::copies))
-              .orElseGet(() -> List.of(joining(join)));
+              .orElseGet(() -> List.of(joins().joining(join)));
       case Rel.Repeat repeat -> List.of(repeating(repeat));
       case Rel.Unnest unnest -> List.of(unnesting(unnest));
       case Rel.TopN topN ->
@@ -426,71 +426,8 @@ public final class ViewCompiler {
     return new Traits(new Distribution.ByColumns(keys.subList(0, shardKeyLength)), keys, true);
   }
 
-  private Edge joining(Rel.Join join) {
-    List<Edge> left = edges(join.left());
-    List<Edge> right = edges(join.right());
-    IntervalJoin band =
-        uses(Optimization.INTERVAL_JOINS) ? IntervalJoin.of(join).orElse(null) : null;
-    if (band == null
-        || hasOneRowPerKey(new NodeInput(left, new Distribution.ByColumns(join.leftKeys())))
-        || hasOneRowPerKey(new NodeInput(right, new Distribution.ByColumns(join.rightKeys())))) {
-      return joining(join, left, right);
-    }
-    return joining(
-            band.keyed(),
-            left.stream().map(edge -> edge.with(band::left)).toList(),
-            right.stream().flatMap(edge -> band.right().stream().map(edge::with)).toList())
-        .with(pairs -> pairs.project(band.withoutPeriods(pairs.types())));
-  }
-
-  private Edge joining(Rel.Join join, List<Edge> leftRows, List<Edge> rightRows) {
-    NodeInput left = gathered(leftRows, join.leftKeys());
-    NodeInput right = gathered(rightRows, join.rightKeys());
-    boolean full = join.kind() == Rel.JoinKind.FULL;
-    boolean repeatsLeftRows =
-        !hasOneRowPerKey(right)
-            && (join.kind() == Rel.JoinKind.INNER || join.kind() == Rel.JoinKind.LEFT);
-    // A full join's unmatched right rows have NULLs where the left's keys would be.
-    Traits traits =
-        new Traits(
-            full && !join.leftKeys().isEmpty() ? new Distribution.Scattered() : left.placement(),
-            full || repeatsLeftRows ? null : left.traits().uniqueKey(),
-            join.kind() != Rel.JoinKind.INNER
-                || left.traits().retractable()
-                || right.traits().retractable());
-    List<TableId> tables = List.of(newSideTable(), newSideTable());
-    return add(
-        new OperatorNode.Joining(
-            List.of(left, right), join, tables, newTable(false), sharedSide(join, left, right)),
-        join.types(),
-        traits);
-  }
-
-  /** Returns the side whose rows the join finds in an aggregate's table, or -1. */
-  private int sharedSide(Rel.Join join, NodeInput left, NodeInput right) {
-    // A side whose rows can be emitted alone must store their matches.
-    if (!uses(Optimization.SHARED_JOIN_SIDES) || join.kind() == Rel.JoinKind.FULL) {
-      return -1;
-    }
-    return isGroupedByItsKey(right)
-        ? 1
-        : join.kind() == Rel.JoinKind.INNER && isGroupedByItsKey(left) ? 0 : -1;
-  }
-
-  private boolean isGroupedByItsKey(NodeInput side) {
-    Edge edge = side.edges().getFirst();
-    OperatorNode producer =
-        switch (edge.origin()) {
-          case Edge.Upstream(int node) -> nodes.get(node);
-          case Edge.Stored(RelationId id) -> others.lastNodeOfView(id);
-          default -> null;
-        };
-    int keyLength = side.placement().shardColumns().size();
-    return side.edges().size() == 1
-        && side.isInPlace()
-        && keyLength > 0
-        && producer instanceof OperatorNode.Grouping grouping
-        && grouping.spec().keys().size() == keyLength;
+  private JoinCompiler joins() {
+    return new JoinCompiler(this, others, nodes, tables);
   }
 
   private Edge bounding(MovingBound filter) {
@@ -506,7 +443,7 @@ public final class ViewCompiler {
             })
             .map(side -> new NodeInput(side.edges(), side.placement(), filter.order()))
             .toList();
-    filter.failingPairs().ifPresent(join -> joining(join, sent.getFirst(), sent.getLast()));
+    filter.failingPairs().ifPresent(join -> joins().joining(join, sent.getFirst(), sent.getLast()));
     NodeInput rows = inputs.getFirst();
     BoundFilter.Tables tables =
         new BoundFilter.Tables(newTable(true), newTable(false), newTable(false));
@@ -524,17 +461,6 @@ public final class ViewCompiler {
             Stream.concat(input.types().stream(), join.constants().types().stream()).toList(),
             new Traits(input.placement(), null, input.traits().retractable()))
         .with(join.after());
-  }
-
-  private TableId newSideTable() {
-    TableId table = newTable(false);
-    tables.setAside(nodes.size(), 1);
-    return table;
-  }
-
-  private static boolean hasOneRowPerKey(NodeInput side) {
-    List<Integer> uniqueKey = side.traits().uniqueKey();
-    return uniqueKey != null && side.placement().shardColumns().containsAll(uniqueKey);
   }
 
   private Edge unnesting(Rel.Unnest unnest) {

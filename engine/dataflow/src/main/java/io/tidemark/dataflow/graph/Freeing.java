@@ -10,9 +10,18 @@ import java.util.stream.Stream;
  * Says that an operator deletes the state of the keys that only a late event could reach.
  *
  * @param keys when that is, by the columns with which the keys of its tables start
- * @param keepsRows whether its main table holds a view's rows, and so stays whole
+ * @param rows what then becomes of the rows of its main table
  */
-public record Freeing(Finality keys, boolean keepsRows) {
+public record Freeing(Finality keys, Fate rows) {
+  /** What becomes of a row whose key is final. */
+  public enum Fate {
+    DELETED,
+    /** It is one of a view's rows. */
+    KEPT,
+    /** An aggregate emits it only now, and then deletes it. */
+    EMITTED
+  }
+
   /** Returns, for each input, the columns by which a node keeps its state, if it can free that. */
   public static List<List<Integer>> keysOf(OperatorNode node) {
     return switch (node) {
@@ -52,7 +61,7 @@ public record Freeing(Finality keys, boolean keepsRows) {
           case OperatorNode.SmallTopN lists -> Stream.of(lists.table(), lists.reserve());
           default -> Stream.of(node.ownTable(), ViewGraph.shortlistTable(node.ownTable()));
         };
-    return tables.filter(table -> !(keepsRows && table.equals(node.ownTable()))).toList();
+    return tables.filter(table -> rows == Fate.DELETED || !table.equals(node.ownTable())).toList();
   }
 
   /** Whether such a part is ordered is up to the accumulator or the side that has it. */

@@ -16,6 +16,6 @@ public record OperatorTag(int id, int stateVersion, @Nullable Freeing freeing) {
 
   /** Returns whether the operator's main table may lack rows that its output has. */
   public boolean freesRows() {
-    return freeing != null && !freeing.keepsRows();
+    return freeing != null && freeing.rows() != Freeing.Fate.KEPT;
   }
 }

@@ -90,6 +90,11 @@ public record ViewGraph(
     return new TableId(own.relation(), own.part() + 12 * PARTS, false);
   }
 
+  /** Returns the table that has the keys which an aggregate with this table has yet to emit. */
+  public static TableId openKeysTable(TableId own) {
+    return new TableId(own.relation(), own.part() + 13 * PARTS, true);
+  }
+
   /** Returns the table that sums up the long lists of a top-N with this table. */
   public static TableId segmentTable(TableId own) {
     return new TableId(own.relation(), own.part() + 2 * PARTS, true);

@@ -5,19 +5,27 @@ import io.tidemark.dataflow.aggregate.GroupTable;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.layout.RowReader;
+import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Updates an aggregate's table, with one get and one put for each group that an epoch touches. */
 final class GroupingRunner implements NodeRunner, BlockReceiver.Receiver {
   private final OperatorNode.Grouping node;
   private final GroupTable table;
   private final RowReader reader;
+  private final @Nullable OpenGroups open;
   private final BytesVector before = new BytesVector();
 
-  /** Makes a runner that publishes its groups as this reader decodes them. */
-  GroupingRunner(OperatorNode.Grouping node, RowReader reader) {
+  /**
+   * Makes a runner that publishes its groups as this reader decodes them.
+   *
+   * @param open null if it publishes every change
+   */
+  GroupingRunner(OperatorNode.Grouping node, RowReader reader, @Nullable OpenGroups open) {
+    this.open = open;
     this.node = node;
     table = new GroupTable(node.spec());
     this.reader = reader;
@@ -36,12 +44,21 @@ final class GroupingRunner implements NodeRunner, BlockReceiver.Receiver {
     if (node.runsWithoutInput(turn.shard())) {
       table.addEmptyKey();
     }
-    if (table.size() == 0) {
-      return;
+    if (open != null) {
+      open.run(turn, fold(turn.state()), reader, activeRoutes);
+    } else if (table.size() > 0) {
+      fold(turn.state()).apply(turn.state(), node.table(), reader, activeRoutes);
     }
-    BytesVector keys = table.keys();
-    BytesVector after = table.foldInto(turn.state(), node.table(), node.firstSidePart(), before);
-    new ValueChanges(keys, before, after).apply(turn.state(), node.table(), reader, activeRoutes);
     table.clear();
+  }
+
+  private ValueChanges fold(ShardWriter state) {
+    BytesVector keys = table.keys();
+    return new ValueChanges(
+        keys,
+        before,
+        keys.size == 0
+            ? before
+            : table.foldInto(state, node.table(), node.firstSidePart(), before));
   }
 }

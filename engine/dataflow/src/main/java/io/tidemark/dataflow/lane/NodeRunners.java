@@ -5,9 +5,11 @@ import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.aggregate.FailedGroups;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.budget.TurnBudget;
+import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.Deadlines;
 import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.Freeing;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.ViewGraph;
@@ -65,7 +67,8 @@ record NodeRunners(
     int shardCount) {
   NodeRunner of(StageSchedule.Task task) {
     return switch (task.node()) {
-      case OperatorNode.Grouping node -> new GroupingRunner(node, rowsOf(task).reader());
+      case OperatorNode.Grouping node ->
+          new GroupingRunner(node, rowsOf(task).reader(), openGroupsOf(task, node));
       case OperatorNode.Upserting node ->
           new UpsertRunner(
               node,
@@ -88,9 +91,7 @@ record NodeRunners(
               errors,
               shardCount);
       case OperatorNode.Appending node -> new AppendingRunner(node);
-      case OperatorNode.Closing node ->
-          new ClosingRunner(
-              task.view(), node, new TurnBudget(scheduler, task.view()), lagOf(node.table()));
+      case OperatorNode.Closing node -> closing(task.view(), node);
       case OperatorNode.LateListing node -> new LateListingRunner(node);
       case OperatorNode.Storing node ->
           new StoringRunner(
@@ -300,6 +301,35 @@ record NodeRunners(
                 inputs.getFirst(), inputs.getLast(), turn.state(), activeRoutes::publish),
             turn.timeMicros(),
             turn.state());
+  }
+
+  private NodeRunner closing(RelationId view, OperatorNode.Closing node) {
+    CountedRows rows = new CountedRows(node.input().types(), node.input().key());
+    ClosingQueues queues =
+        new ClosingQueues(
+            view,
+            node.table(),
+            node.finality(),
+            rows,
+            new TurnBudget(scheduler, view),
+            lagOf(node.table()));
+    return (turn, inputs, activeRoutes) ->
+        queues.run(
+            turn,
+            inputs.getFirst(),
+            closed -> activeRoutes.publish(rows.decode(closed.keys, closed.values)));
+  }
+
+  private @Nullable OpenGroups openGroupsOf(StageSchedule.Task task, OperatorNode.Grouping node) {
+    Freeing freeing = task.freeing();
+    return freeing != null && freeing.rows() == Freeing.Fate.EMITTED
+        ? new OpenGroups(
+            task.view(),
+            node,
+            freeing.keys(),
+            new TurnBudget(scheduler, task.view()),
+            lagOf(node.table()))
+        : null;
   }
 
   private NodeRunner expanding(RelationId view, OperatorNode.Expanding node) {

@@ -5,7 +5,7 @@ import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Deadlines;
-import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.Finality;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.plan.Watermark;
 import io.tidemark.storage.KeyRange;
@@ -18,16 +18,17 @@ import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Adds up the changes of each row, and emits the row once it is final.
+ * Adds up the changes of each row, and hands the row over once it is final.
  *
  * <p>Each source has a queue, and a row waits in the first that has not got past it, so that its
  * retraction finds it. A key is the queue's number from 1, the row's deadline there, and the row.
  * Under 0 and a queue's number lies the last key that was taken from it.
  */
-final class ClosingRunner implements NodeRunner {
+final class ClosingQueues {
   private static final int PAGE_ROWS = 1024;
 
   private final RelationId view;
@@ -43,22 +44,29 @@ final class ClosingRunner implements NodeRunner {
   private final Records page = new Records();
   private final BytesVector taken = new BytesVector();
 
-  ClosingRunner(RelationId view, OperatorNode.Closing node, TurnBudget budget, Lag lag) {
+  /** Makes the queues of rows in some format. */
+  ClosingQueues(
+      RelationId view,
+      TableId table,
+      Finality finality,
+      CountedRows rows,
+      TurnBudget budget,
+      Lag lag) {
     this.view = view;
+    this.table = table;
+    this.rows = rows;
     this.budget = budget;
     this.lag = lag;
-    table = node.table();
-    deadlines = new Deadlines(node.finality());
-    rows = new CountedRows(node.input().types(), node.input().key());
+    deadlines = new Deadlines(finality);
     for (int queue = 0; queue < deadlines.sources().size(); queue++) {
       lastTaken.keys.add(keyOf(0, queue + 1));
     }
   }
 
-  @Override
-  public void run(Turn turn, List<Records> inputs, ActiveRoutes activeRoutes) {
+  /** Takes rows with their weights, and hands over the final ones in the same form. */
+  void run(NodeRunner.Turn turn, Records input, Consumer<Records> output) {
     ShardWriter state = turn.state();
-    Records input = inputs.getFirst();
+
     budget.beginTurn();
     budget.countInput(TurnBudget.bytesOf(input.keys));
     lastTaken.values.clear();
@@ -69,13 +77,13 @@ final class ClosingRunner implements NodeRunner {
     }
     boolean isLevel = true;
     for (int queue = 0; queue < lastTaken.size() && isLevel; queue++) {
-      isLevel = takeDue(queue, turn, activeRoutes);
+      isLevel = takeDue(queue, turn, output);
     }
     lag.note(!isLevel, turn.timeMicros(), state);
   }
 
   /** Moves on the rows that a queue's watermark has passed, and returns whether it has all. */
-  private boolean takeDue(int queue, Turn turn, ActiveRoutes activeRoutes) {
+  private boolean takeDue(int queue, NodeRunner.Turn turn, Consumer<Records> output) {
     ShardWriter state = turn.state();
     long watermark = turn.epoch().watermarks().of(view, deadlines.sources().get(queue));
     byte[] end = keyOf(queue + 1, watermark);
@@ -96,7 +104,7 @@ final class ClosingRunner implements NodeRunner {
         taken.add(keys.data, start, keys.starts[row] + keys.lengths[row] - start);
       }
       enqueue(taken, page.values, queue + 1, state);
-      activeRoutes.publish(rows.decode(closed.keys, closed.values));
+      output.accept(closed);
       IntStream.range(0, keys.size).forEach(page.values::setNull);
       state.put(table, keys, page.values);
       lastTaken.values.nulls[queue] = false;

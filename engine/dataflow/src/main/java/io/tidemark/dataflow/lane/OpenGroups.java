@@ -1,0 +1,69 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.dataflow.budget.TurnBudget;
+import io.tidemark.dataflow.bytes.CountedRows;
+import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.graph.Finality;
+import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.ViewGraph;
+import io.tidemark.dataflow.layout.RowReader;
+import io.tidemark.dataflow.scratch.Lag;
+import io.tidemark.plan.SortKey;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlType;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Emits each group of an aggregate once, when it is final, and deletes it. Only its key waits, so a
+ * change of a group costs no more than in any other view.
+ */
+final class OpenGroups {
+  private final TableId table;
+  private final TurnBudget budget;
+  private final ClosingQueues queues;
+  private final Records arrivals = new Records();
+  private final BytesVector states = new BytesVector();
+
+  OpenGroups(
+      RelationId view, OperatorNode.Grouping node, Finality keys, TurnBudget budget, Lag lag) {
+    this.budget = budget;
+    table = node.table();
+    List<SqlType> types = node.spec().keyTypes();
+    CountedRows format =
+        new CountedRows(
+            types, SortKey.ascending(IntStream.range(0, types.size()).boxed().toList()));
+    queues = new ClosingQueues(view, ViewGraph.openKeysTable(table), keys, format, budget, lag);
+  }
+
+  /** Stores the changes of some groups, and then closes those that are due. */
+  void run(
+      NodeRunner.Turn turn, ValueChanges changes, RowReader reader, ActiveRoutes activeRoutes) {
+    ShardWriter state = turn.state();
+    arrivals.clear();
+    for (int group = 0; group < changes.keys().size; group++) {
+      if (changes.before().isNull(group) != changes.after().isNull(group)) {
+        arrivals.keys.addFrom(changes.keys(), group);
+        Counts.append(arrivals.values, changes.before().isNull(group) ? 1 : -1);
+      }
+    }
+    if (changes.keys().size > 0) {
+      state.put(table, changes.keys(), changes.after());
+    }
+    queues.run(
+        turn,
+        arrivals,
+        closed -> {
+          states.clear();
+          state.get(table, closed.keys, states);
+          activeRoutes.publish(reader, closed.keys, states);
+          budget.pay(states.used);
+          IntStream.range(0, states.size).forEach(states::setNull);
+          state.put(table, closed.keys, states);
+        });
+  }
+}
