@@ -66,3 +66,5 @@ A majority does not decide, since two strays would outvote the right folder. A l
 workers down may wait, until they return or start on empty folders.
 
 If all the compared replicas of a shard are of one other cluster, nothing tells them from the right ones. That is a condition in the guarantees. Only the last commit is compared, not pinned epochs before it.
+
+A further corner was only read: an unmarked replica is not compared with those that 0.3.0 marked in a run that committed nothing.

@@ -64,6 +64,9 @@ were dropped (O23). That order now only raises a doubt.
 | A, B, then a record at A's position with another row, or at an older one that the key has no note of | A replay after other settings, or of records that left no fingerprint | A restored database with a slow clock | Apply |
 | A, B, A with A's position, time and row | A replay has begun. | A restored database made the same change at the same place and time. | Pass over |
 
+**Missed at first.** A source with `start_at` has not read the earlier records either, but only a trimmed topic had a hole for them, so a repeat of one
+was applied. Any first read that begins after offset 0 now notes a hole.
+
 The positions of MySQL, MariaDB, SQL Server, Oracle and MongoDB were not tried against those databases.
 
 **Tests.** `ChangePositionsTest`, `RepeatedChangesTest`, and `DebeziumRestartTest`, which starts Debezium 3.7 from a copy of its slot and its offsets, with envelopes and with
