@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.coordinator.epochs.InputQuota;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.epochs.Backpressure;
 import io.tidemark.coordinator.epochs.SourceWatch;
@@ -256,6 +257,9 @@ final class ClusterReporter {
 
   private @Nullable String whyHeld(Relation.Source source, ClusterState state) {
     Catalog catalog = state.history().newestCatalog();
+    if (Backpressure.forQuota(InputQuota.of(state, workers), catalog, state.history().latest()).holds(source.id())) {
+      return "it waits, since a view that is behind has too much stored input";
+    }
     return Backpressure.forDisk(workers.diskHogs(), catalog, state.history().latest())
             .holds(source.id())
         ? "it waits, since a disk is nearly full and this grows fast: "

@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SourceFailure;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param changedBytes the size of the deltas of the shards that it leads, without empty ones
  * @param written the builds whose transactions' writes have succeeded in it
  * @param storedRejections by source, what its shards hold, if the plan has asked for that
+ * @param costs those of the paced views, and of all views and sources that took much time
  */
 public record EpochResult(
     long epoch,
@@ -26,7 +28,7 @@ public record EpochResult(
     boolean outOfRoom,
     long changedBytes,
     SortedMap<RelationId, RejectedOffsets> storedRejections,
-    List<RelationId> written) {
+    List<RelationId> written, SortedMap<RelationId, ViewCost> costs) {
   public boolean changedRows() {
     return changedBytes > 0;
   }

@@ -50,13 +50,17 @@ public record Timings(
           ofMillis(100),
           ofMillis(50));
 
-  /**
-   * A healthy lag reads as up to half a second, since brokers are asked for their ends only a few
-   * times a second.
-   */
+  /** Brokers are asked for their ends only a few times a second. */
+  private static final long HEALTHY_LAG_MILLIS = 500;
+
   private static final long BEHIND_MILLIS = 750;
 
   private static final int FAR_BEHIND = 4;
+
+  /** Returns the most that the lag of a source reads as while it keeps up. */
+  public long healthyLagMillis() {
+    return HEALTHY_LAG_MILLIS + 2 * overhead.toMillis();
+  }
 
   /** Returns the lag beyond which ingest is behind. Everything that yields to ingest goes by it. */
   public long behindMillis() {

@@ -156,7 +156,7 @@ public final class ClusterClient implements Cluster {
                 Snapshot snapshot =
                     snapshotOf(
                         new EpochFeed.Heard(
-                            found.epoch(), requireNonNull(feed.catalogOf(found)), List.of()));
+                            found.epoch(), requireNonNull(feed.catalogOf(found)), List.of())).underPin();
                 pinned.put(epoch, snapshot);
                 lease.follow(epoch);
                 return snapshot;

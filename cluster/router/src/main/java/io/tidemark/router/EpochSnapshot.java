@@ -52,15 +52,14 @@ final class EpochSnapshot implements Snapshot {
   private volatile long heardMillis;
 
   EpochSnapshot(ClusterClient client, EpochFeed.Heard heard, int shardCount) {
+    this(client, heard, shardCount, ViewError.withSuspensions(Stream.concat(heard.epoch().errors().stream(), heard.epoch().unclosedRows(heard.catalog())).toList(), heard.catalog()));
+  }
+
+  private EpochSnapshot(ClusterClient client, EpochFeed.Heard heard, int shardCount, List<ViewError> errors) {
     this.client = client;
     this.heard = heard;
     this.stamp = heard.epoch().stamp();
-    this.errors =
-        ViewError.withSuspensions(
-            Stream.concat(
-                    heard.epoch().errors().stream(), heard.epoch().unclosedRows(heard.catalog()))
-                .toList(),
-            heard.catalog());
+    this.errors = errors;
     this.shardCount = shardCount;
     this.readers = new ShardReader[shardCount];
     this.heardNanos = client.clock().nanos();
@@ -102,6 +101,13 @@ final class EpochSnapshot implements Snapshot {
   @Override
   public List<ViewError> errors() {
     return errors;
+  }
+
+  @Override
+  public Snapshot underPin() {
+    return errors.stream().noneMatch(ViewError::passes)
+        ? this
+        : new EpochSnapshot(client, heard, shardCount, errors.stream().map(ViewError::underPin).toList());
   }
 
   @Override

@@ -33,17 +33,22 @@ public interface Snapshot extends ShardAccess {
   }
 
   /**
-   * Returns why a relation cannot be read at this epoch although it can at a later one, if that is
-   * so. A pin of this epoch could never read it.
+   * Returns why a table or a critical view cannot be read at this epoch although it can at a later
+   * one, if that is so. A pin of this epoch could never read it.
    */
   default Optional<SqlException> whyUnfinished() {
     return errors().stream()
-        .filter(ViewError::passes)
+        .filter(error -> error.passes() && catalog().isCritical(error.view()))
         .flatMap(error ->
             catalog().find(error.view()).stream()
                 .filter(relation -> !relation.building())
                 .map(relation -> error.in(relation.name())))
         .findFirst();
+  }
+
+  /** Returns the same epoch as it is read under a pin. */
+  default Snapshot underPin() {
+    return this;
   }
 
   /** Returns the rows of a system table that is not stored in shards. */

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow;
 
+import java.util.function.IntSupplier;
+import io.tidemark.plan.ViewCost;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SinkProgress;
@@ -39,6 +41,9 @@ public interface Dataflow {
     ingest(source, events, views);
   }
 
+  /** Runs a poll that returns a number of events, and charges the source what no view takes. */
+  int read(RelationId source, IntSupplier poll);
+
   /** Counts and records an event that a source has rejected. */
   void reject(RelationId source, Batch rejection);
 
@@ -75,7 +80,7 @@ public interface Dataflow {
   record Parcel(int stage, int shard, byte[] rows) {}
 
   /** What a flush yields. */
-  record Output(List<Parcel> parcels, List<ViewError> errors) {}
+  record Output(List<Parcel> parcels, List<ViewError> errors, Map<RelationId, ViewCost> costs) {}
 
   /**
    * What operators may know of their epoch.

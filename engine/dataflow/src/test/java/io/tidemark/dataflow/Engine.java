@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import io.tidemark.plan.CatchUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.budget.EpochScheduler;
@@ -123,8 +124,19 @@ final class Engine {
   /** Slows these relations, and no others. */
   Engine slow(String... names) {
     caution =
-        ThrottledViews.NONE.slowing(Arrays.stream(names).map(name -> relation(name).id()).toList());
+        ThrottledViews.NONE.slowing(Arrays.stream(names).map(name -> relation(name).id()).toList()).pacing(caution.paced());
     return this;
+  }
+
+  /** Paces these views, and no others. */
+  Engine pace(List<CatchUp> views) {
+    Map<RelationId, Boolean> before = caution.storing();
+    caution = caution.pacing(views);
+    return before.equals(caution.storing()) ? this : adopt(catalog);
+  }
+
+  boolean hasStoredInput(RelationId view) {
+    return counted.stream().anyMatch(error -> error.view().equals(view) && error.kind() == RelationState.BEHIND);
   }
 
   /** Gives bursts a share of their budgets. */
@@ -210,9 +222,7 @@ final class Engine {
   Engine adopt(Catalog next) {
     catalog = withGraphs(next);
     plan =
-        new DataflowPlan(
-            catalog,
-            shards.size(),
+        new DataflowPlan(catalog, shards.size(), caution.storing(),
             new MemoryLimits(
                 new ScratchBudget(Math.max(minScratchBytes, 1L << (10 + random.nextInt(20)))),
                 new EpochScheduler(fanOutBytes),
@@ -343,6 +353,7 @@ final class Engine {
   /** Runs one epoch. */
   void step() {
     epoch++;
+    plan.scheduler().beginEpoch(Long.MAX_VALUE);
     ingest();
     writes.forEach(Runnable::run);
     writes.clear();

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow;
 
+import io.tidemark.plan.CatchUp;
+import java.util.function.IntSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,6 +83,39 @@ class RandomViewsTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void viewsThatFallBehindAtAnyTimeCatchUp(long seed) {
+    start(seed);
+    for (int epoch = 0; epoch < 3 * EPOCHS; epoch++) {
+      if (epoch < 8 && random.nextBoolean()) {
+        engine.create("CREATE MATERIALIZED VIEW v%d AS %s".formatted(epoch, queries.query(2)));
+        relations.add("v" + epoch);
+      }
+      paceSomeViews(() -> random.nextInt(4));
+      changeInputs(4, 9);
+      engine.at(engine.now().plusMillis(500L * random.nextInt(5))).step();
+      if (epoch % 6 == 5) {
+        paceSomeViews(() -> random.nextInt(1, 30));
+        for (Relation.View view : engine.catchUp().catalog().views().toList()) {
+          if (compareByValue(view) > MAX_VIEW_ROWS) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  private void paceSomeViews(IntSupplier rows) {
+    engine.pace(
+        engine.catalog().views()
+            .map(Relation::id)
+            .filter(view -> view.value() >= Catalog.FIRST_USER_ID)
+            .filter(view -> engine.hasStoredInput(view) || random.nextInt(3) > 0)
+            .map(view -> new CatchUp(view, random.nextInt(5) > 0, rows.getAsInt(), List.of()))
+            .toList());
   }
 
   @ParameterizedTest

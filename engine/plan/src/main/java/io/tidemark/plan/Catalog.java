@@ -132,6 +132,20 @@ public record Catalog(
     return Optional.ofNullable(indexed().priorityOf(id));
   }
 
+  /** Returns whether a relation is never left behind. That holds for all but materialized views. */
+  public boolean isCritical(RelationId id) {
+    return priorityOf(id).orElse(ViewPriority.CRITICAL) == ViewPriority.CRITICAL;
+  }
+
+  /** Returns whether a view that cannot keep up is left behind, instead of slowing its inputs. */
+  public boolean mayLeaveBehind(RelationId id) {
+    return !isCritical(id) && inputs().hasNeighbour(id);
+  }
+
+  public SharedInputs inputs() {
+    return indexed().inputs();
+  }
+
   /** Returns the offsets in a source at which views have recorded their starts. */
   public List<long[]> startsIn(RelationId source) {
     return views()

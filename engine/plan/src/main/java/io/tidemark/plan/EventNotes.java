@@ -8,7 +8,7 @@ public final class EventNotes {
   private EventNotes() {}
 
   public static String nameOf(String source, int partition, long offset) {
-    return "source %s, partition %d, offset %d".formatted(source, partition, offset);
+    return "source " + source + ", partition " + partition + ", offset " + offset;
   }
 
   public static boolean isOfSource(String noted, String source) {

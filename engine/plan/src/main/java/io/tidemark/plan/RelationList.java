@@ -21,6 +21,7 @@ final class RelationList extends AbstractList<Relation> implements RandomAccess 
   private volatile @Nullable Index index;
   private volatile @Nullable Set<RelationId> read;
   private volatile @Nullable Map<RelationId, ViewPriority> priorities;
+  private volatile @Nullable SharedInputs inputs;
 
   /** The system relations are in these too. Only published relations have a name here. */
   private record Index(
@@ -79,6 +80,15 @@ final class RelationList extends AbstractList<Relation> implements RandomAccess 
       priorities = known;
     }
     return known.get(id);
+  }
+
+  SharedInputs inputs() {
+    SharedInputs known = inputs;
+    if (known == null) {
+      known = new SharedInputs(relations);
+      inputs = known;
+    }
+    return known;
   }
 
   private Index index() {

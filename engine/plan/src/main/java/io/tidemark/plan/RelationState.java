@@ -11,8 +11,17 @@ public enum RelationState {
   LOADING,
   /** An operator has put off work that was too much for one epoch. */
   BURSTING,
-  /** A burst has lasted so long that the view's sources wait for it. */
+  /** A burst has lasted so long that the view gets no more input. */
   OVERLOADED,
+
+  /** Some of its sources have gone on for their other readers, while one has a backlog. */
+  UNALIGNED,
+
+  /** Input that it had no time for is stored. */
+  BEHIND,
+
+  /** So much input is stored that all that feeds the view waits. */
+  OVER_QUOTA,
   /** A table is in the middle of a large write. */
   LOCKED,
   /** Rows fail in a view's formulas. That ends when they are retracted. */
@@ -28,14 +37,19 @@ public enum RelationState {
 
   /** Returns whether the relation has work left, which later epochs will finish. */
   public boolean isBehind() {
-    return this == LOADING || this == BURSTING || this == OVERLOADED || this == LOCKED;
+    return compareTo(LOADING) >= 0 && compareTo(LOCKED) <= 0;
+  }
+
+  /** Returns whether the plan of each epoch states it anew. The others are counts of changes. */
+  public boolean isPlanned() {
+    return this == UNALIGNED || this == OVER_QUOTA || this == BLOCKED;
   }
 
   /** Returns the word that {@code tidemark.relations} shows. */
   public String label() {
     return switch (this) {
       case LIVE -> "live";
-      case LOADING, BURSTING, OVERLOADED, LOCKED -> "behind";
+      case LOADING, BURSTING, OVERLOADED, UNALIGNED, BEHIND, OVER_QUOTA, LOCKED -> "behind";
       case FAILING_ROWS, DOUBTED, BROKEN -> "failing";
       case SUSPENDED, BLOCKED -> "suspended";
     };

@@ -1,5 +1,7 @@
 package io.tidemark.plan;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import io.tidemark.types.RelationId;
 import java.util.Collection;
 import java.util.Collections;
@@ -17,15 +19,17 @@ import java.util.stream.Stream;
  * @param waiting for views that are being resumed, the held operators whose turn has not come
  * @param blocked the errors of the views that cannot even store their input
  * @param uncompiled those of them that workers cannot compile
+ * @param paced those that take only the input that they have time for, the most urgent first
  */
 public record ThrottledViews(
     List<RelationId> slowed,
     List<RelationId> halted,
     SortedMap<RelationId, List<Integer>> waiting,
     List<ViewError> blocked,
-    List<RelationId> uncompiled) {
+    List<RelationId> uncompiled,
+ List<CatchUp> paced) {
   public static final ThrottledViews NONE =
-      new ThrottledViews(List.of(), List.of(), Collections.emptySortedMap(), List.of(), List.of());
+      new ThrottledViews(List.of(), List.of(), Collections.emptySortedMap(), List.of(), List.of(), List.of());
 
   /**
    * Returns the same with the operators waiting that come after a held one which is still behind.
@@ -43,7 +47,7 @@ public record ThrottledViews(
                 .min()
                 .ifPresent(first ->
                     later.put(view, held.stream().filter(operator -> operator > first).toList())));
-    return new ThrottledViews(slowed, halted, later, blocked, uncompiled);
+    return new ThrottledViews(slowed, halted, later, blocked, uncompiled, paced);
   }
 
   private static boolean delaysABuild(ViewError error, Catalog catalog) {
@@ -63,9 +67,16 @@ public record ThrottledViews(
     return new ThrottledViews(
         Stream.concat(slowed.stream(), views.stream()).distinct().toList(),
         halted,
-        waiting,
-        blocked,
-        uncompiled);
+        waiting, blocked, uncompiled, paced);
+  }
+
+  public ThrottledViews pacing(List<CatchUp> views) {
+    return new ThrottledViews(slowed, halted, waiting, blocked, uncompiled, views);
+  }
+
+  /** Returns for each paced view whether it {@linkplain CatchUp#stores stores} new input. */
+  public Map<RelationId, Boolean> storing() {
+    return paced.stream().collect(Collectors.toMap(CatchUp::view, CatchUp::stores));
   }
 
   /** Returns a catalog as workers run it: without the operators that they cannot compile. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param operator the position in the view's graph of the operator that they were on their way to,
  *     counted from 1. It is 0 if that is not known.
  * @param confined whether the rows are only counted here, because they are skipped or fail no reads
- *     but those of their own keys
+ *     but those of their own keys. A block is confined if the view's inputs go on.
  * @param kind absent from what releases up to 0.3.0 stored, which is classified as it is read
  */
 public record ViewError(
@@ -115,8 +115,27 @@ public record ViewError(
     return of(
         view,
         RelationState.OVERLOADED,
-        "its sources wait until a backlog has been worked off",
+        "a backlog is still being worked off",
         shards);
+  }
+
+  /** Counts the bytes of input that are stored for a view. */
+  public static ViewError storedInput(RelationId view, long bytes) {
+    return of(view, RelationState.BEHIND, "input that came too fast is still being worked off", bytes);
+  }
+
+  /** Says that a view has as much stored input as it may. */
+  public static ViewError overQuota(RelationId view) {
+    return of(view, RelationState.OVER_QUOTA, "the stored input has reached its quota", 1);
+  }
+
+  /** Says that one of a view's sources is far behind the others by record time. */
+  public static ViewError unaligned(RelationId view, String source) {
+    return of(
+        view,
+        RelationState.UNALIGNED,
+        "the backlog of source %s is still being worked off".formatted(source),
+        1);
   }
 
   /** Says that a view of release 0.1.0 has forgotten rows that it may need. */
@@ -197,12 +216,17 @@ public record ViewError(
     return of(view, RelationState.BLOCKED, message, 1);
   }
 
+  /** Says that a view stands still, while its input is stored and so need not wait. */
+  public static ViewError blockedAlone(RelationId view, String message) {
+    return blocked(view, message).at(view, 0, true);
+  }
+
   /** Says that a view has to be built again. */
   public static ViewError broken(RelationId view, String message) {
     return of(view, RelationState.BROKEN, message, 1);
   }
 
-  /** Returns whether all that the view reads must wait. */
+  /** Returns whether the view stands still. Unless that is confined, so does all that it reads. */
   public boolean blocks() {
     return kind == RelationState.BLOCKED;
   }
@@ -223,8 +247,21 @@ public record ViewError(
   }
 
   /** Returns whether the view's sources must wait while the error lasts. */
-  public boolean holdsSources() {
-    return kind == RelationState.OVERLOADED;
+  public boolean holdsSources(Catalog catalog) {
+    return kind == RelationState.OVER_QUOTA
+        || ((kind == RelationState.OVERLOADED || kind == RelationState.BEHIND)
+            && !catalog.mayLeaveBehind(view));
+  }
+
+  /** Returns the error as a read under a pin gets it, which no retry can help. */
+  public ViewError underPin() {
+    return passes()
+        ? new ViewError(
+            view,
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "at the pinned epoch, " + message,
+            example, rows, operator, confined, kind)
+        : this;
   }
 
   /** Returns whether only a new definition ends the error. */
@@ -248,7 +285,7 @@ public record ViewError(
     return switch (kind()) {
       case LIVE, BLOCKED -> message;
       case LOCKED -> "%s to \"%s\" at this epoch; try a later one".formatted(message, name);
-      case LOADING, BURSTING, OVERLOADED -> "%s in \"%s\"".formatted(message, name);
+      case LOADING, BURSTING, OVERLOADED, UNALIGNED, BEHIND, OVER_QUOTA -> "%s in \"%s\"".formatted(message, name);
       case SUSPENDED ->
           "materialized view \"%s\" is suspended: %s; resume, replace or drop it"
               .formatted(name, message);

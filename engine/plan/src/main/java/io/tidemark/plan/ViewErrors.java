@@ -21,11 +21,10 @@ public final class ViewErrors {
   public static List<ViewError> after(
       List<ViewError> before, List<ViewError> changes, Catalog catalog) {
     Map<List<Object>, ViewError> byCause = new LinkedHashMap<>();
-    // A block is no count of changes: each epoch states those that it has.
     for (ViewError error :
         Stream.concat(
                 before.stream()
-                    .filter(each -> !each.blocks())
+                    .filter(each -> !each.kind().isPlanned())
                     .flatMap(each -> inherited(each, catalog)),
                 changes.stream())
             .toList()) {

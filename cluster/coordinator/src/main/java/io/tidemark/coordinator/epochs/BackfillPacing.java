@@ -45,6 +45,11 @@ final class BackfillPacing {
     live = lasting ? Live.OVERLOADED : Live.CATCHING_UP;
   }
 
+  /** Returns whether live events are behind and gaining ground, so that other work should wait. */
+  boolean yields() {
+    return live == Live.CATCHING_UP;
+  }
+
   /** Returns the {@linkplain EpochPlan.Replay#budget budget} of each replay. */
   int replayBudget() {
     return live == Live.CATCHING_UP ? 0 : events;

@@ -56,6 +56,7 @@ final class Backfills {
 
   private final BuildSources buildSources;
   private final Handovers handovers;
+  private final PacedViews paced;
   private final ReuseGuard spoiltState;
 
   /** One view's way through history. */
@@ -74,7 +75,8 @@ final class Backfills {
     long goalsSetNanos;
   }
 
-  Backfills(Clock clock, ClusterState state, SourceWatch watch, Consumer<CommitLogRecord> log) {
+  Backfills(Clock clock, ClusterState state, SourceWatch watch, PacedViews paced, Consumer<CommitLogRecord> log) {
+ this.paced = paced;
     this.clock = clock;
     this.state = state;
     this.watch = watch;
@@ -312,9 +314,10 @@ final class Backfills {
         continue;
       }
       handovers.tick(build, epoch);
-      if (views.stream().allMatch(view -> isLevel(view, epoch))
+      boolean isReady = views.stream().allMatch(view -> isLevel(view, epoch))
           // A handover holds sources back, so they could not reach further goals.
-          && (handovers.hasBegun(build) || haveDrained(catalog, views, epoch))
+          && (handovers.hasBegun(build) || haveDrained(catalog, views, epoch));
+      if (paced.maySwitch(catalog, build, epoch, isReady)
           && views.stream().noneMatch(view -> isResuming(catalog, view, epoch))
           && views.stream()
               .allMatch(

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.plan.RelationState;
+import io.tidemark.plan.SharedInputs;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewError;
@@ -14,8 +16,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * What waits for the views that have a lasting backlog, are filling a disk, or are blocked. A
- * published view holds its sources, which shows as their staleness. One that is still building
+ * What waits for the views that are filling a disk, are blocked, or have a backlog with which they
+ * cannot be left behind. A published view holds its sources, which shows as their staleness. One that is still building
  * holds its replays, and only those sources that it has caught up with.
  */
 public record Backpressure(Set<RelationId> held) {
@@ -31,15 +33,35 @@ public record Backpressure(Set<RelationId> held) {
     return some;
   }
 
-  static Backpressure of(Catalog catalog, CommittedEpoch latest, Set<RelationId> diskHogs) {
+  static Backpressure of(Catalog catalog, CommittedEpoch latest, Set<RelationId> diskHogs, InputQuota quota) {
     Backpressure all = forDisk(diskHogs, catalog, latest);
     for (ViewError error : latest.errors()) {
-      if (error.holdsSources() && !catalog.suspended().containsKey(error.view())) {
-        catalog.find(error.view()).ifPresent(view -> all.hold(view, catalog, latest));
+      Relation view = catalog.find(error.view()).orElse(null);
+      if (view == null || catalog.suspended().containsKey(view.id())) {
+        continue;
+      }
+      if (error.holdsSources(catalog)) {
+        all.hold(view, catalog, latest);
+      } else if (view.building() && error.kind() == RelationState.BEHIND) {
+        // Its history can wait where it is.
+        all.held.add(view.id());
       }
     }
+    return all.and(List.copyOf(forQuota(quota, catalog, latest).held));
+  }
 
-    return all;
+  /** A source that only views with much stored input read waits first, which delays no other. */
+  public static Backpressure forQuota(InputQuota quota, Catalog catalog, CommittedEpoch latest) {
+    Backpressure some = new Backpressure(new HashSet<>());
+    quota.exceeded().forEach(id -> catalog.find(id).ifPresent(view -> some.hold(view, catalog, latest)));
+    SharedInputs inputs = catalog.inputs();
+    List<RelationId> halfFull = quota.beyond(0.5);
+    halfFull.stream()
+        .flatMap(view -> inputs.rootsOf(view).stream())
+        .filter(source -> inputs.readersOf(source).stream()
+            .allMatch(reader -> halfFull.stream().anyMatch(view -> inputs.needs(reader, view))))
+        .forEach(some.held::add);
+    return some;
   }
 
   /** Returns the same with some more relations held. */

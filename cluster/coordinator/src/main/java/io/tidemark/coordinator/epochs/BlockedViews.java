@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.function.UnaryOperator;
 import io.tidemark.plan.BlockedInputs;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
@@ -20,7 +21,8 @@ import java.util.TreeMap;
 
 /**
  * The views that fail although nothing more of them can be held. Going on without them would cost
- * their state, so their input waits instead. It is let through again after a wait that doubles with
+ * their state, so their input waits instead: in storage if the view may be left behind, and else in
+ * its sources. It is let through again after a wait that doubles with
  * each failure. A new leader knows of none, and so tries them all at once.
  */
 final class BlockedViews {
@@ -29,27 +31,27 @@ final class BlockedViews {
   private final long longestWaitNanos;
   private final SortedMap<RelationId, Block> blocks = new TreeMap<>();
 
-  private record Block(String message, boolean compiles, long sinceNanos, long waitNanos) {}
+  /** The input of a view that {@code canStore} has not yet failed on its way into storage. */
+  private record Block(String message, String messageIfAlone, boolean canStore, boolean compiles, long sinceNanos, long waitNanos) {}
 
   BlockedViews(long longestWaitNanos) {
     this.longestWaitNanos = longestWaitNanos;
   }
 
-  void block(Relation view, FailureCause cause, String reason, long nowNanos) {
+  void block(Relation view, FailureCause cause, String reason, Catalog catalog, long nowNanos) {
     Block last = blocks.get(view.id());
     boolean compiles = cause != FailureCause.COMPILATION;
-    String message =
-        "%s \"%s\" cannot take its input, so all that feeds it waits: %s; %s"
-            .formatted(
-                Statement.ObjectKind.of(view).noun(),
-                view.name(),
+    boolean canStore =
+        compiles && (last == null || (last.canStore && !isBlocked(view.id(), catalog, nowNanos)));
+    UnaryOperator<String> message = effect ->
+        "%s \"%s\" cannot take its input, %s: %s; %s".formatted(Statement.ObjectKind.of(view).noun(), view.name(), effect,
                 reason,
                 compiles
                     ? "it is tried again within a minute, so remove the cause, or replace or drop it"
                     : "drop it, or run a release that can compile it");
     long waitNanos =
         last == null ? FIRST_WAIT_NANOS : Math.min(longestWaitNanos, 2 * last.waitNanos);
-    blocks.put(view.id(), new Block(message, compiles, nowNanos, waitNanos));
+    blocks.put(view.id(), new Block(message.apply("so all that feeds it waits"), message.apply("which is stored for it"), canStore, compiles, nowNanos, waitNanos));
   }
 
   /** Forgets how long all other views have waited. */
@@ -96,8 +98,9 @@ final class BlockedViews {
    * Returns an error for each view that cannot be read because of a block.
    *
    * @param committed the errors of the last epoch that has committed
+   * @param overQuota the views that may store no more input
    */
-  List<ViewError> errors(Catalog catalog, List<ViewError> committed, long nowNanos) {
+  List<ViewError> errors(Catalog catalog, List<ViewError> committed, List<RelationId> overQuota, long nowNanos) {
     List<ViewError> errors = new ArrayList<>();
     blocks.forEach((id, block) -> {
       if (!block.compiles) {
@@ -109,7 +112,10 @@ final class BlockedViews {
                   : ViewError.blocked(each.id(), block.message));
         }
       } else if (isBlocked(id, catalog, nowNanos)) {
-        errors.add(ViewError.blocked(id, block.message));
+        errors.add(
+            block.canStore && !catalog.isCritical(id) && !overQuota.contains(id)
+                ? ViewError.blockedAlone(id, block.messageIfAlone)
+                : ViewError.blocked(id, block.message));
       }
     });
     // A view that stands still is right for its epoch, unless its rows depend on the time.

@@ -117,7 +117,7 @@ public final class EpochDriver {
     this.watch = watch;
     this.pacing = pacing;
     this.commits = commits;
-    builds = new Backfills(clock, state, watch, commits::append);
+    builds = new Backfills(clock, state, watch, pacing.paced(), commits::append);
     planner =
         new EpochPlanner(clock, state, workers, watch, pacing, readers, builds, commits::append);
     generation = state.placement().generation();
@@ -434,6 +434,7 @@ public final class EpochDriver {
     commits.commit(proposed.stamp(), next, written);
     proposed = next;
     pacing.trailing(next.lagMillis(), timings(), clock.nanos());
+    planner.committed(epoch, next, timings());
     proposedNanos = clock.nanos();
     cadence.committed(proposedNanos - epoch.closedNanos, timings());
     if ((!next.builds().isEmpty() && epoch.hasDiskRoom())

@@ -1,5 +1,9 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.ArrayList;
+import io.tidemark.protocol.Timings;
+import io.tidemark.plan.ViewCost;
+import io.tidemark.plan.ViewError;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -52,7 +56,9 @@ final class EpochPlanner {
   private final PartitionAssigner readers;
   private final Backfills builds;
   private final Consumer<CommitLogRecord> log;
-  private final SourceAlignment timeCut = new SourceAlignment();
+  private final SourceBacklogs backlogs = new SourceBacklogs();
+  private final CostlyViews costly = new CostlyViews(backlogs);
+  private final SourceAlignment timeCut = new SourceAlignment(backlogs);
   private final WatermarkPlanner watermarks = new WatermarkPlanner();
 
   /** As committed, plus the partitions that were found since. */
@@ -68,8 +74,12 @@ final class EpochPlanner {
   private long reviewedNanos;
   private List<EpochPlan.Feed> lastFeeds = List.of();
 
-  /** A plan, with what the leader needs to commit it. */
-  record Planned(EpochPlan plan, Catalog catalog, SortedMap<RelationId, SourceProgress> sources) {}
+  /**
+   * A plan, with what the leader needs to commit it.
+   *
+   * @param states the errors that the plan itself causes
+   */
+  record Planned(EpochPlan plan, Catalog catalog, SortedMap<RelationId, SourceProgress> sources, List<ViewError> states) {}
 
   EpochPlanner(
       Clock clock,
@@ -90,6 +100,20 @@ final class EpochPlanner {
     this.log = log;
     reviewedNanos = clock.nanos();
     readers.generationStarted();
+    timeCut.inherit(state.history().newestCatalog(), state.history().latest());
+    pacing.paced().generationStarted(state.history().latest());
+  }
+
+  /** Learns from an epoch that commits which views hold others back. */
+  void committed(UncommittedEpoch sealed, CommittedEpoch epoch, Timings timings) {
+    Catalog catalog = sealed.planned.catalog();
+    PacedViews paced = pacing.paced();
+    backlogs.observe(sealed.planned.plan(), epoch, watch, timings, clock.nanos());
+    Map<RelationId, ViewCost> costs = new HashMap<>();
+    sealed.results.forEach(result -> result.costs().forEach((id, cost) -> costs.merge(id, cost, ViewCost::plus)));
+    costly.judge(catalog, costs, paced.views()).forEach(view -> paced.addCostly(catalog.get(view), clock.nanos()));
+    long tookNanos = sealed.sealedNanos - sealed.closedNanos - timings.overhead().toNanos();
+    paced.observe(sealed.planned, sealed.results, epoch, Math.max(0, tookNanos), pacing.builds().yields());
   }
 
   /** Returns whether the catalog has changed since the last plan. */
@@ -104,16 +128,18 @@ final class EpochPlanner {
     watch.follow(catalog);
     sources.keySet().removeIf(source -> catalog.find(source).isEmpty());
     SourceWatch.sourcesOf(catalog).forEach(this::discover);
-    ThrottledViews caution =
+    InputQuota quota = InputQuota.of(state, workers);
+    ThrottledViews failing =
         pacing
             .failures()
             .caution(
                 catalog,
                 state.history().latest().errors(),
-                id -> state.whyStopped(id) != null,
-                clock.nanos());
+                id -> state.whyStopped(id) != null, quota.exceeded(), clock.nanos());
+    ThrottledViews caution =
+        failing.pacing(pacing.paced().plan(stamp, catalog, state.history().latest(), failing, clock.nanos()));
     backpressure =
-        Backpressure.of(catalog, state.history().latest(), workers.diskHogs())
+        Backpressure.of(catalog, state.history().latest(), workers.diskHogs(), quota)
             .and(caution.halted());
 
     SortedMap<RelationId, Long> oldest = new TreeMap<>();
@@ -130,7 +156,11 @@ final class EpochPlanner {
     }
     List<EpochPlan.Load> loads =
         builds.planLoads(catalog, sources, pacing.builds().shardsPerLoad());
-    Map<RelationId, Long> horizons = timeCut.horizons(catalog, oldest, clock.wallMillis());
+    SourceAlignment.Cuts cuts = timeCut.cut(catalog, oldest, sources, clock.wallMillis());
+    Map<RelationId, Long> horizons = cuts.horizons();
+    List<ViewError> states = new ArrayList<>(caution.blocked());
+    states.addAll(cuts.unaligned());
+    quota.exceeded().forEach(view -> states.add(ViewError.overQuota(view)));
     List<EpochPlan.Feed> feeds =
         sources.keySet().stream()
             .map(id -> feed(stamp, catalog, id, horizons.getOrDefault(id, SourceReader.UNLIMITED)))
@@ -152,7 +182,7 @@ final class EpochPlanner {
             caution,
             watermarks.plan(state, catalog, feeds, timeMicros)),
         catalog,
-        new TreeMap<>(sources));
+        new TreeMap<>(sources), states);
   }
 
   /** Has partitions move to where there is room, by the work that waited in the last plan. */

@@ -32,6 +32,7 @@ public final class EpochSizer {
 
   private final BackfillPacing builds = new BackfillPacing();
   private final ViewFailures failures = new ViewFailures();
+  private final PacedViews paced = new PacedViews();
   private final DiskPacing liveOnDisk = new DiskPacing();
   private final DiskPacing replaysOnDisk = new DiskPacing();
   private int eventsPerLane = 100_000;
@@ -90,6 +91,10 @@ public final class EpochSizer {
   /** Returns which views take their input in smaller steps than an epoch. */
   public ViewFailures failures() {
     return failures;
+  }
+
+  PacedViews paced() {
+    return paced;
   }
 
   BackfillPacing builds() {

@@ -280,7 +280,7 @@ final class EpochSummary {
     return ViewErrors.after(
         previous.errors(),
         Stream.concat(
-                planned.plan().caution().blocked().stream(),
+                planned.states().stream(),
                 results.stream().flatMap(result -> result.errors().stream()))
             .toList(),
         planned.catalog());

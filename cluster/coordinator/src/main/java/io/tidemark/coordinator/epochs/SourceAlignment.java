@@ -1,5 +1,17 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.Collections;
+import java.util.stream.Collectors;
+import io.tidemark.protocol.CommittedEpoch;
+import java.util.Comparator;
+import java.util.HashSet;
+import io.tidemark.plan.RelationState;
+import java.util.Set;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.Timings;
+import io.tidemark.plan.ViewError;
+import io.tidemark.plan.ViewPriority;
+import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.plan.Catalog;
@@ -16,14 +28,35 @@ import java.util.TreeSet;
 /**
  * Cuts a backlog by record time. Sources that meet in a view may read only a window past the one
  * that is furthest behind, so that a replay does not run stock ahead of orders.
+ *
+ * <p>A source that has no part in the backlog goes on for the views that do not need the rest,
+ * unless a critical view ties it to that. The views over both then cannot be read until it ends.
  */
 final class SourceAlignment {
   private static final long MIN_WINDOW_MILLIS = 1000;
   private static final int EPOCHS_AHEAD = 2;
 
-  private final SortedMap<RelationId, Cut> cuts = new TreeMap<>();
+  private final SourceBacklogs backlogs;
+  private Map<Set<RelationId>, Cut> cuts = Map.of();
+
+  /** The sources that the last epoch let go on without the rest of their group. */
+  private Set<RelationId> released = Set.of();
+
   private List<SortedSet<RelationId>> groups = List.of();
   private long groupedVersion = -1;
+
+  SourceAlignment(SourceBacklogs backlogs) {
+    this.backlogs = backlogs;
+  }
+
+  /** Goes on from a commit, at which some views may have been unaligned. */
+  void inherit(Catalog catalog, CommittedEpoch latest) {
+    released =
+        latest.errors().stream()
+            .filter(error -> error.kind() == RelationState.UNALIGNED)
+            .flatMap(error -> catalog.inputs().rootsOf(error.view()).stream())
+            .collect(Collectors.toSet());
+  }
 
   /** One epoch's limit, and whether all readers had reached the one before it. */
   private record Cut(long horizonMillis, long windowMillis, boolean afterReached) {
@@ -46,40 +79,145 @@ final class SourceAlignment {
   }
 
   /**
+   * What one epoch may read.
+   *
+   * @param unaligned an error for each view whose sources are not cut at the same time
+   */
+  record Cuts(Map<RelationId, Long> horizons, List<ViewError> unaligned) {}
+
+  /**
    * Returns each source's horizon for the next epoch.
    *
    * @param oldestUnreadMillis for the sources that can be read now; the others hold nobody back
    */
-  Map<RelationId, Long> horizons(
-      Catalog catalog, SortedMap<RelationId, Long> oldestUnreadMillis, long nowMillis) {
-    Map<RelationId, Long> horizons = new HashMap<>();
-    for (SortedSet<RelationId> group : groups(catalog)) {
-      long oldest =
-          group.stream()
-              .mapToLong(id -> oldestUnreadMillis.getOrDefault(id, SourceReader.UNLIMITED))
-              .min()
-              .orElseThrow();
-      long horizon = horizon(group.first(), oldest, nowMillis);
-      group.forEach(id -> horizons.put(id, horizon));
-    }
-    return horizons;
+  Cuts cut(
+      Catalog catalog,
+      SortedMap<RelationId, Long> oldestUnreadMillis,
+      Map<RelationId, SourceProgress> progress,
+      long nowMillis) {
+    Round round = new Round(catalog, oldestUnreadMillis, progress, nowMillis);
+    groups(catalog).forEach(round::cut);
+    cuts = round.nextCuts;
+    released = round.nextReleased;
+    return new Cuts(round.horizons, List.copyOf(round.unaligned.values()));
   }
 
-  private long horizon(RelationId group, long oldestMillis, long nowMillis) {
+  /** The planning of one epoch. */
+  private final class Round {
+    final Catalog catalog;
+    final SortedMap<RelationId, Long> oldest;
+    final Map<RelationId, SourceProgress> progress;
+    final long nowMillis;
+    final Map<RelationId, Long> horizons = new HashMap<>();
+    final SortedMap<RelationId, ViewError> unaligned = new TreeMap<>();
+    final Map<Set<RelationId>, Cut> nextCuts = new HashMap<>();
+    final Set<RelationId> nextReleased = new HashSet<>();
+
+    Round(Catalog catalog, SortedMap<RelationId, Long> oldest, Map<RelationId, SourceProgress> progress, long nowMillis) {
+      this.catalog = catalog;
+      this.oldest = oldest;
+      this.progress = progress;
+      this.nowMillis = nowMillis;
+    }
+
+    void cut(SortedSet<RelationId> group) {
+      RelationId last = Collections.min(group, Comparator.comparingLong(this::oldestOf));
+      long horizon = horizon(group, oldestOf(last));
+      group.forEach(id -> horizons.put(id, horizon));
+      if (horizon == SourceReader.UNLIMITED || completeMillis(last) > nowMillis - Timings.DIRECT.healthyLagMillis()) {
+        return;
+      }
+      Set<RelationId> held = new HashSet<>(group);
+      held.removeIf(id -> !oldest.containsKey(id) || (!id.equals(last) && hasNoPartIn(id, last, horizon)));
+      SortedSet<RelationId> free = gainers(group, held);
+      if (free.isEmpty()) {
+        return;
+      }
+      nextReleased.addAll(free);
+      for (RelationId view : readersOf(free)) {
+        if (!free.containsAll(rootsOf(view)) && !catalog.isCritical(view)) {
+          unaligned.putIfAbsent(view, ViewError.unaligned(view, catalog.get(last).name()));
+        }
+      }
+      cut(free);
+    }
+
+    /**
+     * Returns whether a source does not share another's backlog: it has been read far past the
+     * horizon, or was keeping up until the horizon held its few events back.
+     */
+    private boolean hasNoPartIn(RelationId source, RelationId last, long horizon) {
+      long readMillis = Math.min(oldestOf(source), completeMillis(source));
+      return readMillis > horizon + (released.contains(source) ? 0 : MIN_WINDOW_MILLIS)
+          || (backlogs.hasKeptUp(source)
+              && backlogs.lasts(last)
+              && CostlyViews.FAR_MORE * backlogs.events(source) <= backlogs.events(last));
+    }
+
+    /** Returns the sources of the views that need none of those held, and have events to gain. */
+    private SortedSet<RelationId> gainers(SortedSet<RelationId> group, Set<RelationId> held) {
+      SortedSet<RelationId> views = readersOf(group);
+      addTied(held, views);
+      SortedSet<RelationId> free = new TreeSet<>();
+      for (RelationId view : views) {
+        List<RelationId> sources = rootsOf(view);
+        if (group.containsAll(sources)
+            && Collections.disjoint(sources, held)
+            && sources.stream().anyMatch(id -> released.contains(id) || oldestOf(id) != SourceReader.UNLIMITED)) {
+          free.addAll(sources);
+        }
+      }
+      addTied(free, views);
+      return free;
+    }
+
+    /** Adds the sources that critical views tie to some others. */
+    private void addTied(Set<RelationId> sources, Set<RelationId> views) {
+      for (boolean grew = true; grew; ) {
+        grew = false;
+        for (RelationId view : views) {
+          if (catalog.priorityOf(view).orElse(null) == ViewPriority.CRITICAL
+              && !Collections.disjoint(rootsOf(view), sources)) {
+            grew |= sources.addAll(rootsOf(view));
+          }
+        }
+      }
+    }
+
+    private SortedSet<RelationId> readersOf(Set<RelationId> sources) {
+      return sources.stream()
+          .flatMap(source -> catalog.inputs().readersOf(source).stream())
+          .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Returns those of a view's sources that can be read. */
+    private List<RelationId> rootsOf(RelationId view) {
+      return catalog.inputs().rootsOf(view).stream().filter(oldest::containsKey).toList();
+    }
+
+    private long oldestOf(RelationId source) {
+      return oldest.getOrDefault(source, SourceReader.UNLIMITED);
+    }
+
+    private long completeMillis(RelationId source) {
+      return requireNonNull(progress.get(source)).completeMillis();
+    }
+
+  private long horizon(Set<RelationId> group, long oldestMillis) {
     if (oldestMillis == Backlog.UNKNOWN) {
       return Long.MIN_VALUE;
     }
-    Cut last = cuts.remove(group);
+    Cut last = cuts.get(group);
     long window = last == null ? MIN_WINDOW_MILLIS : last.nextWindow(oldestMillis);
     if (oldestMillis >= nowMillis - window) {
       // Nobody is behind. A limit would only hold back producers whose clocks run fast.
       return SourceReader.UNLIMITED;
     }
-    cuts.put(
-        group,
+    nextCuts.put(group,
         new Cut(oldestMillis + window, window, last != null && last.isReached(oldestMillis)));
     return oldestMillis + window;
-  }
+ }
+ }
 
   /** Returns the sets of sources that published views tie together. */
   private List<SortedSet<RelationId>> groups(Catalog catalog) {

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.SortedSet;
+import java.util.TreeSet;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.BlockedInputs;
 import io.tidemark.plan.Catalog;
@@ -32,7 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ViewFailures {
   private static final Logger LOG = LoggerFactory.getLogger(ViewFailures.class);
-  private static final long REMEMBERED_NANOS = Duration.ofMinutes(1).toNanos();
+  static final long REMEMBERED_NANOS = Duration.ofMinutes(1).toNanos();
 
   /** A slowed view asks for little, so a heap that is full is mostly others' doing, and passes. */
   private static final int TOLERATED_SHORTAGES = 2;
@@ -81,7 +83,7 @@ public final class ViewFailures {
             && !relation.isSink()
             && (!catalog.holds(id, report.operator()) || BlockedViews.isResuming(id, catalog));
     if (!canHold && relation.hasStateOfItsOwn()) {
-      blocked.block(relation, report.cause(), report.reason(), nowNanos);
+      blocked.block(relation, report.cause(), report.reason(), catalog, nowNanos);
       // A RESUME lifts the block for as long as it runs, so it has to fail.
       return BlockedViews.resumedAs(id, catalog)
           .map(next -> new CommitLogRecord.SuspendView(next, report.reason(), 0, false));
@@ -109,7 +111,7 @@ public final class ViewFailures {
 
   /** Returns the next epoch's caution, given the errors of the last that has committed. */
   ThrottledViews caution(
-      Catalog catalog, List<ViewError> errors, Predicate<RelationId> isStopped, long nowNanos) {
+      Catalog catalog, List<ViewError> errors, Predicate<RelationId> isStopped, List<RelationId> overQuota, long nowNanos) {
     ThrottledViews resuming = ThrottledViews.NONE.resumingInTurn(catalog, errors);
     if (slowed.isEmpty()) {
       return resuming;
@@ -122,17 +124,16 @@ public final class ViewFailures {
     slowed.values().removeIf(nanos -> nowNanos - nanos > REMEMBERED_NANOS);
     stoppedSources.retainAll(slowed.keySet());
     blocked.retain(slowed.keySet());
-    List<ViewError> blocks = blocked.errors(catalog, errors, nowNanos);
+    List<ViewError> blocks = blocked.errors(catalog, errors, overQuota, nowNanos);
+    SortedSet<RelationId> halted = new TreeSet<>(new BlockedInputs(catalog, blocks).all());
+    stoppedSources.stream().filter(isStopped).forEach(halted::add);
+    blocks.stream().filter(ViewError::blocks).map(ViewError::view).forEach(halted::add);
     return new ThrottledViews(
         List.copyOf(slowed.keySet()),
-        Stream.concat(
-                stoppedSources.stream().filter(isStopped),
-                new BlockedInputs(catalog, blocks).all().stream())
-            .sorted()
-            .toList(),
+        List.copyOf(halted),
         resuming.waiting(),
         blocks,
-        blocked.uncompiled());
+        blocked.uncompiled(), List.of());
   }
 
   private static boolean isBehind(Relation relation, List<ViewError> errors, Catalog catalog) {

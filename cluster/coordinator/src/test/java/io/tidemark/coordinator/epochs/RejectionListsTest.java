@@ -39,8 +39,7 @@ class RejectionListsTest {
                     0,
                     false,
                     0,
-                    new TreeMap<>(Map.of(SOURCE, list)),
-                    List.of()))
+                    new TreeMap<>(Map.of(SOURCE, list)), List.of(), new TreeMap<>()))
             .toList(),
         List.of(
             new ViewError(SOURCE, SqlState.INVALID_TEXT_REPRESENTATION, "", "", counted, 0, true)));

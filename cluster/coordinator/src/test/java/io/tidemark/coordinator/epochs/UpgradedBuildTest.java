@@ -91,7 +91,7 @@ class UpgradedBuildTest implements Connectors, SourceMonitor {
             watch,
             new EpochSizer(),
             new PartitionAssigner(clock),
-            new Backfills(clock, state, watch, state::apply),
+            new Backfills(clock, state, watch, new PacedViews(), state::apply),
             state::apply)
         .plan(new Stamp(0, before.epoch() + 2), Assignment.of(state.placement()), 0)
         .plan()

@@ -53,12 +53,12 @@ class ViewFailuresTest {
 
   private List<RelationId> haltedAfter(long millis) {
     nanos += Duration.ofMillis(millis).toNanos();
-    return failures.caution(catalog, List.of(), _ -> false, nanos).halted();
+    return failures.caution(catalog, List.of(), _ -> false, List.of(), nanos).halted();
   }
 
   private List<RelationId> slowedAfter(int seconds, ViewError... errors) {
     nanos += Duration.ofSeconds(seconds).toNanos();
-    return failures.caution(catalog, List.of(errors), _ -> false, nanos).slowed();
+    return failures.caution(catalog, List.of(errors), _ -> false, List.of(), nanos).slowed();
   }
 
   @Test

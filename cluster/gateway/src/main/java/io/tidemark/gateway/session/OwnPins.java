@@ -54,7 +54,7 @@ public final class OwnPins implements AutoCloseable {
     claimed.putLast(epoch, own);
     return pinned.exceptionallyCompose(failure ->
         ClientFutures.forClient(failure).state() == SqlState.SNAPSHOT_TOO_OLD && own.claim.stands()
-            ? CompletableFuture.completedFuture(own.epoch)
+            ? CompletableFuture.completedFuture(own.epoch.underPin())
             : pinned);
   }
 

@@ -102,8 +102,12 @@ public final class Planning implements AutoCloseable {
       return false;
     }
     return TableWaits.isLocked(plan(), snapshot())
-        || (TableWaits.POLL.multipliedBy(polls).compareTo(TableWaits.LONGEST_BACKPRESSURE) < 0
-            && TableWaits.addsToBacklog(plan(), snapshot()));
+        || (!hasWaited(TableWaits.LONGEST_BURST) && TableWaits.pinsABurst(plan(), snapshot()))
+        || (!hasWaited(TableWaits.LONGEST_BACKPRESSURE) && TableWaits.addsToBacklog(plan(), snapshot()));
+  }
+
+  private boolean hasWaited(Duration time) {
+    return TableWaits.POLL.multipliedBy(polls).compareTo(time) >= 0;
   }
 
   private void awaitLaterEpoch() {

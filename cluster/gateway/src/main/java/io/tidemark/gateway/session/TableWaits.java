@@ -1,5 +1,7 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.plan.RelationState;
+import io.tidemark.plan.RelationStates;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.plan.Catalog;
@@ -22,11 +24,14 @@ public final class TableWaits {
   /** A write is slowed and never refused, since the backlog may need it in order to end. */
   static final Duration LONGEST_BACKPRESSURE = Duration.ofSeconds(5);
 
+  /** A burst that lasts longer counts as a backlog, for which no pin waits. */
+  static final Duration LONGEST_BURST = Duration.ofSeconds(1);
+
   private TableWaits() {}
 
   /**
    * Returns whether a large write is changing what a statement uses, or whether it would pin an
-   * epoch that cannot all be read.
+   * epoch at which a table or a critical view cannot be read.
    */
   public static boolean isLocked(Plan plan, Snapshot snapshot) {
     if (snapshot.errors().isEmpty()) {
@@ -45,6 +50,17 @@ public final class TableWaits {
     return pins(plan) && snapshot.errors().stream().anyMatch(ViewError::isLargeWrite);
   }
 
+  /** Returns whether a statement would pin an epoch in a burst, which usually ends in a moment. */
+  static boolean pinsABurst(Plan plan, Snapshot snapshot) {
+    if (!pins(plan)) {
+      return false;
+    }
+    RelationStates states = new RelationStates(snapshot.catalog(), snapshot.errors());
+    return snapshot.errors().stream()
+        .filter(error -> states.of(error.view()) == RelationState.BURSTING)
+        .anyMatch(error -> snapshot.catalog().find(error.view()).filter(view -> !view.building()).isPresent());
+  }
+
   private static boolean pins(Plan plan) {
     return plan.calls().stream().anyMatch(call -> call.kind() == SessionCall.Kind.PIN_EPOCH);
   }
@@ -61,7 +77,7 @@ public final class TableWaits {
     return table != null
         && snapshot.errors().stream()
             .anyMatch(error ->
-                error.holdsSources() && feeds(table, List.of(error.view()), snapshot.catalog()));
+                error.holdsSources(snapshot.catalog()) && feeds(table, List.of(error.view()), snapshot.catalog()));
   }
 
   private static boolean feeds(RelationId table, Collection<RelationId> some, Catalog catalog) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A catalog, compiled, with the instances of its dataflow. Each belongs to one lane. */
 final class CompiledCatalog {
   private final Catalog catalog;
+  private final Map<RelationId, Boolean> paced;
   private final DataflowPlan plan;
 
   // A lane reads the next epoch's events between the stages of this one, so it needs one of each.
@@ -24,15 +25,14 @@ final class CompiledCatalog {
   private final @Nullable Dataflow[] forStages;
 
   CompiledCatalog(
-      Catalog catalog,
-      int shards,
-      int lanes,
+      Catalog catalog, Map<RelationId, Boolean> paced, int shards, int lanes,
       LongSupplier clockNanos,
       @Nullable CompiledCatalog earlier) {
     this.catalog = catalog;
+ this.paced = paced;
     requireGraphs(catalog);
     try {
-      plan = DataflowPlan.of(catalog, shards, clockNanos, earlier == null ? null : earlier.plan);
+      plan = DataflowPlan.of(catalog, shards, paced, clockNanos, earlier == null ? null : earlier.plan);
     } catch (RuntimeException | StackOverflowError e) {
       throw ViewFailure.uncompiled(firstThatFails(catalog, shards), e);
     }
@@ -67,6 +67,11 @@ final class CompiledCatalog {
       }
     }
     return relations.get(low).id();
+  }
+
+  /** Returns whether it can run an epoch with a catalog and some paced views. */
+  boolean suits(Catalog other, Map<RelationId, Boolean> otherPaced) {
+    return catalog.version() == other.version() && paced.equals(otherPaced);
   }
 
   Catalog catalog() {

@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.plan.ViewCost;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -247,7 +248,7 @@ public final class EpochPipeline {
     WorkerEpoch epoch =
         new WorkerEpoch(
             plan,
-            program(plan.catalog()),
+            program(plan),
             duties,
             new Exchange(context.network(), duties.hops(), plan.stamp()),
             pumps.size());
@@ -270,12 +271,12 @@ public final class EpochPipeline {
         .forEach(delivery -> delivery.accept(epoch.exchange));
   }
 
-  private CompiledCatalog program(@Nullable Catalog catalog) {
-    return catalog == null
-            || (open != null && open.program.catalog().version() == catalog.version())
-        ? requireNonNull(open).program
-        : new CompiledCatalog(
-            catalog,
+  private CompiledCatalog program(EpochPlan plan) {
+    Catalog catalog = plan.catalog() == null ? requireNonNull(open).program.catalog() : plan.catalog();
+    Map<RelationId, Boolean> paced = plan.caution().storing();
+    return open != null && open.program.suits(catalog, paced)
+        ? open.program
+        : new CompiledCatalog(catalog, paced,
             shards,
             pumps.size(),
             context.clock()::nanos,
@@ -345,6 +346,7 @@ public final class EpochPipeline {
       epoch.exchange.add(epoch.stage, output.parcels());
     }
     epoch.errors.addAll(output.errors());
+    output.costs().forEach((id, cost) -> epoch.costs.merge(id, cost, ViewCost::plus));
   }
 
   /** Takes the last of a lane's output for a stage, and ends the stage with its last part. */

@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -62,7 +63,7 @@ public final class PipelineWarmUp {
     loop.execute(() ->
         attempt(() -> {
           CompiledCatalog program =
-              new CompiledCatalog(requireNonNull(plan.catalog()), 1, 1, () -> 0, null);
+              new CompiledCatalog(requireNonNull(plan.catalog()), Map.of(), 1, 1, () -> 0, null);
           workerSources.open(plan, program.catalog(), program.plan()::wanted, _ -> true);
           step(
               program,

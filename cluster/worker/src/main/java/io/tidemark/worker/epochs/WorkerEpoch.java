@@ -1,5 +1,7 @@
 package io.tidemark.worker.epochs;
 
+import java.util.Set;
+import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SinkProgress;
 import io.tidemark.plan.ViewError;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One epoch on one worker, from its plan until it is sealed. The control loop owns its fields. */
 final class WorkerEpoch {
+  /** Each heartbeat repeats the result, so it leaves out what has cost less. */
+  private static final long LEAST_REPORTED_NANOS = 1_000_000;
+
   final EpochPlan plan;
   final CompiledCatalog program;
   final MemberDuties duties;
@@ -31,6 +36,7 @@ final class WorkerEpoch {
 
   final List<EpochResult.Reading> readings = new ArrayList<>();
   final List<ViewError> errors = new ArrayList<>();
+  final SortedMap<RelationId, ViewCost> costs = new TreeMap<>();
   int mostEvents;
   long changedBytes;
   WriteSequencer.@Nullable Turn writes;
@@ -75,6 +81,8 @@ final class WorkerEpoch {
   }
 
   EpochResult result() {
+    Set<RelationId> paced = plan.caution().storing().keySet();
+ costs.entrySet().removeIf(cost -> cost.getValue().nanos() < LEAST_REPORTED_NANOS && !paced.contains(cost.getKey()));
     return new EpochResult(
         stamp().epoch(),
         readings,
@@ -83,6 +91,6 @@ final class WorkerEpoch {
         outOfRoom,
         changedBytes,
         storedRejections,
-        writes == null ? List.of() : writes.written());
+        writes == null ? List.of() : writes.written(), costs);
   }
 }

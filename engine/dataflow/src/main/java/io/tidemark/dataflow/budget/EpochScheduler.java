@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.budget;
 
+import io.tidemark.plan.CatchUp;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
@@ -43,6 +44,7 @@ public final class EpochScheduler {
   private final long stageBytes;
   private final LongSupplier clockNanos;
   private final Map<RelationId, Account> accounts = new ConcurrentHashMap<>();
+  private final Map<RelationId, Integer> pacedRows = new ConcurrentHashMap<>();
   private long spentBytes;
   private int lanesAtWork;
   private volatile long startNanos;
@@ -74,6 +76,7 @@ public final class EpochScheduler {
   public void beginEpoch(long nanos) {
     startNanos = nanos();
     deadlineNanos = nanos;
+    pacedRows.clear();
   }
 
   /**
@@ -107,7 +110,7 @@ public final class EpochScheduler {
 
   /** Returns whether the epoch has time left for work of some priority. */
   public boolean hasTime(Priority priority) {
-    return elapsedNanos() < (priority == Priority.BACKGROUND ? deadlineNanos / 2 : deadlineNanos);
+    return elapsedNanos() < priority.nanosOf(deadlineNanos);
   }
 
   /** Returns whether a view may go on with a turn that has lasted this long. */
@@ -120,6 +123,13 @@ public final class EpochScheduler {
         || (hasTime(priority)
             && turnNanos < SLICE_NANOS
             && account.burstNanos < SLICE_NANOS * Math.max(1, lanesAtWork));
+  }
+
+  /** Grants a paced view up to so many more rows of input, of those that it may have in an epoch. */
+  public synchronized int admit(CatchUp paced, int rows) {
+    int granted = Math.clamp(paced.rows() - (long) pacedRows.getOrDefault(paced.view(), 0), 0, rows);
+    pacedRows.merge(paced.view(), granted, Integer::sum);
+    return granted;
   }
 
   /** Names the views in which the size of an operator's output says little about its cost. */

@@ -3,9 +3,24 @@ package io.tidemark.dataflow.budget;
 /** The kinds of work that can wait. As an epoch's deadline nears, the last gives way first. */
 public enum Priority {
   /** New writes, and the rows that are queued for an operator. They go on until the deadline. */
-  INPUT,
+  INPUT(1),
   /** Output far larger than its input. Each view's bursts get one slice of time in each stage. */
-  BURST,
+  BURST(1),
   /** Backfills, and the rest of a large write. They get the first half of the epoch. */
-  BACKGROUND
+  BACKGROUND(2),
+  /** The input of a paced view. It may never end, so it must leave the other views fresh. */
+  PACED(4),
+  /** The same for a view whose option says that it may wait longest. */
+  PACED_LAST(8);
+
+  private final int parts;
+
+  Priority(int parts) {
+    this.parts = parts;
+  }
+
+  /** Returns how far into an epoch such work goes on. */
+  long nanosOf(long deadlineNanos) {
+    return deadlineNanos / parts;
+  }
 }

@@ -95,6 +95,11 @@ public record ViewGraph(
     return new TableId(own.relation(), own.part() + 13 * PARTS, true);
   }
 
+  /** Returns the table in which rows wait before the edges that lead to a node with this table. */
+  public static TableId inputLogTable(TableId own) {
+    return new TableId(own.relation(), own.part() + 16 * PARTS, false);
+  }
+
   /** Returns the table that sums up the long lists of a top-N with this table. */
   public static TableId segmentTable(TableId own) {
     return new TableId(own.relation(), own.part() + 2 * PARTS, true);

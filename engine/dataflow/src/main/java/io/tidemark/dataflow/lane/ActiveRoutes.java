@@ -83,21 +83,9 @@ final class ActiveRoutes {
   void publish(Batch rows) {
     if (rows.size() > 0) {
       for (Route route : listening) {
-        workFor(wiring.answeringFor(route), () -> wiring.send(route, rows));
+        wiring.workFor(wiring.answeringFor(route), () -> wiring.send(route, rows));
         wiring.settle();
       }
-    }
-  }
-
-  /** Has another task answer for the time, the memory and any failure of some work. */
-  private void workFor(StageSchedule.Task task, Runnable work) {
-    StageSchedule.Task outer = wiring.meter.charge(task);
-    try {
-      work.run();
-    } catch (RuntimeException | StackOverflowError e) {
-      throw ViewFailure.blaming(task.culprit(), e);
-    } finally {
-      wiring.meter.charge(outer);
     }
   }
 
@@ -128,7 +116,7 @@ final class ActiveRoutes {
 
   private void send(RowReader reader, BytesVector keys, BytesVector values, int sign) {
     for (Follower follower : followers) {
-      workFor(
+      wiring.workFor(
           follower.task,
           () -> follower.activeRoutes.send(follower.rows.reader(), keys, values, sign));
     }
@@ -166,7 +154,7 @@ final class ActiveRoutes {
       if (sound == null || !goesByColumn) {
         sender.acceptFailed(row, weight);
       } else if (PartialPipeline.areKnown(route.edge().pipeline().columnsRead(), sound)) {
-        sender.accept(new Batch(sound, 1, new long[] {weight}));
+        wiring.send(route, new Batch(sound, 1, new long[] {weight}));
       } else if (isIndex) {
         sender.acceptFailed(row.exceptIn(sound), weight);
       } else {

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.Map;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.schedule.StageSchedule;
@@ -25,11 +26,11 @@ public final class DataflowPlan {
   private final MemoryLimits limits;
 
   public DataflowPlan(
-      Catalog catalog, int shardCount, MemoryLimits limits, @Nullable DataflowPlan earlier) {
+      Catalog catalog, int shardCount, Map<RelationId, Boolean> paced, MemoryLimits limits, @Nullable DataflowPlan earlier) {
     this.limits = limits;
     this.catalog = catalog;
     this.schedule =
-        new StageSchedule(catalog, shardCount, earlier == null ? null : earlier.schedule);
+        new StageSchedule(catalog, shardCount, paced, earlier == null ? null : earlier.schedule);
     this.index = new TaskIndex(schedule, shardCount, earlier == null ? null : earlier.index);
     this.shardCount = shardCount;
     limits.scheduler().distrust(index::inflates);
@@ -44,18 +45,19 @@ public final class DataflowPlan {
    * @throws SqlException if a view's plan cannot be kept up to date
    */
   public static DataflowPlan of(Catalog catalog, int shardCount) {
-    return of(catalog, shardCount, () -> 0, null);
+    return of(catalog, shardCount, Map.of(), () -> 0, null);
   }
 
   /**
    * Plans all views, whose bursts of output are paced by a clock.
    *
+   * @param paced see {@link io.tidemark.plan.ThrottledViews#storing}
    * @param earlier the plan of the epoch before, whose views then cost next to nothing to plan
    *     again
    */
   public static DataflowPlan of(
-      Catalog catalog, int shardCount, LongSupplier clockNanos, @Nullable DataflowPlan earlier) {
-    return new DataflowPlan(catalog, shardCount, MemoryLimits.ofThisProcess(clockNanos), earlier);
+      Catalog catalog, int shardCount, Map<RelationId, Boolean> paced, LongSupplier clockNanos, @Nullable DataflowPlan earlier) {
+    return new DataflowPlan(catalog, shardCount, paced, MemoryLimits.ofThisProcess(clockNanos), earlier);
   }
 
   /** Returns the number of the last stage, which is at least 1. */

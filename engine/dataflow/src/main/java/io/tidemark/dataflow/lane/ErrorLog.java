@@ -78,6 +78,12 @@ final class ErrorLog {
     eventNames = names;
   }
 
+  /** Returns the name of a row's event, or nothing. */
+  String nameOfEvent(int row) {
+    IntFunction<String> names = lane.eventNames;
+    return names == null ? "" : names.apply(row);
+  }
+
   /** Runs work on a batch that has only these of the events. */
   void amongEvents(int[] rows, Runnable work) {
     IntFunction<String> names = lane.eventNames;
@@ -91,10 +97,8 @@ final class ErrorLog {
 
   /** Returns a row's error with the name of its event, if the row is one. */
   SqlException blamingEvent(SqlException error, int row) {
-    IntFunction<String> names = lane.eventNames;
-    return names == null
-        ? error
-        : new SqlException(error.state(), EventNotes.add(error.getMessage(), names.apply(row)));
+    String name = nameOfEvent(row);
+    return name.isEmpty() ? error : new SqlException(error.state(), EventNotes.add(error.getMessage(), name));
   }
 
   boolean skips(RelationId view) {

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.function.IntSupplier;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.exchange.BlockDecoder;
@@ -59,7 +60,7 @@ public final class LocalDataflow implements Dataflow {
     this.index = index;
     this.catalog = catalog;
     this.schedule = schedule;
-    wiring = new Wiring(schedule, shardCount, limits);
+    wiring = new Wiring(catalog, schedule, shardCount, limits);
     activeRoutes = new ActiveRoutes(wiring);
     feeding = new Feeding(schedule, wiring, activeRoutes, shardCount);
     rejectionSweep = new RejectionSweep(catalog, shardCount, wiring.errors);
@@ -99,6 +100,11 @@ public final class LocalDataflow implements Dataflow {
   }
 
   @Override
+  public int read(RelationId source, IntSupplier poll) {
+    return wiring.meter.read(source, poll);
+  }
+
+  @Override
   public void reject(RelationId source, Batch rejection) {
     wiring.errors.countRejection(source);
     ingest(SystemRelations.REJECTIONS.id(), rejection, _ -> true);
@@ -117,7 +123,7 @@ public final class LocalDataflow implements Dataflow {
   @Override
   public void tableChanged(RelationId table, Batch changes, ShardWriter state, EpochContext epoch) {
     StoredLayout layout = StoredLayout.of(catalog, table);
-    wiring.enterShard(state);
+    wiring.enterShard(state, epoch);
     loaderOf(layout, state, epoch).tuneIn(activeRoutes);
     activeRoutes.publish(changes, layout);
   }
@@ -126,11 +132,16 @@ public final class LocalDataflow implements Dataflow {
   public void runStage(
       int stage, int shard, List<byte[]> parcels, ShardWriter state, EpochContext epoch) {
     feeding.enterStage(epoch);
-    wiring.enterStage(state);
+    wiring.enterStage(state, epoch);
     open(parcels);
     due.clear();
     index.addPending(stage, shard, epoch, due);
-    wiring.inbox.forEachReceivedChannel(channel -> due.set(index.taskOf(channel)));
+    wiring.inbox.forEachReceivedChannel(channel -> {
+      // Events for a paced task come before its stage.
+      if (schedule.tasks().get(index.taskOf(channel)).stage() == stage) {
+        due.set(index.taskOf(channel));
+      }
+    });
     if (stage == StageSchedule.FIRST_SHARD_STAGE
         && shard == SINGLETON_SHARD
         && !index.backfilling(epoch).isEmpty()) {
@@ -151,6 +162,9 @@ public final class LocalDataflow implements Dataflow {
     }
     index.visited(stage, shard, epoch, unfinished);
     running = null;
+    if (stage == StageSchedule.FIRST_SHARD_STAGE) {
+      wiring.paced.catchUp();
+    }
     wiring.inbox.clear();
   }
 

@@ -1,5 +1,9 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.BitSet;
+import java.util.function.IntSupplier;
+import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.ViewCost;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.schedule.StageSchedule;
@@ -19,7 +23,15 @@ final class ViewMeter {
 
   private final LongSupplier clockNanos;
   private final Function<RelationId, HeapGuard.Account> accounts;
-  private final Function<StageSchedule.Task, ViewFailure.Culprit> culprits;
+  private final StageSchedule schedule;
+
+  /** By task, since the costs were last taken. */
+  private final long[] nanosByTask;
+
+  private final long[] rowsByTask;
+  private final BitSet charged = new BitSet();
+  private Map<RelationId, ViewCost> costs = new HashMap<>();
+  private long chargedNanos;
   private final Map<ViewFailure.Culprit, Long> nanosByOperator = new HashMap<>();
   private StageSchedule.@Nullable Task current;
   private long sinceNanos;
@@ -27,8 +39,10 @@ final class ViewMeter {
   ViewMeter(
       LongSupplier clockNanos,
       Function<RelationId, HeapGuard.Account> accounts,
-      Function<StageSchedule.Task, ViewFailure.Culprit> culprits) {
-    this.culprits = culprits;
+      StageSchedule schedule) {
+    this.schedule = schedule;
+    nanosByTask = new long[schedule.tasks().size()];
+    rowsByTask = new long[nanosByTask.length];
     this.clockNanos = clockNanos;
     this.accounts = accounts;
   }
@@ -37,13 +51,53 @@ final class ViewMeter {
   StageSchedule.@Nullable Task charge(StageSchedule.@Nullable Task task) {
     StageSchedule.Task before = current;
     long now = clockNanos.getAsLong();
-    if (before != null && now - sinceNanos > NOTICED_NANOS) {
-      nanosByOperator.merge(culprits.apply(before), now - sinceNanos, Long::sum);
+    if (before != null) {
+      long nanos = now - sinceNanos;
+      nanosByTask[before.number()] += nanos;
+      charged.set(before.number());
+      chargedNanos += nanos;
+      if (nanos > NOTICED_NANOS) {
+        nanosByOperator.merge(schedule.culpritFor(before), nanos, Long::sum);
+      }
     }
     current = task;
     sinceNanos = now;
     HeapGuard.chargeTo(task == null ? null : accounts.apply(task.view()));
     return before;
+  }
+
+  /** Counts rows that a task takes from another relation. */
+  void countInput(StageSchedule.Task task, int rows) {
+    rowsByTask[task.number()] += rows;
+    charged.set(task.number());
+  }
+
+  /** Works as {@link Dataflow#read} does. */
+  int read(RelationId source, IntSupplier poll) {
+    long before = clockNanos.getAsLong() - chargedNanos;
+    int events = poll.getAsInt();
+    if (events > 0) {
+      long nanos = clockNanos.getAsLong() - chargedNanos - before;
+      costs.merge(source, new ViewCost(nanos, 0), ViewCost::plus);
+    }
+    return events;
+  }
+
+  /** Returns what each view and source has cost since the last call. */
+  Map<RelationId, ViewCost> takeCosts() {
+    Map<RelationId, ViewCost> taken = costs;
+    costs = new HashMap<>();
+    for (int task = charged.nextSetBit(0); task >= 0; task = charged.nextSetBit(task + 1)) {
+      RelationId view = schedule.tasks().get(task).view();
+      taken.merge(
+          SkippedRows.viewOf(view).orElse(view),
+          new ViewCost(nanosByTask[task], rowsByTask[task]),
+          ViewCost::plus);
+      nanosByTask[task] = 0;
+      rowsByTask[task] = 0;
+    }
+    charged.clear();
+    return taken;
   }
 
   /** Works as {@link Dataflow#takeBusiest} does. */

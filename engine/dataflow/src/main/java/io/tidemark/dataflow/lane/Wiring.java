@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.plan.Catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -47,6 +48,7 @@ final class Wiring {
   final ErrorLog errors;
   final MemoryLimits limits;
   final ViewMeter meter;
+  final PacedInput paced;
   private final StageSchedule schedule;
   private final int shardCount;
   private final SortedMap<Integer, Outbox> outboxesByStage = new TreeMap<>();
@@ -75,9 +77,10 @@ final class Wiring {
   /** The shard that the lane works on, or last worked on. */
   private @Nullable ShardWriter shard;
 
-  Wiring(StageSchedule schedule, int shardCount, MemoryLimits limits) {
+  Wiring(Catalog catalog, StageSchedule schedule, int shardCount, MemoryLimits limits) {
     this.limits = limits;
-    meter = new ViewMeter(limits.scheduler()::nanos, this::accountOf, schedule::culpritFor);
+    meter = new ViewMeter(limits.scheduler()::nanos, this::accountOf, schedule);
+    paced = new PacedInput(catalog, schedule, this, limits.scheduler());
     ScratchBudget budget = limits.scratch();
     errors = new ErrorLog(view -> !skippedRoutes(view).isEmpty(), this::setAside);
     this.schedule = schedule;
@@ -109,13 +112,14 @@ final class Wiring {
   }
 
   /** Notes that the lane works on a shard. */
-  void enterShard(ShardWriter state) {
-    shard = state;
+  void enterShard(ShardWriter state, Dataflow.EpochContext epoch) {
+ shard = state;
+ paced.enterShard(state, epoch);
   }
 
   /** Does the same, and notes that it works on a stage until its next flush. */
-  void enterStage(ShardWriter state) {
-    enterShard(state);
+  void enterStage(ShardWriter state, Dataflow.EpochContext epoch) {
+ enterShard(state, epoch);
     if (!inStage) {
       limits.scheduler().enter();
       inStage = true;
@@ -135,8 +139,36 @@ final class Wiring {
     return answering.get(route.number());
   }
 
-  /** Sends rows along a route. */
+  /** Has a task answer for the time, the memory and any failure of some work. */
+  void workFor(StageSchedule.Task task, Runnable work) {
+    StageSchedule.Task outer = meter.charge(task);
+    try {
+      work.run();
+    } catch (RuntimeException | StackOverflowError e) {
+      throw ViewFailure.blaming(task.culprit(), e);
+    } finally {
+      meter.charge(outer);
+    }
+  }
+
+  /** Sends rows along a route, or stores them if its view has no time for them. */
   void send(Route route, Batch rows) {
+    if (route.intake() == Route.Intake.AT_ONCE) {
+      sendAtOnce(route, rows);
+    } else {
+      paced.offer(route, rows);
+    }
+  }
+
+  /** Returns the way into a channel of the first stage, for records that any shard may take. */
+  Destination toAnyShard(int channel) {
+    return outbox(StageSchedule.FIRST_SHARD_STAGE).destination(channel, Partitioner.byWholeKey(shardCount));
+  }
+
+  void sendAtOnce(Route route, Batch rows) {
+    if (!(route.edge().origin() instanceof Edge.Upstream)) {
+      meter.countInput(route.task(), rows.size());
+    }
     if (eventsToHeld.get(route.number())) {
       new OversizedEvents(route.edge().pipeline(), limits.heldEventBytes())
           .send(rows, sender(route, rows.size()), errors);
@@ -186,6 +218,7 @@ final class Wiring {
 
   private void dropAllParts() {
     pools.forEach(ScratchPool::clear);
+    paced.releaseMemory();
     limits.growth().giveBack(grownBytes);
     grownBytes = 0;
   }
@@ -228,7 +261,7 @@ final class Wiring {
       outboxesByStage.clear();
       inbox.releaseMemory();
     }
-    return new Dataflow.Output(parcels, errors.drain());
+    return new Dataflow.Output(parcels, errors.drain(), meter.takeCosts());
   }
 
   private List<Route> skippedRoutes(RelationId view) {
@@ -296,7 +329,11 @@ final class Wiring {
   }
 
   private Outbox outbox(StageSchedule.Task task) {
-    return outboxesByStage.computeIfAbsent(task.stage(), stage -> new Outbox(stage, shardCount));
+    return outbox(task.stage());
+  }
+
+  private Outbox outbox(int stage) {
+    return outboxesByStage.computeIfAbsent(stage, _ -> new Outbox(stage, shardCount));
   }
 
   private Destination destination(

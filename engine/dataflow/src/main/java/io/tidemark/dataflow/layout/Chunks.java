@@ -25,10 +25,16 @@ public final class Chunks implements RowReader {
   private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
   private final CountedReader rows;
+  private final int maxRows;
   private final Inbox inbox = new Inbox(1);
   private byte[] plain = {};
 
   public Chunks(List<SqlType> types, List<SortKey> key) {
+    this(types, key, MAX_ROWS);
+  }
+
+  public Chunks(List<SqlType> types, List<SortKey> key, int maxRows) {
+    this.maxRows = maxRows;
     rows = new CountedReader(types, key);
   }
 
@@ -41,7 +47,7 @@ public final class Chunks implements RowReader {
     int length = 0;
     int row = first;
     for (int count = 0;
-        row >= 0 && count < MAX_ROWS && length < MAX_BYTES;
+        row >= 0 && count < maxRows && length < MAX_BYTES;
         count++, row = next[row]) {
       plain =
           Scratch.atLeast(

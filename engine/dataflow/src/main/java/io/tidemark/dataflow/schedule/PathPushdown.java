@@ -24,10 +24,11 @@ final class PathPushdown {
   private final List<Path> paths = new ArrayList<>();
 
   /** The columns whose documents are needed anyway. */
-  private final BitSet whole = new BitSet();
+  private final BitSet whole;
 
-  /** Takes the pipelines of all edges that start at the source's events. */
-  PathPushdown(List<Pipeline> pipelines) {
+  /** Takes the pipelines of all edges that start at the source's events, and the columns to leave whole. */
+  PathPushdown(List<Pipeline> pipelines, BitSet whole) {
+ this.whole = whole;
     eventTypes = pipelines.getFirst().inputTypes();
     for (Pipeline pipeline : pipelines) {
       Pipeline.Step first = pipeline.steps().getFirst();

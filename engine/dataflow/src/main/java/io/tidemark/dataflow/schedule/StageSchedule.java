@@ -125,6 +125,11 @@ public final class StageSchedule {
       return firstChannel + 1;
     }
 
+    /** Returns the channel in which events go to the shards that store them, if it is paced. */
+    public int logChannel() {
+      return firstChannel + node().inputs().size() + (node() instanceof OperatorNode.Grouping ? 1 : 0);
+    }
+
     /** Returns whether the node's table is the view's. */
     public boolean isStored() {
       return index == graph.nodes().size() - 1;
@@ -144,15 +149,23 @@ public final class StageSchedule {
   private final Map<RelationId, StoppedOperators> stoppedByView = new HashMap<>();
   private final Map<Edge.Origin, PathPushdown> pushdowns = new HashMap<>();
   private final Catalog catalog;
+  private final Map<RelationId, Boolean> paced;
+  private final boolean isPacedAsEarlier;
   private int channelCount;
 
   public StageSchedule(Catalog catalog, int shardCount) {
-    this(catalog, shardCount, null);
+    this(catalog, shardCount, Map.of(), null);
   }
 
-  /** Makes a schedule that compiles only the views that differ from an earlier one's. */
-  public StageSchedule(Catalog catalog, int shardCount, @Nullable StageSchedule earlier) {
+  /**
+   * Makes a schedule that compiles only the views that differ from an earlier one's.
+   *
+   * @param paced see {@link io.tidemark.plan.ThrottledViews#storing}
+   */
+  public StageSchedule(Catalog catalog, int shardCount, Map<RelationId, Boolean> paced, @Nullable StageSchedule earlier) {
     this.catalog = catalog;
+    this.paced = paced;
+    isPacedAsEarlier = earlier != null && earlier.paced.equals(paced);
     graphs = new ViewGraphs(catalog, shardCount);
     if (earlier != null) {
       graphs.reuse(earlier.graphs);
@@ -183,7 +196,7 @@ public final class StageSchedule {
       int stage = owner == null ? firstStage : owner.stage();
       for (NodeInput input : owner == null ? node.inputs() : List.<NodeInput>of()) {
         for (Edge edge : input.edges()) {
-          stage = Math.max(stage, stageOf(view.id(), edge) + (canStay(edge, input) ? 0 : 1));
+          stage = Math.max(stage, arrivalOf(view.id(), node, input, edge));
         }
       }
       own.add(new Task(tasks.size() + own.size(), graph, own.size(), stage, channelCount));
@@ -196,7 +209,7 @@ public final class StageSchedule {
         followers.computeIfAbsent(owner.number(), _ -> new ArrayList<>()).add(own.getLast());
         following.set(own.getLast().number());
       }
-      channelCount += node.inputs().size() + (node instanceof OperatorNode.Grouping ? 1 : 0);
+      channelCount = own.getLast().logChannel() + (paced.containsKey(view.id()) ? 1 : 0);
     }
     tasks.addAll(own);
   }
@@ -240,10 +253,10 @@ public final class StageSchedule {
     return catalog.holds(task.view(), task.index() + 1) && followersOf(task).isEmpty();
   }
 
-  /** Returns whether a task belongs to one of some views, or passes its rows to one. */
+  /** Returns whether a task belongs to one of some views, or passes its rows straight to one. */
   public boolean serves(Task task, List<RelationId> views) {
     return views.contains(task.view())
-        || routesFrom(task).stream().map(Route::view).anyMatch(views::contains)
+        || routesFrom(task).stream().filter(route -> route.intake() != Route.Intake.STORING).map(Route::view).anyMatch(views::contains)
         || followersOf(task).stream().anyMatch(follower -> serves(follower, views));
   }
 
@@ -288,6 +301,12 @@ public final class StageSchedule {
   }
 
   private void pushDownPaths() {
+    // The paths change with the catalog, so stored events keep their documents.
+    Map<Edge.Origin, BitSet> stored = new HashMap<>();
+    tasks.stream()
+        .filter(task -> paced.containsKey(task.view()))
+        .flatMap(task -> task.node().edges().stream())
+        .forEach(edge -> stored.computeIfAbsent(edge.origin(), _ -> new BitSet()).or(edge.pipeline().columnsRead()));
     tasks.stream()
         .flatMap(task -> task.node().inputs().stream())
         .flatMap(input -> input.edges().stream())
@@ -295,7 +314,7 @@ public final class StageSchedule {
         .collect(
             Collectors.groupingBy(
                 Edge::origin, Collectors.mapping(Edge::pipeline, Collectors.toList())))
-        .forEach((origin, pipelines) -> pushdowns.put(origin, new PathPushdown(pipelines)));
+        .forEach((origin, pipelines) -> pushdowns.put(origin, new PathPushdown(pipelines, stored.getOrDefault(origin, new BitSet()))));
   }
 
   private Edge withPaths(Edge edge) {
@@ -305,13 +324,16 @@ public final class StageSchedule {
 
   private void addRoutes(Task task) {
     int channel = task.firstChannel();
+    int position = -1;
     for (NodeInput input : task.node().inputs()) {
       for (Edge edge : input.edges()) {
+        position++;
         if (stoppedIn(task).isCut(task.index(), edge)) {
           continue;
         }
         boolean direct = canStay(edge, input) && stageOf(task.view(), edge) == task.stage();
-        Route route = new Route(routes.size(), task, input, withPaths(edge), channel, direct);
+        Route.Intake intake = Route.Intake.of(paced, task.view(), task.node(), edge);
+        Route route = new Route(routes.size(), task, position, input, withPaths(edge), channel, direct, intake);
         routes.add(route);
         producer(task.view(), edge)
             .map(from -> routesByProducer.computeIfAbsent(from.number(), _ -> new ArrayList<>()))
@@ -346,7 +368,7 @@ public final class StageSchedule {
 
   /** Returns whether the earlier schedule had this task too, in the same stage. */
   public boolean isUnchanged(Task task) {
-    return graphs.isReused(task.view());
+    return isPacedAsEarlier && graphs.isReused(task.view());
   }
 
   public int channelCount() {
@@ -392,6 +414,13 @@ public final class StageSchedule {
           Optional.ofNullable(tasksByView.get(id)).map(List::getLast);
       case Edge.Events _, Edge.Once _, Edge.Failures _ -> Optional.empty();
     };
+  }
+
+  /** Returns the first stage that can have all rows of an edge. Stored ones start in the first. */
+  private int arrivalOf(RelationId view, OperatorNode node, NodeInput input, Edge edge) {
+    return Route.Intake.of(paced, view, node, edge) == Route.Intake.AT_ONCE
+        ? stageOf(view, edge) + (canStay(edge, input) ? 0 : 1)
+        : Math.max(FIRST_SHARD_STAGE, stageOf(view, edge)) + 1;
   }
 
   private int stageOf(RelationId view, Edge edge) {

@@ -1,0 +1,114 @@
+package io.tidemark.coordinator.epochs;
+
+import io.tidemark.plan.Catalog;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.function.Function;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import io.tidemark.types.RelationId;
+import java.util.Set;
+import java.util.SortedSet;
+import io.tidemark.protocol.Timings;
+import java.util.TreeSet;
+import io.tidemark.plan.ViewCost;
+import io.tidemark.plan.ViewPriority;
+
+/**
+ * Finds the views whose cost makes a source late for its other readers. A view is to blame only if
+ * it costs several times as much as those, so views that are alike work a backlog off together.
+ * See journal/falling-behind.md.
+ */
+final class CostlyViews {
+  /** A view that costs so many times as much is left behind as soon as it makes a source late. */
+  static final int FAR_MORE = 10;
+
+  /** One that costs so many times as much is left behind once the backlog keeps growing. */
+  private static final int MORE = 3;
+
+  /** About what it costs to store a row for later, which leaving a view behind does not save. */
+  private static final long STORING_NANOS_PER_ROW = 1000;
+
+  private final SourceBacklogs backlogs;
+
+  /** Those of the last epoch. Code that runs for the first time is slow in any view. */
+  private Set<RelationId> suspects = Set.of();
+
+  CostlyViews(SourceBacklogs backlogs) {
+    this.backlogs = backlogs;
+  }
+
+  /**
+   * Returns the views to pace after an epoch.
+   *
+   * @param costs what the epoch's views and sources have cost on all workers
+   */
+  Set<RelationId> judge(Catalog catalog, Map<RelationId, ViewCost> costs, Set<RelationId> paced) {
+    SortedSet<RelationId> sources = new TreeSet<>();
+    costs.forEach((id, cost) -> {
+      if (matters(cost) && !paced.contains(id)) {
+        sources.addAll(catalog.inputs().rootsOf(id));
+      }
+    });
+    Set<RelationId> earlier = suspects;
+    suspects = new HashSet<>();
+    Set<RelationId> found = new TreeSet<>();
+    for (RelationId source : sources) {
+      List<RelationId> culprits = culprits(catalog, source, costs, paced);
+      suspects.addAll(culprits);
+      if (!Collections.disjoint(culprits, earlier)) {
+        found.addAll(culprits);
+        // The others get their chance to catch up without these.
+        backlogs.beginAnew(source);
+      }
+    }
+    return found;
+  }
+
+  private List<RelationId> culprits(
+      Catalog catalog, RelationId source, Map<RelationId, ViewCost> costs, Set<RelationId> paced) {
+    if (!backlogs.hasFallenBehind(source) && !backlogs.lasts(source)) {
+      return List.of();
+    }
+    Function<RelationId, ViewCost> costOf = id -> costs.getOrDefault(id, ViewCost.NONE);
+    List<RelationId> readers =
+        catalog.inputs().readersOf(source).stream()
+            .filter(view -> !paced.contains(view))
+            .sorted(Comparator.comparingLong(view -> -costOf.apply(view).nanos()))
+            .toList();
+    List<RelationId> background =
+        readers.stream()
+            .filter(view -> catalog.priorityOf(view).orElse(null) == ViewPriority.BACKGROUND)
+            .filter(view -> matters(costOf.apply(view)))
+            .toList();
+    boolean grows = backlogs.grows(source);
+    if ((grows || backlogs.hasFallenBehind(source)) && delayOthers(catalog, background, readers)) {
+      return background;
+    }
+    for (int count = 1; count < readers.size(); count++) {
+      ViewCost least = costOf.apply(readers.get(count - 1));
+      long others =
+          Math.max(
+              Math.max(costOf.apply(readers.get(count)).nanos(), costOf.apply(source).nanos()),
+              STORING_NANOS_PER_ROW * least.rows());
+      if (matters(least) && least.nanos() >= (grows ? MORE : FAR_MORE) * others) {
+        List<RelationId> costly = readers.stream().limit(count).filter(catalog::mayLeaveBehind).toList();
+        if (delayOthers(catalog, costly, readers)) {
+          return costly;
+        }
+      }
+    }
+    return List.of();
+  }
+
+  private static boolean matters(ViewCost cost) {
+    return cost.nanos() >= Timings.DIRECT.epoch().toNanos() / 2;
+  }
+
+  private static boolean delayOthers(Catalog catalog, List<RelationId> views, List<RelationId> readers) {
+    return !views.isEmpty()
+        && readers.stream()
+            .anyMatch(other -> views.stream().noneMatch(view -> catalog.inputs().needs(other, view)));
+  }
+}

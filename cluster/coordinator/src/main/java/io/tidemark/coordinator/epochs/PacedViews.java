@@ -1,0 +1,216 @@
+package io.tidemark.coordinator.epochs;
+
+import java.util.ArrayList;
+import io.tidemark.plan.Build;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatchUp;
+import java.util.stream.Collectors;
+import io.tidemark.protocol.CommittedEpoch;
+import java.util.Comparator;
+import io.tidemark.protocol.EpochResult;
+import java.util.function.Function;
+import java.util.HashMap;
+import io.tidemark.plan.KeptState;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.coordinator.placement.PlacementLimits;
+import io.tidemark.plan.Relation;
+import io.tidemark.types.RelationId;
+import io.tidemark.plan.RelationState;
+import java.util.Set;
+import java.util.SortedMap;
+import io.tidemark.types.Stamp;
+import java.util.stream.Stream;
+import io.tidemark.plan.ThrottledViews;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import io.tidemark.plan.ViewCost;
+import io.tidemark.plan.ViewError;
+import io.tidemark.plan.ViewPriority;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * Decides which views are {@linkplain CatchUp paced}, and how much input each gets. A view is paced
+ * while it would otherwise hold others back, and for a minute longer. Workers look for stored input
+ * only in paced views, so a view first stops storing, and is let go once such an epoch has
+ * committed with nothing left. A new leader knows only those that the last commit shows behind.
+ */
+final class PacedViews {
+  private static final Logger LOG = LoggerFactory.getLogger(PacedViews.class);
+  private static final int LEAST_ROWS = 16;
+  private static final int MOST_ROWS = 4 * PlacementLimits.MOST_LANE_EVENTS;
+
+  private final SortedMap<RelationId, Pace> paces = new TreeMap<>();
+
+  /** By build, while it waits for nothing else: whether the operators that it keeps are level. */
+  private final Map<RelationId, Boolean> switching = new HashMap<>();
+
+  private static final class Pace {
+    int rows;
+    long neededNanos;
+    Stamp lastStoring = Stamp.ORIGIN;
+
+    /** The most rows that a worker has lately given the view in one epoch. */
+    long takenRows;
+
+    boolean overloaded;
+
+    Pace(int rows) {
+      this.rows = rows;
+    }
+
+    void limit(long wanted) {
+      rows = Math.clamp(wanted, LEAST_ROWS, MOST_ROWS);
+    }
+
+    boolean mayStoreAfter(CommittedEpoch epoch) {
+      return lastStoring.generation() >= epoch.stamp().generation()
+          && lastStoring.epoch() > epoch.epoch();
+    }
+  }
+
+  Set<RelationId> views() {
+    return paces.keySet();
+  }
+
+  /** The input that was on its way may be what has failed, so it comes in small steps again. */
+  void generationStarted(CommittedEpoch latest) {
+    switching.clear();
+    in(RelationState.BEHIND, latest).stream()
+        .flatMap(view -> Stream.ofNullable(paces.get(view)))
+        .forEach(pace -> pace.limit(LEAST_ROWS));
+  }
+
+  /** Paces a view that takes too much time. */
+  void addCostly(Relation view, long nowNanos) {
+    add(view, MOST_ROWS, nowNanos);
+  }
+
+  private void add(Relation view, int firstRows, long nowNanos) {
+    if (paces.putIfAbsent(view.id(), new Pace(firstRows)) == null) {
+      LOG.info("Letting {} fall behind if it has to, so that other views stay fresh", view.name());
+    }
+    requireNonNull(paces.get(view.id())).neededNanos = nowNanos;
+  }
+
+  /** Returns what the paced views do in the next epoch. */
+  List<CatchUp> plan(Stamp stamp, Catalog catalog, CommittedEpoch latest, ThrottledViews caution, long nowNanos) {
+    Set<RelationId> blocked =
+        caution.blocked().stream().filter(ViewError::confined).map(ViewError::view).collect(Collectors.toSet());
+    Set<RelationId> overloaded = in(RelationState.OVERLOADED, latest);
+    // A held operator must get the deletions that can mend it.
+    overloaded.removeAll(catalog.suspended().keySet());
+    Stream.of(
+            in(RelationState.BEHIND, latest).stream(),
+            blocked.stream(),
+            Stream.concat(overloaded.stream(), caution.slowed().stream()).filter(catalog::mayLeaveBehind))
+        .flatMap(Function.identity())
+        .flatMap(view -> catalog.find(view).stream())
+        .forEach(view -> add(view, LEAST_ROWS, nowNanos));
+    forgetOthers(catalog, latest, nowNanos);
+
+    List<CatchUp> all = new ArrayList<>();
+    paces.forEach((view, pace) -> {
+      Relation.View heir = heirOf(view, catalog);
+      Build build = heir == null ? null : catalog.buildOf(heir.id()).orElseThrow();
+      boolean switches = build != null && (build.mayBeWritten() || switching.getOrDefault(build.id(), false));
+      boolean stores =
+          !switches
+              && nowNanos - pace.neededNanos <= ViewFailures.REMEMBERED_NANOS
+              && (blocked.contains(view) || catalog.mayLeaveBehind(view));
+      pace.lastStoring = stores ? stamp : pace.lastStoring;
+      if (overloaded.contains(view) && !pace.overloaded) {
+        pace.limit(Math.min(pace.rows, pace.takenRows) / 2);
+      }
+      pace.overloaded = overloaded.contains(view);
+      if (heir != null && build != null && switching.containsKey(build.id())) {
+        all.add(new CatchUp(view, stores, pace.rows, keptOperators(heir)));
+      } else {
+        boolean rests = pace.overloaded || caution.halted().contains(view);
+        all.add(new CatchUp(view, stores, rests ? 0 : pace.rows, List.of()));
+      }
+    });
+    all.sort(Comparator.comparing(each -> catalog.priorityOf(each.view()).orElse(null) == ViewPriority.BACKGROUND));
+    return all;
+  }
+
+  private void forgetOthers(Catalog catalog, CommittedEpoch latest, long nowNanos) {
+    switching.keySet().removeIf(build -> catalog.buildOf(build).isEmpty());
+    paces.keySet().removeIf(view -> catalog.find(view).isEmpty());
+    paces.values().removeIf(pace -> nowNanos - pace.neededNanos > ViewFailures.REMEMBERED_NANOS && !pace.mayStoreAfter(latest));
+  }
+
+  /**
+   * Learns from an epoch that all members sealed this long after its barrier. Workers stop at the
+   * deadline, but only the leader sees what the rows that they have let through cost later stages.
+   *
+   * @param yields whether other views' sources are catching up, and need the time
+   */
+  void observe(EpochPlanner.Planned planned, List<EpochResult> results, CommittedEpoch epoch, long tookNanos, boolean yields) {
+    Set<RelationId> bursting = in(RelationState.BURSTING, epoch);
+    bursting.removeAll(planned.catalog().suspended().keySet());
+    Map<RelationId, Integer> granted =
+        planned.plan().caution().paced().stream().collect(Collectors.toMap(CatchUp::view, CatchUp::rows));
+    paces.forEach((view, pace) -> {
+      List<ViewCost> costs =
+          results.stream().map(result -> result.costs().getOrDefault(view, ViewCost.NONE)).toList();
+      long rows = costs.stream().mapToLong(ViewCost::rows).max().orElse(0);
+      long nanos = costs.stream().mapToLong(ViewCost::nanos).max().orElse(0);
+      pace.takenRows = rows > 0 ? rows : pace.takenRows;
+      long aimNanos = yields ? Math.min(tookNanos / 2, PlacementLimits.BACKFILL_SEAL_NANOS) : PlacementLimits.BACKFILL_SEAL_NANOS;
+      // An epoch that is slow for other reasons must not keep the view from ever catching up.
+      if (tookNanos > aimNanos && nanos > tookNanos / 2 && rows > 0) {
+        pace.limit(Math.min(pace.rows, rows * aimNanos / tookNanos));
+      } else if (!bursting.contains(view)) {
+        // Steps start from the epoch's own budget, or each epoch in flight would repeat the same.
+        pace.limit(Math.max(pace.rows, granted.getOrDefault(view, 0) * 3L / 2));
+      }
+    });
+  }
+
+  /**
+   * Returns whether a build may take over the operators that it keeps, from a committing epoch on.
+   * Stored input has the form that the old version reads, so the old one has to work it off.
+   *
+   * @param isReady whether the build waits for nothing else
+   */
+  boolean maySwitch(Catalog catalog, Build build, CommittedEpoch epoch, boolean isReady) {
+    if (!isReady) {
+      switching.remove(build.id());
+      return false;
+    }
+    List<KeptState> kept =
+        BackfillStarts.viewsOf(catalog, build).stream()
+            .flatMap(view -> Stream.ofNullable(view.inheritance()))
+            .toList();
+    boolean isLevel =
+        epoch.errors().stream()
+            .filter(error -> error.kind() == RelationState.BEHIND)
+            .noneMatch(error -> kept.stream().anyMatch(state -> state.isDelayedBy(error)));
+    switching.put(build.id(), isLevel);
+    return isLevel
+        && kept.stream()
+            .flatMap(state -> Stream.ofNullable(paces.get(state.predecessor())))
+            .noneMatch(pace -> pace.mayStoreAfter(epoch));
+  }
+
+  private static Relation.@Nullable View heirOf(RelationId view, Catalog catalog) {
+    return catalog.builds().isEmpty()
+        ? null
+        : catalog.views().filter(next -> next.follows(view)).findAny().orElse(null);
+  }
+
+  private static List<Integer> keptOperators(Relation.View heir) {
+    return requireNonNull(heir.inheritance()).kept().stream().map(kept -> kept.earlierOperator() + 1).toList();
+  }
+
+  private static Set<RelationId> in(RelationState state, CommittedEpoch epoch) {
+    return epoch.errors().stream()
+        .filter(error -> error.kind() == state)
+        .map(ViewError::view)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+}

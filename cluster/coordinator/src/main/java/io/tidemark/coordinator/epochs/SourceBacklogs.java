@@ -1,0 +1,108 @@
+package io.tidemark.coordinator.epochs;
+
+import java.util.ArrayDeque;
+import io.tidemark.protocol.CommittedEpoch;
+import java.util.Deque;
+import io.tidemark.protocol.EpochPlan;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import io.tidemark.coordinator.placement.PlacementLimits;
+import io.tidemark.types.RelationId;
+import java.util.Set;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.Timings;
+import static java.util.Objects.requireNonNull;
+
+/** Tells how the backlog of each source came about, and how it develops. It lasts a generation. */
+final class SourceBacklogs {
+  /** The brokers are asked for their ends only a few times a second. */
+  private static final long FIRST_VERDICT_NANOS = PlacementLimits.REVIEW.toNanos();
+
+  /** The sources that have kept up at some time since they were last not read. */
+  private final Set<RelationId> settled = new HashSet<>();
+
+  /** For each source that is late, its backlog during the last lap, oldest first. */
+  private final Map<RelationId, Deque<Sample>> late = new HashMap<>();
+
+  private record Sample(long nanos, long events) {}
+
+  /** Learns from an epoch that commits. */
+  void observe(EpochPlan plan, CommittedEpoch epoch, SourceWatch watch, Timings timings, long nowNanos) {
+    settled.retainAll(epoch.sources().keySet());
+    late.keySet().retainAll(epoch.sources().keySet());
+    for (EpochPlan.Feed feed : plan.feeds()) {
+      SourceProgress progress = requireNonNull(epoch.sources().get(feed.source()));
+      SourceMonitor.Found found = watch.found(feed.source());
+      if (found == null || !feed.reading()) {
+        beginAnew(feed.source());
+      } else if (progress.completeMillis() > epoch.wallMillis() - timings.healthyLagMillis()) {
+        keepsUp(feed.source());
+      } else {
+        trails(feed.source(), found.eventsAfter(progress.offsets()), nowNanos);
+      }
+    }
+  }
+
+  void keepsUp(RelationId source) {
+    settled.add(source);
+    late.remove(source);
+  }
+
+  void trails(RelationId source, long events, long nowNanos) {
+    Deque<Sample> samples = late.computeIfAbsent(source, _ -> new ArrayDeque<>());
+    samples.add(new Sample(nowNanos, events));
+    Sample oldest = samples.removeFirst();
+    while (!samples.isEmpty() && nowNanos - samples.getFirst().nanos >= PlacementLimits.LAP_NANOS) {
+      oldest = samples.removeFirst();
+    }
+    samples.addFirst(oldest);
+  }
+
+  /** Counts whatever backlog a source has now against none of its views. */
+  void beginAnew(RelationId source) {
+    settled.remove(source);
+    late.remove(source);
+  }
+
+  /** Returns whether a source has kept up at some time since its last outage or pause. */
+  boolean hasKeptUp(RelationId source) {
+    return settled.contains(source);
+  }
+
+  /** Returns whether a source has become late while it was read, and not by an outage or a pause. */
+  boolean hasFallenBehind(RelationId source) {
+    return late.containsKey(source) && settled.contains(source);
+  }
+
+  /** Returns the unread events of a source that is late, and otherwise 0. */
+  long events(RelationId source) {
+    Deque<Sample> samples = late.get(source);
+    return samples == null ? 0 : samples.getLast().events;
+  }
+
+  /** Returns whether a backlog is not going to end soon, at its recent pace. */
+  boolean lasts(RelationId source) {
+    return nanosLeft(source, FIRST_VERDICT_NANOS) > PlacementLimits.LONGEST_YIELD_NANOS;
+  }
+
+  /** Returns whether a backlog has not shrunk in a whole lap. */
+  boolean grows(RelationId source) {
+    return nanosLeft(source, PlacementLimits.LAP_NANOS) == Long.MAX_VALUE;
+  }
+
+  /** Returns 0 until the backlog has been watched for some time. */
+  private long nanosLeft(RelationId source, long watchedNanos) {
+    Deque<Sample> samples = late.get(source);
+    if (samples == null) {
+      return 0;
+    }
+    Sample first = samples.getFirst();
+    Sample last = samples.getLast();
+    long nanos = last.nanos - first.nanos;
+    return nanos < watchedNanos
+        ? 0
+        : (long) ((double) last.events * nanos / Math.max(0, first.events - last.events));
+  }
+}
