@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.plan.RelationState;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
@@ -314,7 +315,7 @@ final class Backfills {
         continue;
       }
       handovers.tick(build, epoch);
-      boolean isReady = views.stream().allMatch(view -> isLevel(view, epoch))
+      boolean isReady = views.stream().allMatch(view -> isBuilt(build, view, epoch))
           // A handover holds sources back, so they could not reach further goals.
           && (handovers.hasBegun(build) || haveDrained(catalog, views, epoch));
       if (paced.maySwitch(catalog, build, epoch, isReady)
@@ -346,11 +347,26 @@ final class Backfills {
             .noneMatch(error -> error.blocks() && error.view().equals(state.predecessor()));
   }
 
+  /**
+   * Returns whether a view has all its history, and has worked it off. One that cannot keep up with
+   * new input never will, so it appears behind, unless it replaces a view that can be read.
+   */
+  private boolean isBuilt(Build build, RelationId view, CommittedEpoch epoch) {
+    return isLevel(view, epoch)
+        && (!isDelayed(view, epoch)
+            || (paced.losesGround(view, epoch, clock.nanos())
+                && build.predecessorOf(view).stream().allMatch(old -> isDelayed(old, epoch))));
+  }
+
+  private static boolean isDelayed(RelationId view, CommittedEpoch epoch) {
+    return epoch.errors().stream().anyMatch(error -> error.delays(view));
+  }
+
   private boolean isLevel(RelationId view, CommittedEpoch epoch) {
     BackfillProgress progress = epoch.builds().get(view);
     return progress != null
         && started.containsKey(view)
-        && epoch.errors().stream().noneMatch(error -> error.delays(view))
+        && epoch.errors().stream().noneMatch(error -> error.delays(view) && error.kind() == RelationState.LOADING)
         && progress.loadedShards() == state.placement().shards().size()
         && progress.offsets().entrySet().stream()
             .allMatch(own ->

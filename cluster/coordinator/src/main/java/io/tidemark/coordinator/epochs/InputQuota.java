@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.coordinator.state.ClusterState;
 import java.util.List;
 import java.util.Map;
@@ -21,15 +22,19 @@ public record InputQuota(SortedMap<RelationId, Long> storedBytes, long quotaByte
 
   private static final int REPLICAS = 3;
 
-  public static InputQuota of(ClusterState state, WorkerHeartbeats workers) {
+  static SortedMap<RelationId, Long> storedBytes(CommittedEpoch epoch) {
     SortedMap<RelationId, Long> stored = new TreeMap<>();
-    for (ViewError error : state.history().latest().errors()) {
+    for (ViewError error : epoch.errors()) {
       if (error.kind() == RelationState.BEHIND) {
         stored.merge(error.view(), error.rows(), Long::sum);
       }
     }
+    return stored;
+  }
+
+  public static InputQuota of(ClusterState state, WorkerHeartbeats workers) {
     double disks = Math.max(1, (double) state.placement().members().size() / REPLICAS);
-    return new InputQuota(stored, (long) (disks * workers.worstStrain().freeDiskBytes() / PARTS));
+    return new InputQuota(storedBytes(state.history().latest()), (long) (disks * workers.worstStrain().freeDiskBytes() / PARTS));
   }
 
   /** Returns the views that have used up a share of their quota. */

@@ -58,6 +58,12 @@ final class PacedViews {
 
     boolean overloaded;
 
+    /** The stored bytes when the present lap began, or 0 if none has. */
+    long lapBytes;
+
+    long lapNanos;
+    boolean losesGround;
+
     Pace(int rows) {
       this.rows = rows;
     }
@@ -169,6 +175,22 @@ final class PacedViews {
         pace.limit(Math.max(pace.rows, granted.getOrDefault(view, 0) * 3L / 2));
       }
     });
+  }
+
+  /** Returns whether a view's stored input has grown in the last lap in which it took any. */
+  boolean losesGround(RelationId view, CommittedEpoch epoch, long nowNanos) {
+    Pace pace = paces.get(view);
+    if (pace == null) {
+      return false;
+    }
+    long bytes = InputQuota.storedBytes(epoch).getOrDefault(view, 0L);
+    boolean isDue = pace.lapBytes == 0 || nowNanos - pace.lapNanos >= PlacementLimits.LAP_NANOS;
+    if (bytes == 0 || (isDue && !pace.overloaded)) {
+      pace.losesGround = pace.lapBytes > 0 && bytes >= pace.lapBytes;
+      pace.lapBytes = bytes;
+      pace.lapNanos = nowNanos;
+    }
+    return pace.losesGround;
   }
 
   /**

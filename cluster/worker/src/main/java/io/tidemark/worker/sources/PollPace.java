@@ -14,7 +14,8 @@ final class PollPace {
   private static final int LEAST_EVENTS = 16;
   private static final int UNLIMITED = 1 << 20;
 
-  private volatile int events = UNLIMITED;
+  /** Nothing is known of the first events' cost, and a full batch may take many seconds. */
+  private volatile int events = LEAST_EVENTS;
 
   int events() {
     return events;

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.budget;
 
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
@@ -28,6 +30,9 @@ public final class TurnBudget {
   /** In a view that inflates rows, more goes through a backlog, which can stop at any point. */
   private static final long MAX_INFLATED_BYTES = 8 << 10;
 
+  /** Rows that are added up as they are made cost at least one part in so many of their bytes. */
+  private static final int MAX_SHRINKING = 16;
+
   private final EpochScheduler scheduler;
   private final RelationId view;
   private final Priority priority;
@@ -37,6 +42,8 @@ public final class TurnBudget {
   private long turnBytes;
   private long turnNanos;
   private long paidNanos;
+  private @Nullable LongSupplier madeBytes;
+  private long madeBefore;
 
   /** Makes one for an operator's bursts. */
   public TurnBudget(EpochScheduler scheduler, RelationId view) {
@@ -49,6 +56,16 @@ public final class TurnBudget {
     this.priority = priority;
     // Other work pays for what its rows have become, and not for what they were.
     inflates = priority == Priority.BURST && scheduler.inflates(view);
+  }
+
+  /**
+   * Has the work pay only for what is left of its output, so that time and not bytes end its turn
+   * if an aggregate adds that up.
+   *
+   * @param made rises by what the lane holds for later operators
+   */
+  public void payForWhatIsLeft(LongSupplier made) {
+    madeBytes = made;
   }
 
   /** Returns what some rows cost on their way. */
@@ -75,6 +92,7 @@ public final class TurnBudget {
     turnBytes = scheduler.shareOf(maxBytes) - debtBytes;
     turnNanos = 0;
     paidNanos = scheduler.nanos();
+    madeBefore = madeBytes == null ? 0 : madeBytes.getAsLong();
   }
 
   /**
@@ -146,7 +164,8 @@ public final class TurnBudget {
   }
 
   /** Counts bytes even if they were not available, and returns whether any are left. */
-  public boolean pay(long bytes) {
+  public boolean pay(long outputBytes) {
+    long bytes = leftOf(outputBytes);
     long nanos = scheduler.nanos() - paidNanos;
     long excess = Math.max(0, bytes - freeBytes);
     paidNanos += nanos;
@@ -157,5 +176,15 @@ public final class TurnBudget {
     }
     freeBytes -= bytes - excess;
     return isLeft();
+  }
+
+  private long leftOf(long bytes) {
+    if (madeBytes == null || slowed || inflates) {
+      return bytes;
+    }
+    long made = madeBytes.getAsLong() - madeBefore;
+    madeBefore += made;
+    // Free bytes are not timed.
+    return freeBytes > 0 ? bytes : Math.clamp(ORDERED_ROW_COST * made, bytes / MAX_SHRINKING, bytes);
   }
 }

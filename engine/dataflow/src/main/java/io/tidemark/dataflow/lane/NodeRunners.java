@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.function.LongSupplier;
+import io.tidemark.plan.Rel;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.aggregate.FailedGroups;
@@ -63,8 +65,7 @@ record NodeRunners(
     StageSchedule schedule,
     ErrorLog errors,
     Consumer<Batch> rejections,
-    EpochScheduler scheduler,
-    int shardCount) {
+    EpochScheduler scheduler, LongSupplier madeBytes, int shardCount) {
   NodeRunner of(StageSchedule.Task task) {
     return switch (task.node()) {
       case OperatorNode.Grouping node ->
@@ -422,14 +423,16 @@ record NodeRunners(
             node.retracts(),
             shared,
             new PairErrors(schedule.relationOf(view), node, errors));
+    TurnBudget budget = new TurnBudget(scheduler, view);
+    if (schedule.isPaced(view) && node.join().kind() == Rel.JoinKind.INNER) {
+      budget.payForWhatIsLeft(madeBytes);
+    }
     PacedJoin paced =
         new PacedJoin(
             join,
             node.backlog(),
             lagOf(node.backlog()),
-            heldChangesOf(node),
-            new TurnBudget(scheduler, view),
-            shardCount,
+            heldChangesOf(node), budget, shardCount,
             schedule.relationOf(view).building() ? errors::addCondition : NodeRunners::fail);
     return (turn, inputs, activeRoutes) -> {
       if (turn.isHeld()) {

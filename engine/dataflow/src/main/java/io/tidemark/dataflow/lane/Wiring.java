@@ -279,7 +279,7 @@ final class Wiring {
   }
 
   private NodeRunner newRunner(StageSchedule.Task task) {
-    return new NodeRunners(schedule, errors.at(task), this::reject, limits.scheduler(), shardCount)
+    return new NodeRunners(schedule, errors.at(task), this::reject, limits.scheduler(), this::madeBytes, shardCount)
         .of(task);
   }
 

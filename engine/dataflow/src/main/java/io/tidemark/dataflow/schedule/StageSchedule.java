@@ -366,6 +366,10 @@ public final class StageSchedule {
     return routesByOrigin.getOrDefault(origin, List.of());
   }
 
+  public boolean isPaced(RelationId view) {
+    return paced.containsKey(view);
+  }
+
   /** Returns whether the earlier schedule had this task too, in the same stage. */
   public boolean isUnchanged(Task task) {
     return isPacedAsEarlier && graphs.isReused(task.view());
