@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.coordinator.epochs.InputQuota;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.epochs.BackfillMeter;
@@ -208,6 +209,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
         new Decision("cluster_version", null, state.history().newestCatalog().clusterVersion()));
     all.add(new Decision("generation", null, state.placement().generation()));
     all.add(new Decision("patience_millis", null, stalls.patienceNanos(timings()) / 1_000_000));
+    InputQuota quota = InputQuota.of(state, workers);
+    all.add(new Decision("stored_input_bytes", null, quota.storedBytes().values().stream().reduce(0L, Math::max)));
+    all.add(new Decision("stored_input_quota_bytes", null, quota.quotaBytes()));
     all.addAll(pacing.decisions(workers.worstStrain()));
     for (Placement.Member member : state.placement().members()) {
       all.add(new Decision("weight", member.node(), member.weight()));

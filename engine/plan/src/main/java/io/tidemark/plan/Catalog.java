@@ -132,6 +132,10 @@ public record Catalog(
     return Optional.ofNullable(indexed().priorityOf(id));
   }
 
+  public boolean hasPriority(RelationId id, ViewPriority priority) {
+    return indexed().priorityOf(id) == priority;
+  }
+
   /** Returns whether a relation is never left behind. That holds for all but materialized views. */
   public boolean isCritical(RelationId id) {
     return priorityOf(id).orElse(ViewPriority.CRITICAL) == ViewPriority.CRITICAL;

@@ -40,6 +40,11 @@ public enum RelationState {
     return compareTo(LOADING) >= 0 && compareTo(LOCKED) <= 0;
   }
 
+  /** Returns whether its sources go on without it, so that their staleness is not its own. */
+  public boolean trailsItsSources() {
+    return this == BEHIND || this == OVER_QUOTA;
+  }
+
   /** Returns whether the plan of each epoch states it anew. The others are counts of changes. */
   public boolean isPlanned() {
     return this == UNALIGNED || this == OVER_QUOTA || this == BLOCKED;

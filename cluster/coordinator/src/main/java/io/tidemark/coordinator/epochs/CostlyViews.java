@@ -79,7 +79,7 @@ final class CostlyViews {
             .toList();
     List<RelationId> background =
         readers.stream()
-            .filter(view -> catalog.priorityOf(view).orElse(null) == ViewPriority.BACKGROUND)
+            .filter(view -> catalog.hasPriority(view, ViewPriority.BACKGROUND))
             .filter(view -> matters(costOf.apply(view)))
             .toList();
     boolean grows = backlogs.grows(source);

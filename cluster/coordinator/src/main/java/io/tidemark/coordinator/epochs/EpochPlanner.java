@@ -109,6 +109,9 @@ final class EpochPlanner {
     Catalog catalog = sealed.planned.catalog();
     PacedViews paced = pacing.paced();
     backlogs.observe(sealed.planned.plan(), epoch, watch, timings, clock.nanos());
+    if (backlogs.delaysBystanders(catalog, clock.nanos())) {
+      pacing.spareBystanders(clock.nanos());
+    }
     Map<RelationId, ViewCost> costs = new HashMap<>();
     sealed.results.forEach(result -> result.costs().forEach((id, cost) -> costs.merge(id, cost, ViewCost::plus)));
     costly.judge(catalog, costs, paced.views()).forEach(view -> paced.addCostly(catalog.get(view), clock.nanos()));

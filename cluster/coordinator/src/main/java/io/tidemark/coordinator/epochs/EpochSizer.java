@@ -41,6 +41,9 @@ public final class EpochSizer {
   private boolean deepBacklog;
   private boolean wasSlow;
 
+  /** When a backlog last delayed views that have no part in it, if that was lately. */
+  private OptionalLong bystandersNanos = OptionalLong.empty();
+
   /** The share of a longer epoch in which lanes can go on reading, before it has all its bytes. */
   private double usefulShare = 1;
 
@@ -60,10 +63,18 @@ public final class EpochSizer {
     return targetNanos;
   }
 
+  /** Has epochs stay short for a while, which costs a backlog some speed and keeps others fresh. */
+  void spareBystanders(long nowNanos) {
+    bystandersNanos = OptionalLong.of(nowNanos);
+  }
+
   /** Takes note of the lag of an epoch that commits. */
   void trailing(long millis, Timings timings, long nowNanos) {
-    behind = timings.isBehind(millis);
-    deepBacklog = timings.isFarBehind(millis);
+    if (nowNanos - bystandersNanos.orElse(nowNanos) > PlacementLimits.LONGEST_YIELD_NANOS) {
+      bystandersNanos = OptionalLong.empty();
+    }
+    behind = timings.isBehind(millis) && bystandersNanos.isEmpty();
+    deepBacklog = timings.isFarBehind(millis) && bystandersNanos.isEmpty();
     builds.trailing(timings.isBehind(millis) ? millis : 0, nowNanos);
   }
 
@@ -119,7 +130,7 @@ public final class EpochSizer {
     usefulShare = Math.clamp(usefulShare * (full ? SHORTER : LONGER), LEAST_USEFUL_SHARE, 1);
     targetNanos =
         overhead.toNanos()
-            + (deepBacklog ? PlacementLimits.DEEP_SEAL_NANOS : PlacementLimits.SEAL_NANOS);
+            + (deepBacklog ? PlacementLimits.DEEP_SEAL_NANOS : PlacementLimits.SEAL_NANOS) / (bystandersNanos.isPresent() ? 2 : 1);
     builds.observe(nowNanos - closedNanos, plan, targetNanos);
     // The wait behind an earlier epoch says nothing about this one's size.
     long workNanos = Math.min(nowNanos - closedNanos, nowNanos - sealedNanos.orElse(closedNanos));

@@ -139,7 +139,7 @@ final class PacedViews {
         all.add(new CatchUp(view, stores, rests ? 0 : pace.rows, List.of()));
       }
     });
-    all.sort(Comparator.comparing(each -> catalog.priorityOf(each.view()).orElse(null) == ViewPriority.BACKGROUND));
+    all.sort(Comparator.comparing(each -> catalog.hasPriority(each.view(), ViewPriority.BACKGROUND)));
     return all;
   }
 

@@ -149,9 +149,7 @@ final class SourceAlignment {
     private boolean hasNoPartIn(RelationId source, RelationId last, long horizon) {
       long readMillis = Math.min(oldestOf(source), completeMillis(source));
       return readMillis > horizon + (released.contains(source) ? 0 : MIN_WINDOW_MILLIS)
-          || (backlogs.hasKeptUp(source)
-              && backlogs.lasts(last)
-              && CostlyViews.FAR_MORE * backlogs.events(source) <= backlogs.events(last));
+          || (backlogs.lasts(last) && backlogs.isBystander(source, last));
     }
 
     /** Returns the sources of the views that need none of those held, and have events to gain. */
@@ -176,7 +174,7 @@ final class SourceAlignment {
       for (boolean grew = true; grew; ) {
         grew = false;
         for (RelationId view : views) {
-          if (catalog.priorityOf(view).orElse(null) == ViewPriority.CRITICAL
+          if (catalog.hasPriority(view, ViewPriority.CRITICAL)
               && !Collections.disjoint(rootsOf(view), sources)) {
             grew |= sources.addAll(rootsOf(view));
           }

@@ -1,5 +1,12 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.plan.Catalog;
+import java.util.Comparator;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import io.tidemark.plan.SharedInputs;
+import java.util.TreeMap;
+import io.tidemark.plan.ViewPriority;
 import java.util.ArrayDeque;
 import io.tidemark.protocol.CommittedEpoch;
 import java.util.Deque;
@@ -24,17 +31,32 @@ final class SourceBacklogs {
   private final Set<RelationId> settled = new HashSet<>();
 
   /** For each source that is late, its backlog during the last lap, oldest first. */
-  private final Map<RelationId, Deque<Sample>> late = new HashMap<>();
+  private final Map<RelationId, Deque<Sample>> late = new TreeMap<>();
+
+  private final Map<RelationId, Advance> advances = new HashMap<>();
 
   private record Sample(long nanos, long events) {}
+
+  /** The sum of a source's offsets, and when it last rose, if it has. */
+  private record Advance(long total, OptionalLong nanos) {
+    boolean isRecent(long nowNanos) {
+      return nanos.isPresent() && nowNanos - nanos.getAsLong() < ViewFailures.REMEMBERED_NANOS;
+    }
+  }
 
   /** Learns from an epoch that commits. */
   void observe(EpochPlan plan, CommittedEpoch epoch, SourceWatch watch, Timings timings, long nowNanos) {
     settled.retainAll(epoch.sources().keySet());
     late.keySet().retainAll(epoch.sources().keySet());
+    advances.keySet().retainAll(epoch.sources().keySet());
     for (EpochPlan.Feed feed : plan.feeds()) {
       SourceProgress progress = requireNonNull(epoch.sources().get(feed.source()));
       SourceMonitor.Found found = watch.found(feed.source());
+      long total = Offsets.total(progress.offsets());
+      advances.merge(
+          feed.source(),
+          new Advance(total, OptionalLong.empty()),
+          (last, _) -> last.total == total ? last : new Advance(total, OptionalLong.of(nowNanos)));
       if (found == null || !feed.reading()) {
         beginAnew(feed.source());
       } else if (progress.completeMillis() > epoch.wallMillis() - timings.healthyLagMillis()) {
@@ -66,10 +88,7 @@ final class SourceBacklogs {
     late.remove(source);
   }
 
-  /** Returns whether a source has kept up at some time since its last outage or pause. */
-  boolean hasKeptUp(RelationId source) {
-    return settled.contains(source);
-  }
+  
 
   /** Returns whether a source has become late while it was read, and not by an outage or a pause. */
   boolean hasFallenBehind(RelationId source) {
@@ -77,9 +96,33 @@ final class SourceBacklogs {
   }
 
   /** Returns the unread events of a source that is late, and otherwise 0. */
-  long events(RelationId source) {
+  private long events(RelationId source) {
     Deque<Sample> samples = late.get(source);
     return samples == null ? 0 : samples.getLast().events;
+  }
+
+  /** Returns whether a source keeps up, or would have but for another's far larger backlog. */
+  boolean isBystander(RelationId source, RelationId other) {
+    return settled.contains(source) && CostlyViews.FAR_MORE * events(source) <= events(other);
+  }
+
+  /**
+   * Returns whether the largest backlog is of no critical view, and some view that has lately had
+   * events has no part in it.
+   */
+  boolean delaysBystanders(Catalog catalog, long nowNanos) {
+    SharedInputs inputs = catalog.inputs();
+    RelationId worst = late.keySet().stream().max(Comparator.comparingLong(this::events)).orElse(null);
+    if (worst == null
+        || inputs.readersOf(worst).stream().anyMatch(view -> catalog.hasPriority(view, ViewPriority.CRITICAL))) {
+      return false;
+    }
+    Predicate<RelationId> hasNoPart =
+        id -> !advances.containsKey(id) || (!id.equals(worst) && isBystander(id, worst));
+    return advances.entrySet().stream()
+        .filter(source -> source.getValue().isRecent(nowNanos))
+        .flatMap(source -> inputs.readersOf(source.getKey()).stream())
+        .anyMatch(view -> inputs.rootsOf(view).stream().allMatch(hasNoPart));
   }
 
   /** Returns whether a backlog is not going to end soon, at its recent pace. */

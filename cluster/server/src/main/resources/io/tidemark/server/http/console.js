@@ -14,7 +14,7 @@ const OVERVIEW = `
   BEGIN READ ONLY;
   SELECT current_epoch() AS epoch, extract(epoch FROM now()) AS time, sum(next_offset) AS events
     FROM tidemark.source_offsets;
-  SELECT name, kind, extract(epoch FROM staleness) AS staleness, suspended FROM tidemark.relations;
+  SELECT name, kind, extract(epoch FROM staleness) AS staleness, suspended, state FROM tidemark.relations;
   SELECT relation, input FROM tidemark.dependencies;
   SELECT node, shard, operator FROM tidemark.progress WHERE holds_epoch_back;
   SELECT name, roles, state, CASE WHEN is_leader THEN 'yes' END AS leader, shards_led, copies_in_sync,
@@ -95,6 +95,7 @@ function troublesOf(nodes, sources, sinks, relations, failures) {
     ...sources.filter(({error}) => error !== null).map(({name, state, error}) => `Source ${name} is ${state}: ${error}`),
     ...sinks.filter(({error}) => error !== null).map(({name, state, error}) => `Sink ${name} is ${state}: ${error}`),
     ...relations.filter(({suspended}) => suspended !== null).map(({name, suspended}) => `${name} is suspended: ${suspended}`),
+    ...relations.filter(({state}) => state === 'behind').map(({name}) => `${name} is behind, and cannot be read until it has caught up`),
     ...failures.map(({name, failing_rows}) => `${name} fails for ${failing_rows} of its rows`),
     ...stale.length ? [`These views trail by more than ${STALE_SECONDS} s: ${stale.join(', ')}`] : [],
   ];

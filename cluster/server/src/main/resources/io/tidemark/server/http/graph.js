@@ -50,12 +50,12 @@ function arrange(relations, dependencies) {
   return columns;
 }
 
-function drawBox(svg, {relation: {name, kind, staleness, suspended}, left, top}) {
-  const box = add(svg, 'g', {transform: `translate(${left},${top})`, class: suspended || staleness > STALE_SECONDS ? 'stale' : ''});
+function drawBox(svg, {relation: {name, kind, staleness, suspended, state}, left, top}) {
+  const box = add(svg, 'g', {transform: `translate(${left},${top})`, class: suspended || state === 'behind' || staleness > STALE_SECONDS ? 'stale' : ''});
   add(box, 'title', {}, name);
   add(box, 'rect', {width: WIDTH, height: HEIGHT});
   add(box, 'text', {x: 10, y: 18}, name.length > NAME_LENGTH ? `${name.slice(0, NAME_LENGTH - 1)}…` : name);
-  add(box, 'text', {x: 10, y: 35, class: 'note'}, suspended ? `${kind}, suspended` : staleness === null ? kind : `${kind}, ${seconds(staleness)}`);
+  add(box, 'text', {x: 10, y: 35, class: 'note'}, suspended || state === 'behind' ? `${kind}, ${state}` : staleness === null ? kind : `${kind}, ${seconds(staleness)}`);
 }
 
 /** Each of the relations comes after its inputs. */

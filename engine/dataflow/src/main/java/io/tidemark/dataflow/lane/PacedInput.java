@@ -201,7 +201,7 @@ final class PacedInput {
 
   private Turn turnOf(RelationId view) {
     return turns.computeIfAbsent(view, _ -> {
-      boolean isLast = catalog.priorityOf(view).orElse(null) == ViewPriority.BACKGROUND;
+      boolean isLast = catalog.hasPriority(view, ViewPriority.BACKGROUND);
       TurnBudget budget = new TurnBudget(scheduler, view, isLast ? Priority.PACED_LAST : Priority.PACED);
       budget.beginTurn();
       // However full the heap is, it takes one step.
