@@ -1,8 +1,8 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.coordinator.epochs.InputQuota;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.epochs.Backpressure;
+import io.tidemark.coordinator.epochs.InputQuota;
 import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.placement.LeavingNodes;
@@ -257,7 +257,8 @@ final class ClusterReporter {
 
   private @Nullable String whyHeld(Relation.Source source, ClusterState state) {
     Catalog catalog = state.history().newestCatalog();
-    if (Backpressure.forQuota(InputQuota.of(state, workers), catalog, state.history().latest()).holds(source.id())) {
+    if (Backpressure.forQuota(InputQuota.of(state, workers), catalog, state.history().latest())
+        .holds(source.id())) {
       return "it waits, since a view that is behind has too much stored input";
     }
     return Backpressure.forDisk(workers.diskHogs(), catalog, state.history().latest())

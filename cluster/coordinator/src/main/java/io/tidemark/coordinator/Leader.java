@@ -1,6 +1,5 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.coordinator.epochs.InputQuota;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.epochs.BackfillMeter;
@@ -8,6 +7,7 @@ import io.tidemark.coordinator.epochs.Broadcast;
 import io.tidemark.coordinator.epochs.EarlyWarmUps;
 import io.tidemark.coordinator.epochs.EpochDriver;
 import io.tidemark.coordinator.epochs.EpochSizer;
+import io.tidemark.coordinator.epochs.InputQuota;
 import io.tidemark.coordinator.epochs.PartitionAssigner;
 import io.tidemark.coordinator.epochs.Resumptions;
 import io.tidemark.coordinator.epochs.SourceWatch;
@@ -210,7 +210,11 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     all.add(new Decision("generation", null, state.placement().generation()));
     all.add(new Decision("patience_millis", null, stalls.patienceNanos(timings()) / 1_000_000));
     InputQuota quota = InputQuota.of(state, workers);
-    all.add(new Decision("stored_input_bytes", null, quota.storedBytes().values().stream().reduce(0L, Math::max)));
+    all.add(
+        new Decision(
+            "stored_input_bytes",
+            null,
+            quota.storedBytes().values().stream().reduce(0L, Math::max)));
     all.add(new Decision("stored_input_quota_bytes", null, quota.quotaBytes()));
     all.addAll(pacing.decisions(workers.worstStrain()));
     for (Placement.Member member : state.placement().members()) {

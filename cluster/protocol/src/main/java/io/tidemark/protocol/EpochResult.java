@@ -1,9 +1,9 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SourceFailure;
+import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.RelationId;
 import java.util.List;
@@ -28,7 +28,8 @@ public record EpochResult(
     boolean outOfRoom,
     long changedBytes,
     SortedMap<RelationId, RejectedOffsets> storedRejections,
-    List<RelationId> written, SortedMap<RelationId, ViewCost> costs) {
+    List<RelationId> written,
+    SortedMap<RelationId, ViewCost> costs) {
   public boolean changedRows() {
     return changedBytes > 0;
   }

@@ -155,8 +155,9 @@ public final class ClusterClient implements Cluster {
               .thenApply(found -> {
                 Snapshot snapshot =
                     snapshotOf(
-                        new EpochFeed.Heard(
-                            found.epoch(), requireNonNull(feed.catalogOf(found)), List.of())).underPin();
+                            new EpochFeed.Heard(
+                                found.epoch(), requireNonNull(feed.catalogOf(found)), List.of()))
+                        .underPin();
                 pinned.put(epoch, snapshot);
                 lease.follow(epoch);
                 return snapshot;

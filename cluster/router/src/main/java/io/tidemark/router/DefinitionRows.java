@@ -37,7 +37,9 @@ final class DefinitionRows {
               row(
                   relation.name(),
                   Statement.ObjectKind.of(relation).noun(),
-                  states.of(relation.id()).trailsItsSources() ? null : staleness(relation, snapshot),
+                  states.of(relation.id()).trailsItsSources()
+                      ? null
+                      : staleness(relation, snapshot),
                   timeZone(relation),
                   states.whySuspended(relation.id()),
                   states.of(relation.id()).label(),

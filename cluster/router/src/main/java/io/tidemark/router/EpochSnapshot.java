@@ -52,10 +52,19 @@ final class EpochSnapshot implements Snapshot {
   private volatile long heardMillis;
 
   EpochSnapshot(ClusterClient client, EpochFeed.Heard heard, int shardCount) {
-    this(client, heard, shardCount, ViewError.withSuspensions(Stream.concat(heard.epoch().errors().stream(), heard.epoch().unclosedRows(heard.catalog())).toList(), heard.catalog()));
+    this(
+        client,
+        heard,
+        shardCount,
+        ViewError.withSuspensions(
+            Stream.concat(
+                    heard.epoch().errors().stream(), heard.epoch().unclosedRows(heard.catalog()))
+                .toList(),
+            heard.catalog()));
   }
 
-  private EpochSnapshot(ClusterClient client, EpochFeed.Heard heard, int shardCount, List<ViewError> errors) {
+  private EpochSnapshot(
+      ClusterClient client, EpochFeed.Heard heard, int shardCount, List<ViewError> errors) {
     this.client = client;
     this.heard = heard;
     this.stamp = heard.epoch().stamp();
@@ -107,7 +116,8 @@ final class EpochSnapshot implements Snapshot {
   public Snapshot underPin() {
     return errors.stream().noneMatch(ViewError::passes)
         ? this
-        : new EpochSnapshot(client, heard, shardCount, errors.stream().map(ViewError::underPin).toList());
+        : new EpochSnapshot(
+            client, heard, shardCount, errors.stream().map(ViewError::underPin).toList());
   }
 
   @Override

@@ -1,11 +1,10 @@
 package io.tidemark.dataflow;
 
-import java.util.function.IntSupplier;
-import io.tidemark.plan.ViewCost;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SinkProgress;
 import io.tidemark.plan.ThrottledViews;
+import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.Watermark;
 import io.tidemark.storage.ShardWriter;
@@ -14,6 +13,7 @@ import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow;
 
-import io.tidemark.plan.CatchUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.budget.EpochScheduler;
@@ -18,6 +17,7 @@ import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.CatchUp;
 import io.tidemark.plan.OtherFields;
 import io.tidemark.plan.RecordNote;
 import io.tidemark.plan.RejectedOffsets;
@@ -124,7 +124,9 @@ final class Engine {
   /** Slows these relations, and no others. */
   Engine slow(String... names) {
     caution =
-        ThrottledViews.NONE.slowing(Arrays.stream(names).map(name -> relation(name).id()).toList()).pacing(caution.paced());
+        ThrottledViews.NONE
+            .slowing(Arrays.stream(names).map(name -> relation(name).id()).toList())
+            .pacing(caution.paced());
     return this;
   }
 
@@ -136,7 +138,8 @@ final class Engine {
   }
 
   boolean hasStoredInput(RelationId view) {
-    return counted.stream().anyMatch(error -> error.view().equals(view) && error.kind() == RelationState.BEHIND);
+    return counted.stream()
+        .anyMatch(error -> error.view().equals(view) && error.kind() == RelationState.BEHIND);
   }
 
   /** Gives bursts a share of their budgets. */
@@ -222,7 +225,10 @@ final class Engine {
   Engine adopt(Catalog next) {
     catalog = withGraphs(next);
     plan =
-        new DataflowPlan(catalog, shards.size(), caution.storing(),
+        new DataflowPlan(
+            catalog,
+            shards.size(),
+            caution.storing(),
             new MemoryLimits(
                 new ScratchBudget(Math.max(minScratchBytes, 1L << (10 + random.nextInt(20)))),
                 new EpochScheduler(fanOutBytes),

@@ -1,18 +1,18 @@
 package io.tidemark.dataflow;
 
-import io.tidemark.plan.CatchUp;
-import java.util.function.IntSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatchUp;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.SqlException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -110,7 +110,9 @@ class RandomViewsTest {
 
   private void paceSomeViews(IntSupplier rows) {
     engine.pace(
-        engine.catalog().views()
+        engine
+            .catalog()
+            .views()
             .map(Relation::id)
             .filter(view -> view.value() >= Catalog.FIRST_USER_ID)
             .filter(view -> engine.hasStoredInput(view) || random.nextInt(3) > 0)

@@ -18,7 +18,9 @@ public final class BlockedInputs {
   /** Finds them for the blocked views among some errors. */
   public BlockedInputs(Catalog catalog, List<ViewError> errors) {
     this.catalog = catalog;
-    errors.stream().filter(error -> error.blocks() && !error.confined()).forEach(error -> add(error.view(), error.message()));
+    errors.stream()
+        .filter(error -> error.blocks() && !error.confined())
+        .forEach(error -> add(error.view(), error.message()));
   }
 
   private void add(RelationId id, String reason) {

@@ -1,7 +1,7 @@
 package io.tidemark.plan;
 
-import java.util.List;
 import io.tidemark.types.RelationId;
+import java.util.List;
 
 /**
  * What a paced view does in one epoch. Such a view takes only the input that it has time for. The

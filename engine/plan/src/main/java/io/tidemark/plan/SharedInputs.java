@@ -1,12 +1,12 @@
 package io.tidemark.plan;
 
+import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import io.tidemark.types.RelationId;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;

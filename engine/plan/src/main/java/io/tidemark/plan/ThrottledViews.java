@@ -1,13 +1,13 @@
 package io.tidemark.plan;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import io.tidemark.types.RelationId;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -27,9 +27,10 @@ public record ThrottledViews(
     SortedMap<RelationId, List<Integer>> waiting,
     List<ViewError> blocked,
     List<RelationId> uncompiled,
- List<CatchUp> paced) {
+    List<CatchUp> paced) {
   public static final ThrottledViews NONE =
-      new ThrottledViews(List.of(), List.of(), Collections.emptySortedMap(), List.of(), List.of(), List.of());
+      new ThrottledViews(
+          List.of(), List.of(), Collections.emptySortedMap(), List.of(), List.of(), List.of());
 
   /**
    * Returns the same with the operators waiting that come after a held one which is still behind.
@@ -67,7 +68,10 @@ public record ThrottledViews(
     return new ThrottledViews(
         Stream.concat(slowed.stream(), views.stream()).distinct().toList(),
         halted,
-        waiting, blocked, uncompiled, paced);
+        waiting,
+        blocked,
+        uncompiled,
+        paced);
   }
 
   public ThrottledViews pacing(List<CatchUp> views) {

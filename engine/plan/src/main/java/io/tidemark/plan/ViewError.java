@@ -112,16 +112,13 @@ public record ViewError(
 
   /** Counts the shards whose burst has lasted so long that the view should get no more input. */
   public static ViewError overloads(RelationId view, long shards) {
-    return of(
-        view,
-        RelationState.OVERLOADED,
-        "a backlog is still being worked off",
-        shards);
+    return of(view, RelationState.OVERLOADED, "a backlog is still being worked off", shards);
   }
 
   /** Counts the bytes of input that are stored for a view. */
   public static ViewError storedInput(RelationId view, long bytes) {
-    return of(view, RelationState.BEHIND, "input that came too fast is still being worked off", bytes);
+    return of(
+        view, RelationState.BEHIND, "input that came too fast is still being worked off", bytes);
   }
 
   /** Says that a view has as much stored input as it may. */
@@ -260,7 +257,11 @@ public record ViewError(
             view,
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "at the pinned epoch, " + message,
-            example, rows, operator, confined, kind)
+            example,
+            rows,
+            operator,
+            confined,
+            kind)
         : this;
   }
 
@@ -285,7 +286,8 @@ public record ViewError(
     return switch (kind()) {
       case LIVE, BLOCKED -> message;
       case LOCKED -> "%s to \"%s\" at this epoch; try a later one".formatted(message, name);
-      case LOADING, BURSTING, OVERLOADED, UNALIGNED, BEHIND, OVER_QUOTA -> "%s in \"%s\"".formatted(message, name);
+      case LOADING, BURSTING, OVERLOADED, UNALIGNED, BEHIND, OVER_QUOTA ->
+          "%s in \"%s\"".formatted(message, name);
       case SUSPENDED ->
           "materialized view \"%s\" is suspended: %s; resume, replace or drop it"
               .formatted(name, message);

@@ -1,36 +1,38 @@
 package io.tidemark.simulation;
 
-import io.tidemark.runtime.Channel;
-import io.tidemark.runtime.codec.Codec;
-import io.tidemark.plan.FailureCause;
-import io.tidemark.types.RelationId;
-import io.tidemark.protocol.RestorePoint;
-import io.tidemark.protocol.ToCoordinator;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.tidemark.plan.ViewError;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidemark.plan.RelationState;
-import io.tidemark.fakes.Simulation;
-import io.tidemark.router.Snapshot;
-import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlState;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tidemark.fakes.Simulation;
+import io.tidemark.plan.FailureCause;
+import io.tidemark.plan.RelationState;
+import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.RestorePoint;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.router.Snapshot;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A join that cannot keep up falls behind alone, and is exact once it has caught up. */
 class FallingBehindTest {
-  private static final String PAIRS = "cheques a LEFT JOIN cheques b ON a.payee = b.payee AND a.payer - b.payer < 0";
+  private static final String PAIRS =
+      "cheques a LEFT JOIN cheques b ON a.payee = b.payee AND a.payer - b.payer < 0";
   private static final int HOT_EVENTS = 2500;
-  private static final Duration PATIENCE = Duration.ofSeconds(120);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final Bank bank = new Bank();
   private final EventLog cheques = bank.logs.get("cheques");
@@ -58,8 +60,10 @@ class FallingBehindTest {
     cheques.expireAll();
 
     assertCaughtUp();
-    assertThat(failureOf("TABLE pairs", meanwhile)).isEqualTo(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
-    assertThat(await(session().query("TABLE counted", meanwhile))).containsExactly(Long.toString(events));
+    assertThat(failureOf("TABLE pairs", meanwhile))
+        .isEqualTo(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+    assertThat(await(session().query("TABLE counted", meanwhile)))
+        .containsExactly(Long.toString(events));
     assertThat(await(session().query("TABLE pairs", before))).containsExactly("0");
   }
 
@@ -84,7 +88,10 @@ class FallingBehindTest {
     cheques.expireAll();
 
     CompletableFuture<?> replacement =
-        session().define("CREATE OR REPLACE MATERIALIZED VIEW pairs AS SELECT count(b.payer) + 0 AS n FROM " + PAIRS);
+        session()
+            .define(
+                "CREATE OR REPLACE MATERIALIZED VIEW pairs AS SELECT count(b.payer) + 0 AS n FROM "
+                    + PAIRS);
     for (int i = 0; i < 3000 && !replacement.isDone(); i++) {
       append(1, 1);
       simulation.runFor(Duration.ofMillis(10));
@@ -99,7 +106,9 @@ class FallingBehindTest {
     blockAViewOfNotes();
 
     append(1, 20);
-    await(session().write("INSERT INTO notes SELECT n, (n + $1)::text FROM generate_series(1, 30) n", 1));
+    await(
+        session()
+            .write("INSERT INTO notes SELECT n, (n + $1)::text FROM generate_series(1, 30) n", 1));
     await(session().write("DELETE FROM notes WHERE id > $1", 7));
     simulation.runFor(Duration.ofMillis(300));
 
@@ -112,15 +121,48 @@ class FallingBehindTest {
   }
 
   @Test
+  void aTruncateThatBlocksAViewEndsAndHoldsUpNoPin() {
+    start(1, 3, "normal");
+    define(
+        "CREATE TABLE notes (id BIGINT PRIMARY KEY, note TEXT)",
+        "CREATE MATERIALIZED VIEW v WITH (priority = 'critical') AS SELECT count(*) FROM notes");
+    await(
+        session()
+            .write(
+                "INSERT INTO notes SELECT n, repeat('x', 1000) FROM generate_series($1, 30000) n",
+                1));
+    failAndWait(1, 1, 1, 2, 3, 5, 9, 17);
+    CompletableFuture<?> truncate = session().write("TRUNCATE notes", 0);
+    while (latest().whyUnfinished().isEmpty()) {
+      assertThat(truncate).isNotDone();
+    }
+
+    failAndWait(10);
+
+    assertThat(latest().errors()).anyMatch(ViewError::blocks);
+    assertThat(latest().whyUnfinished()).isEmpty();
+    assertThat(truncate).isCompleted();
+    define("ALTER MATERIALIZED VIEW v RESUME");
+    assertThat(query("TABLE v")).containsExactly("0");
+  }
+
+  @Test
   void allThatFeedsItWaitsOnceItsInputHasReachedTheQuota() {
     blockAViewOfNotes();
-    await(session().write("INSERT INTO notes SELECT n, md5((n + $1)::text) FROM generate_series(1, 20000) n", 1));
+    await(
+        session()
+            .write(
+                "INSERT INTO notes SELECT n, md5((n + $1)::text) FROM generate_series(1, 20000) n",
+                1));
     assertThat(query("SELECT state FROM tidemark.sources")).containsExactly("running");
 
-    simulation.nodes().forEach(node -> node.disk().setCapacity(node.disk().usedBytes() + (2 << 20)));
+    simulation
+        .nodes()
+        .forEach(node -> node.disk().setCapacity(node.disk().usedBytes() + (2 << 20)));
     simulation.runFor(Duration.ofSeconds(3));
 
-    assertThat(query("SELECT error FROM tidemark.sources").getFirst()).contains("all that feeds it waits");
+    assertThat(query("SELECT error FROM tidemark.sources").getFirst())
+        .contains("all that feeds it waits");
     simulation.nodes().forEach(node -> node.disk().setCapacity(1L << 30));
     simulation.runFor(Duration.ofSeconds(3));
     await(session().define("ALTER MATERIALIZED VIEW v RESUME"));
@@ -134,7 +176,8 @@ class FallingBehindTest {
     define(
         "CREATE SOURCE wires (payer BIGINT, payee BIGINT, amount BIGINT) WITH (connector = 'simulated')",
         "ALTER SOURCE wires PAUSE",
-        "CREATE MATERIALIZED VIEW v WITH (priority = '%s') AS SELECT count(*) FROM (SELECT payer FROM cheques UNION ALL SELECT payer FROM wires) u".formatted(priority));
+        "CREATE MATERIALIZED VIEW v WITH (priority = '%s') AS SELECT count(*) FROM (SELECT payer FROM cheques UNION ALL SELECT payer FROM wires) u"
+            .formatted(priority));
     long nowMillis = latest().timeMicros() / 1000;
     for (int i = 0; i < 40_000; i++) {
       bank.logs.get("wires").append(simulation.random(), nowMillis - 3_600_000 + i);
@@ -148,9 +191,11 @@ class FallingBehindTest {
 
     boolean tied = priority.equals("critical");
     assertThat(query("SELECT count = 0 FROM counted")).containsExactly(tied ? "t" : "f");
-    assertThat(query("SELECT state FROM tidemark.relations WHERE name = 'v'")).containsExactly(tied ? "live" : "behind");
+    assertThat(query("SELECT state FROM tidemark.relations WHERE name = 'v'"))
+        .containsExactly(tied ? "live" : "behind");
     simulation.runFor(Duration.ofSeconds(20));
-    assertThat(query("SELECT count + (SELECT count(*) FROM tidemark.rejected_events) FROM v")).containsExactly("40020");
+    assertThat(query("SELECT count + (SELECT count(*) FROM tidemark.rejected_events) FROM v"))
+        .containsExactly("40020");
   }
 
   @ParameterizedTest
@@ -178,10 +223,12 @@ class FallingBehindTest {
     simulation = new Simulation(seed);
     cluster = new SimulatedCluster(simulation, nodes, bank.logs);
     simulation.runFor(Duration.ofSeconds(3));
-    define("CREATE SOURCE cheques (payer BIGINT, payee BIGINT, amount BIGINT) WITH (connector = 'simulated')",
-            "CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM cheques",
-            "CREATE MATERIALIZED VIEW pairs AS SELECT count(b.payer) AS n FROM " + PAIRS,
-            "CREATE MATERIALIZED VIEW doubled WITH (priority = '%s') AS SELECT 2 * n FROM pairs".formatted(priority));
+    define(
+        "CREATE SOURCE cheques (payer BIGINT, payee BIGINT, amount BIGINT) WITH (connector = 'simulated')",
+        "CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM cheques",
+        "CREATE MATERIALIZED VIEW pairs AS SELECT count(b.payer) AS n FROM " + PAIRS,
+        "CREATE MATERIALIZED VIEW doubled WITH (priority = '%s') AS SELECT 2 * n FROM pairs"
+            .formatted(priority));
   }
 
   private void define(String... statements) {
@@ -196,11 +243,19 @@ class FallingBehindTest {
     define(
         "CREATE TABLE notes (id BIGINT PRIMARY KEY, note TEXT)",
         "CREATE MATERIALIZED VIEW v AS SELECT count(*) AS n, count(note) FROM (SELECT payer::text AS note FROM cheques UNION ALL SELECT note FROM notes) u");
+    failAndWait(1, 1, 1, 2, 3, 5, 9, 17, 1);
+  }
+
+  private void failAndWait(int... secondsEachTime) {
     RelationId view = latest().catalog().find("v").orElseThrow().id();
-    for (int seconds : List.of(1, 1, 1, 2, 3, 5, 9, 17, 1)) {
-      long generation = Codec.decode(latest().origin(), RestorePoint.class).epoch().stamp().generation();
-      ToCoordinator failure = new ToCoordinator.ViewFailed(generation, view, "it is broken", 1, FailureCause.OTHER);
-      simulation.nodes().forEach(node -> node.platform().network().send(node.id(), Channel.COORDINATOR, failure));
+    for (int seconds : secondsEachTime) {
+      long generation =
+          Codec.decode(latest().origin(), RestorePoint.class).epoch().stamp().generation();
+      ToCoordinator failure =
+          new ToCoordinator.ViewFailed(generation, view, "it is broken", 1, FailureCause.OTHER);
+      simulation
+          .nodes()
+          .forEach(node -> node.platform().network().send(node.id(), Channel.COORDINATOR, failure));
       simulation.runFor(Duration.ofSeconds(seconds));
     }
   }
@@ -212,7 +267,8 @@ class FallingBehindTest {
     append(1, 50);
     simulation.runFor(Duration.ofMillis(300));
     assertThat(latest().errors().stream().anyMatch(error -> error.kind() == RelationState.BEHIND))
-        .isEqualTo(latest().catalog().mayLeaveBehind(latest().catalog().find("pairs").orElseThrow().id()));
+        .isEqualTo(
+            latest().catalog().mayLeaveBehind(latest().catalog().find("pairs").orElseThrow().id()));
   }
 
   private void append(long payee, int count) {
@@ -224,7 +280,8 @@ class FallingBehindTest {
 
   private void assertCaughtUp() {
     Duration deadline = simulation.now().plus(PATIENCE);
-    while (!query("TABLE counted").equals(List.of(Long.toString(events))) || !latest().errors().isEmpty()) {
+    while (!query("TABLE counted").equals(List.of(Long.toString(events)))
+        || !latest().errors().isEmpty()) {
       assertThat(simulation.now()).as("with %s", latest().errors()).isLessThan(deadline);
       simulation.runFor(Duration.ofSeconds(1));
     }
@@ -240,7 +297,8 @@ class FallingBehindTest {
 
   private SqlState failureOf(String sql, Snapshot epoch) {
     Throwable thrown = catchThrowable(() -> await(session().query(sql, epoch)));
-    return ((SqlException) (thrown instanceof CompletionException ? thrown.getCause() : thrown)).state();
+    return ((SqlException) (thrown instanceof CompletionException ? thrown.getCause() : thrown))
+        .state();
   }
 
   private List<String> query(String sql) {

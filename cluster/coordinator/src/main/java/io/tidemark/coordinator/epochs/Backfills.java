@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.plan.RelationState;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
@@ -12,6 +11,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.KeptState;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.RelationState;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.BackfillProgress;
@@ -76,8 +76,13 @@ final class Backfills {
     long goalsSetNanos;
   }
 
-  Backfills(Clock clock, ClusterState state, SourceWatch watch, PacedViews paced, Consumer<CommitLogRecord> log) {
- this.paced = paced;
+  Backfills(
+      Clock clock,
+      ClusterState state,
+      SourceWatch watch,
+      PacedViews paced,
+      Consumer<CommitLogRecord> log) {
+    this.paced = paced;
     this.clock = clock;
     this.state = state;
     this.watch = watch;
@@ -315,9 +320,10 @@ final class Backfills {
         continue;
       }
       handovers.tick(build, epoch);
-      boolean isReady = views.stream().allMatch(view -> isBuilt(build, view, epoch))
-          // A handover holds sources back, so they could not reach further goals.
-          && (handovers.hasBegun(build) || haveDrained(catalog, views, epoch));
+      boolean isReady =
+          views.stream().allMatch(view -> isBuilt(build, view, epoch))
+              // A handover holds sources back, so they could not reach further goals.
+              && (handovers.hasBegun(build) || haveDrained(catalog, views, epoch));
       if (paced.maySwitch(catalog, build, epoch, isReady)
           && views.stream().noneMatch(view -> isResuming(catalog, view, epoch))
           && views.stream()
@@ -366,7 +372,8 @@ final class Backfills {
     BackfillProgress progress = epoch.builds().get(view);
     return progress != null
         && started.containsKey(view)
-        && epoch.errors().stream().noneMatch(error -> error.delays(view) && error.kind() == RelationState.LOADING)
+        && epoch.errors().stream()
+            .noneMatch(error -> error.delays(view) && error.kind() == RelationState.LOADING)
         && progress.loadedShards() == state.placement().shards().size()
         && progress.offsets().entrySet().stream()
             .allMatch(own ->

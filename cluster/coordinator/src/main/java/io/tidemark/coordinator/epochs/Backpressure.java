@@ -1,9 +1,9 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.plan.RelationState;
-import io.tidemark.plan.SharedInputs;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.RelationState;
+import io.tidemark.plan.SharedInputs;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
@@ -17,8 +17,8 @@ import java.util.Set;
 
 /**
  * What waits for the views that are filling a disk, are blocked, or have a backlog with which they
- * cannot be left behind. A published view holds its sources, which shows as their staleness. One that is still building
- * holds its replays, and only those sources that it has caught up with.
+ * cannot be left behind. A published view holds its sources, which shows as their staleness. One
+ * that is still building holds its replays, and only those sources that it has caught up with.
  */
 public record Backpressure(Set<RelationId> held) {
   /** Holds the sources of some relations, unless no source would be left to gain from that. */
@@ -33,7 +33,8 @@ public record Backpressure(Set<RelationId> held) {
     return some;
   }
 
-  static Backpressure of(Catalog catalog, CommittedEpoch latest, Set<RelationId> diskHogs, InputQuota quota) {
+  static Backpressure of(
+      Catalog catalog, CommittedEpoch latest, Set<RelationId> diskHogs, InputQuota quota) {
     Backpressure all = forDisk(diskHogs, catalog, latest);
     for (ViewError error : latest.errors()) {
       Relation view = catalog.find(error.view()).orElse(null);
@@ -53,13 +54,16 @@ public record Backpressure(Set<RelationId> held) {
   /** A source that only views with much stored input read waits first, which delays no other. */
   public static Backpressure forQuota(InputQuota quota, Catalog catalog, CommittedEpoch latest) {
     Backpressure some = new Backpressure(new HashSet<>());
-    quota.exceeded().forEach(id -> catalog.find(id).ifPresent(view -> some.hold(view, catalog, latest)));
+    quota
+        .exceeded()
+        .forEach(id -> catalog.find(id).ifPresent(view -> some.hold(view, catalog, latest)));
     SharedInputs inputs = catalog.inputs();
     List<RelationId> halfFull = quota.beyond(0.5);
     halfFull.stream()
         .flatMap(view -> inputs.rootsOf(view).stream())
-        .filter(source -> inputs.readersOf(source).stream()
-            .allMatch(reader -> halfFull.stream().anyMatch(view -> inputs.needs(reader, view))))
+        .filter(source ->
+            inputs.readersOf(source).stream()
+                .allMatch(reader -> halfFull.stream().anyMatch(view -> inputs.needs(reader, view))))
         .forEach(some.held::add);
     return some;
   }

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.function.UnaryOperator;
 import io.tidemark.plan.BlockedInputs;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
@@ -18,12 +17,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * The views that fail although nothing more of them can be held. Going on without them would cost
  * their state, so their input waits instead: in storage if the view may be left behind, and else in
- * its sources. It is let through again after a wait that doubles with
- * each failure. A new leader knows of none, and so tries them all at once.
+ * its sources. It is let through again after a wait that doubles with each failure. A new leader
+ * knows of none, and so tries them all at once.
  */
 final class BlockedViews {
   private static final long FIRST_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
@@ -32,7 +32,13 @@ final class BlockedViews {
   private final SortedMap<RelationId, Block> blocks = new TreeMap<>();
 
   /** The input of a view that {@code canStore} has not yet failed on its way into storage. */
-  private record Block(String message, String messageIfAlone, boolean canStore, boolean compiles, long sinceNanos, long waitNanos) {}
+  private record Block(
+      String message,
+      String messageIfAlone,
+      boolean canStore,
+      boolean compiles,
+      long sinceNanos,
+      long waitNanos) {}
 
   BlockedViews(long longestWaitNanos) {
     this.longestWaitNanos = longestWaitNanos;
@@ -43,15 +49,28 @@ final class BlockedViews {
     boolean compiles = cause != FailureCause.COMPILATION;
     boolean canStore =
         compiles && (last == null || (last.canStore && !isBlocked(view.id(), catalog, nowNanos)));
-    UnaryOperator<String> message = effect ->
-        "%s \"%s\" cannot take its input, %s: %s; %s".formatted(Statement.ObjectKind.of(view).noun(), view.name(), effect,
-                reason,
-                compiles
-                    ? "it is tried again within a minute, so remove the cause, or replace or drop it"
-                    : "drop it, or run a release that can compile it");
+    UnaryOperator<String> message =
+        effect ->
+            "%s \"%s\" cannot take its input, %s: %s; %s"
+                .formatted(
+                    Statement.ObjectKind.of(view).noun(),
+                    view.name(),
+                    effect,
+                    reason,
+                    compiles
+                        ? "it is tried again within a minute, so remove the cause, or replace or drop it"
+                        : "drop it, or run a release that can compile it");
     long waitNanos =
         last == null ? FIRST_WAIT_NANOS : Math.min(longestWaitNanos, 2 * last.waitNanos);
-    blocks.put(view.id(), new Block(message.apply("so all that feeds it waits"), message.apply("which is stored for it"), canStore, compiles, nowNanos, waitNanos));
+    blocks.put(
+        view.id(),
+        new Block(
+            message.apply("so all that feeds it waits"),
+            message.apply("which is stored for it"),
+            canStore,
+            compiles,
+            nowNanos,
+            waitNanos));
   }
 
   /** Forgets how long all other views have waited. */
@@ -100,7 +119,8 @@ final class BlockedViews {
    * @param committed the errors of the last epoch that has committed
    * @param overQuota the views that may store no more input
    */
-  List<ViewError> errors(Catalog catalog, List<ViewError> committed, List<RelationId> overQuota, long nowNanos) {
+  List<ViewError> errors(
+      Catalog catalog, List<ViewError> committed, List<RelationId> overQuota, long nowNanos) {
     List<ViewError> errors = new ArrayList<>();
     blocks.forEach((id, block) -> {
       if (!block.compiles) {
@@ -113,7 +133,9 @@ final class BlockedViews {
         }
       } else if (isBlocked(id, catalog, nowNanos)) {
         errors.add(
-            block.canStore && !catalog.isCritical(id) && !overQuota.contains(id)
+            block.canStore
+                    && !overQuota.contains(id)
+                    && (catalog.mayLeaveBehind(id) || readsALockedTable(id, catalog, committed))
                 ? ViewError.blockedAlone(id, block.messageIfAlone)
                 : ViewError.blocked(id, block.message));
       }
@@ -134,6 +156,13 @@ final class BlockedViews {
       }
     }
     return errors.stream().distinct().toList();
+  }
+
+  /** A large write must go on even for a critical view, since all pins wait for its lock. */
+  private static boolean readsALockedTable(
+      RelationId view, Catalog catalog, List<ViewError> errors) {
+    return errors.stream()
+        .anyMatch(error -> error.isLargeWrite() && catalog.inputs().needs(view, error.view()));
   }
 
   private static boolean usesNow(Expr expr) {

@@ -1,24 +1,24 @@
 package io.tidemark.coordinator.epochs;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.ViewCost;
+import io.tidemark.plan.ViewPriority;
+import io.tidemark.protocol.Timings;
+import io.tidemark.types.RelationId;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.function.Function;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import io.tidemark.types.RelationId;
 import java.util.Set;
 import java.util.SortedSet;
-import io.tidemark.protocol.Timings;
 import java.util.TreeSet;
-import io.tidemark.plan.ViewCost;
-import io.tidemark.plan.ViewPriority;
+import java.util.function.Function;
 
 /**
  * Finds the views whose cost makes a source late for its other readers. A view is to blame only if
- * it costs several times as much as those, so views that are alike work a backlog off together.
- * See journal/falling-behind.md.
+ * it costs several times as much as those, so views that are alike work a backlog off together. See
+ * journal/falling-behind.md.
  */
 final class CostlyViews {
   /** A view that costs so many times as much is left behind as soon as it makes a source late. */
@@ -93,7 +93,8 @@ final class CostlyViews {
               Math.max(costOf.apply(readers.get(count)).nanos(), costOf.apply(source).nanos()),
               STORING_NANOS_PER_ROW * least.rows());
       if (matters(least) && least.nanos() >= (grows ? MORE : FAR_MORE) * others) {
-        List<RelationId> costly = readers.stream().limit(count).filter(catalog::mayLeaveBehind).toList();
+        List<RelationId> costly =
+            readers.stream().limit(count).filter(catalog::mayLeaveBehind).toList();
         if (delayOthers(catalog, costly, readers)) {
           return costly;
         }
@@ -106,9 +107,11 @@ final class CostlyViews {
     return cost.nanos() >= Timings.DIRECT.epoch().toNanos() / 2;
   }
 
-  private static boolean delayOthers(Catalog catalog, List<RelationId> views, List<RelationId> readers) {
+  private static boolean delayOthers(
+      Catalog catalog, List<RelationId> views, List<RelationId> readers) {
     return !views.isEmpty()
         && readers.stream()
-            .anyMatch(other -> views.stream().noneMatch(view -> catalog.inputs().needs(other, view)));
+            .anyMatch(
+                other -> views.stream().noneMatch(view -> catalog.inputs().needs(other, view)));
   }
 }

@@ -55,7 +55,8 @@ public final class EarlyWarmUps {
 
   private EpochPlan planAfter(CommittedEpoch latest) {
     Catalog catalog = state.history().newestCatalog();
-    Backpressure backpressure = Backpressure.of(catalog, latest, Set.of(), InputQuota.of(state, workers));
+    Backpressure backpressure =
+        Backpressure.of(catalog, latest, Set.of(), InputQuota.of(state, workers));
     List<EpochPlan.Feed> feeds = new ArrayList<>();
     for (Relation.Source source : catalog.sources()) {
       SourceProgress progress = latest.sources().get(source.id());

@@ -1,9 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.ArrayList;
-import io.tidemark.protocol.Timings;
-import io.tidemark.plan.ViewCost;
-import io.tidemark.plan.ViewError;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -21,16 +17,20 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.Upserts;
+import io.tidemark.plan.ViewCost;
+import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -79,7 +79,11 @@ final class EpochPlanner {
    *
    * @param states the errors that the plan itself causes
    */
-  record Planned(EpochPlan plan, Catalog catalog, SortedMap<RelationId, SourceProgress> sources, List<ViewError> states) {}
+  record Planned(
+      EpochPlan plan,
+      Catalog catalog,
+      SortedMap<RelationId, SourceProgress> sources,
+      List<ViewError> states) {}
 
   EpochPlanner(
       Clock clock,
@@ -113,10 +117,14 @@ final class EpochPlanner {
       pacing.spareBystanders(clock.nanos());
     }
     Map<RelationId, ViewCost> costs = new HashMap<>();
-    sealed.results.forEach(result -> result.costs().forEach((id, cost) -> costs.merge(id, cost, ViewCost::plus)));
-    costly.judge(catalog, costs, paced.views()).forEach(view -> paced.addCostly(catalog.get(view), clock.nanos()));
+    sealed.results.forEach(
+        result -> result.costs().forEach((id, cost) -> costs.merge(id, cost, ViewCost::plus)));
+    costly
+        .judge(catalog, costs, paced.views())
+        .forEach(view -> paced.addCostly(catalog.get(view), clock.nanos()));
     long tookNanos = sealed.sealedNanos - sealed.closedNanos - timings.overhead().toNanos();
-    paced.observe(sealed.planned, sealed.results, epoch, Math.max(0, tookNanos), pacing.builds().yields());
+    paced.observe(
+        sealed.planned, sealed.results, epoch, Math.max(0, tookNanos), pacing.builds().yields());
   }
 
   /** Returns whether the catalog has changed since the last plan. */
@@ -138,9 +146,12 @@ final class EpochPlanner {
             .caution(
                 catalog,
                 state.history().latest().errors(),
-                id -> state.whyStopped(id) != null, quota.exceeded(), clock.nanos());
+                id -> state.whyStopped(id) != null,
+                quota.exceeded(),
+                clock.nanos());
     ThrottledViews caution =
-        failing.pacing(pacing.paced().plan(stamp, catalog, state.history().latest(), failing, clock.nanos()));
+        failing.pacing(
+            pacing.paced().plan(stamp, catalog, state.history().latest(), failing, clock.nanos()));
     backpressure =
         Backpressure.of(catalog, state.history().latest(), workers.diskHogs(), quota)
             .and(caution.halted());
@@ -185,7 +196,8 @@ final class EpochPlanner {
             caution,
             watermarks.plan(state, catalog, feeds, timeMicros)),
         catalog,
-        new TreeMap<>(sources), states);
+        new TreeMap<>(sources),
+        states);
   }
 
   /** Has partitions move to where there is room, by the work that waited in the last plan. */

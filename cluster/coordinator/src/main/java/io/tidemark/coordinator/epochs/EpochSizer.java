@@ -130,7 +130,8 @@ public final class EpochSizer {
     usefulShare = Math.clamp(usefulShare * (full ? SHORTER : LONGER), LEAST_USEFUL_SHARE, 1);
     targetNanos =
         overhead.toNanos()
-            + (deepBacklog ? PlacementLimits.DEEP_SEAL_NANOS : PlacementLimits.SEAL_NANOS) / (bystandersNanos.isPresent() ? 2 : 1);
+            + (deepBacklog ? PlacementLimits.DEEP_SEAL_NANOS : PlacementLimits.SEAL_NANOS)
+                / (bystandersNanos.isPresent() ? 2 : 1);
     builds.observe(nowNanos - closedNanos, plan, targetNanos);
     // The wait behind an earlier epoch says nothing about this one's size.
     long workNanos = Math.min(nowNanos - closedNanos, nowNanos - sealedNanos.orElse(closedNanos));

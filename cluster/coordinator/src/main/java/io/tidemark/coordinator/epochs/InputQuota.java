@@ -1,15 +1,15 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.plan.RelationState;
+import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.Map;
-import io.tidemark.types.RelationId;
-import io.tidemark.plan.RelationState;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import io.tidemark.plan.ViewError;
-import io.tidemark.coordinator.placement.WorkerHeartbeats;
 
 /**
  * How much input is stored for each view that is behind, and how much may be.
@@ -34,7 +34,9 @@ public record InputQuota(SortedMap<RelationId, Long> storedBytes, long quotaByte
 
   public static InputQuota of(ClusterState state, WorkerHeartbeats workers) {
     double disks = Math.max(1, (double) state.placement().members().size() / REPLICAS);
-    return new InputQuota(storedBytes(state.history().latest()), (long) (disks * workers.worstStrain().freeDiskBytes() / PARTS));
+    return new InputQuota(
+        storedBytes(state.history().latest()),
+        (long) (disks * workers.worstStrain().freeDiskBytes() / PARTS));
   }
 
   /** Returns the views that have used up a share of their quota. */

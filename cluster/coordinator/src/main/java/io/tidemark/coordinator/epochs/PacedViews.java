@@ -1,36 +1,38 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatchUp;
-import java.util.stream.Collectors;
-import io.tidemark.protocol.CommittedEpoch;
-import java.util.Comparator;
-import io.tidemark.protocol.EpochResult;
-import java.util.function.Function;
-import java.util.HashMap;
 import io.tidemark.plan.KeptState;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.plan.Relation;
-import io.tidemark.types.RelationId;
 import io.tidemark.plan.RelationState;
-import java.util.Set;
-import java.util.SortedMap;
-import io.tidemark.types.Stamp;
-import java.util.stream.Stream;
 import io.tidemark.plan.ThrottledViews;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewPriority;
-import static java.util.Objects.requireNonNull;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.EpochResult;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.Stamp;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides which views are {@linkplain CatchUp paced}, and how much input each gets. A view is paced
@@ -90,7 +92,7 @@ final class PacedViews {
         .forEach(pace -> pace.limit(LEAST_ROWS));
   }
 
-  /** Paces a view that takes too much time. */
+  /** Paces a view that takes too much time or memory. */
   void addCostly(Relation view, long nowNanos) {
     add(view, MOST_ROWS, nowNanos);
   }
@@ -103,26 +105,34 @@ final class PacedViews {
   }
 
   /** Returns what the paced views do in the next epoch. */
-  List<CatchUp> plan(Stamp stamp, Catalog catalog, CommittedEpoch latest, ThrottledViews caution, long nowNanos) {
+  List<CatchUp> plan(
+      Stamp stamp, Catalog catalog, CommittedEpoch latest, ThrottledViews caution, long nowNanos) {
     Set<RelationId> blocked =
-        caution.blocked().stream().filter(ViewError::confined).map(ViewError::view).collect(Collectors.toSet());
+        caution.blocked().stream()
+            .filter(ViewError::confined)
+            .map(ViewError::view)
+            .collect(Collectors.toSet());
     Set<RelationId> overloaded = in(RelationState.OVERLOADED, latest);
     // A held operator must get the deletions that can mend it.
     overloaded.removeAll(catalog.suspended().keySet());
     Stream.of(
             in(RelationState.BEHIND, latest).stream(),
             blocked.stream(),
-            Stream.concat(overloaded.stream(), caution.slowed().stream()).filter(catalog::mayLeaveBehind))
+            overloaded.stream().filter(catalog::mayLeaveBehind))
         .flatMap(Function.identity())
         .flatMap(view -> catalog.find(view).stream())
         .forEach(view -> add(view, LEAST_ROWS, nowNanos));
+    caution.slowed().stream()
+        .filter(view -> catalog.mayLeaveBehind(view) && readsOperators(view, catalog))
+        .forEach(view -> addCostly(catalog.get(view), nowNanos));
     forgetOthers(catalog, latest, nowNanos);
 
     List<CatchUp> all = new ArrayList<>();
     paces.forEach((view, pace) -> {
       Relation.View heir = heirOf(view, catalog);
       Build build = heir == null ? null : catalog.buildOf(heir.id()).orElseThrow();
-      boolean switches = build != null && (build.mayBeWritten() || switching.getOrDefault(build.id(), false));
+      boolean switches =
+          build != null && (build.mayBeWritten() || switching.getOrDefault(build.id(), false));
       boolean stores =
           !switches
               && nowNanos - pace.neededNanos <= ViewFailures.REMEMBERED_NANOS
@@ -139,14 +149,27 @@ final class PacedViews {
         all.add(new CatchUp(view, stores, rests ? 0 : pace.rows, List.of()));
       }
     });
-    all.sort(Comparator.comparing(each -> catalog.hasPriority(each.view(), ViewPriority.BACKGROUND)));
+    all.sort(
+        Comparator.comparing(each -> catalog.hasPriority(each.view(), ViewPriority.BACKGROUND)));
     return all;
+  }
+
+  /** Returns whether other relations' operators feed a view, and would be slowed along with it. */
+  private static boolean readsOperators(RelationId view, Catalog catalog) {
+    return ((Relation.View) catalog.get(view))
+        .reads().stream()
+            .map(catalog::get)
+            .anyMatch(input -> input instanceof Relation.View || Upserts.feed(input));
   }
 
   private void forgetOthers(Catalog catalog, CommittedEpoch latest, long nowNanos) {
     switching.keySet().removeIf(build -> catalog.buildOf(build).isEmpty());
     paces.keySet().removeIf(view -> catalog.find(view).isEmpty());
-    paces.values().removeIf(pace -> nowNanos - pace.neededNanos > ViewFailures.REMEMBERED_NANOS && !pace.mayStoreAfter(latest));
+    paces
+        .values()
+        .removeIf(pace ->
+            nowNanos - pace.neededNanos > ViewFailures.REMEMBERED_NANOS
+                && !pace.mayStoreAfter(latest));
   }
 
   /**
@@ -155,18 +178,27 @@ final class PacedViews {
    *
    * @param yields whether other views' sources are catching up, and need the time
    */
-  void observe(EpochPlanner.Planned planned, List<EpochResult> results, CommittedEpoch epoch, long tookNanos, boolean yields) {
+  void observe(
+      EpochPlanner.Planned planned,
+      List<EpochResult> results,
+      CommittedEpoch epoch,
+      long tookNanos,
+      boolean yields) {
     Set<RelationId> bursting = in(RelationState.BURSTING, epoch);
     bursting.removeAll(planned.catalog().suspended().keySet());
     Map<RelationId, Integer> granted =
-        planned.plan().caution().paced().stream().collect(Collectors.toMap(CatchUp::view, CatchUp::rows));
+        planned.plan().caution().paced().stream()
+            .collect(Collectors.toMap(CatchUp::view, CatchUp::rows));
     paces.forEach((view, pace) -> {
       List<ViewCost> costs =
           results.stream().map(result -> result.costs().getOrDefault(view, ViewCost.NONE)).toList();
       long rows = costs.stream().mapToLong(ViewCost::rows).max().orElse(0);
       long nanos = costs.stream().mapToLong(ViewCost::nanos).max().orElse(0);
       pace.takenRows = rows > 0 ? rows : pace.takenRows;
-      long aimNanos = yields ? Math.min(tookNanos / 2, PlacementLimits.BACKFILL_SEAL_NANOS) : PlacementLimits.BACKFILL_SEAL_NANOS;
+      long aimNanos =
+          yields
+              ? Math.min(tookNanos / 2, PlacementLimits.BACKFILL_SEAL_NANOS)
+              : PlacementLimits.BACKFILL_SEAL_NANOS;
       // An epoch that is slow for other reasons must not keep the view from ever catching up.
       if (tookNanos > aimNanos && nanos > tookNanos / 2 && rows > 0) {
         pace.limit(Math.min(pace.rows, rows * aimNanos / tookNanos));
@@ -226,7 +258,9 @@ final class PacedViews {
   }
 
   private static List<Integer> keptOperators(Relation.View heir) {
-    return requireNonNull(heir.inheritance()).kept().stream().map(kept -> kept.earlierOperator() + 1).toList();
+    return requireNonNull(heir.inheritance()).kept().stream()
+        .map(kept -> kept.earlierOperator() + 1)
+        .toList();
   }
 
   private static Set<RelationId> in(RelationState state, CommittedEpoch epoch) {

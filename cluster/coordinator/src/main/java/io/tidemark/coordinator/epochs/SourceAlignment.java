@@ -1,29 +1,30 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.Collections;
-import java.util.stream.Collectors;
-import io.tidemark.protocol.CommittedEpoch;
-import java.util.Comparator;
-import java.util.HashSet;
-import io.tidemark.plan.RelationState;
-import java.util.Set;
-import io.tidemark.protocol.SourceProgress;
-import io.tidemark.protocol.Timings;
-import io.tidemark.plan.ViewError;
-import io.tidemark.plan.ViewPriority;
 import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.RelationState;
+import io.tidemark.plan.ViewError;
+import io.tidemark.plan.ViewPriority;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.Timings;
 import io.tidemark.types.RelationId;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Cuts a backlog by record time. Sources that meet in a view may read only a window past the one
@@ -113,7 +114,11 @@ final class SourceAlignment {
     final Map<Set<RelationId>, Cut> nextCuts = new HashMap<>();
     final Set<RelationId> nextReleased = new HashSet<>();
 
-    Round(Catalog catalog, SortedMap<RelationId, Long> oldest, Map<RelationId, SourceProgress> progress, long nowMillis) {
+    Round(
+        Catalog catalog,
+        SortedMap<RelationId, Long> oldest,
+        Map<RelationId, SourceProgress> progress,
+        long nowMillis) {
       this.catalog = catalog;
       this.oldest = oldest;
       this.progress = progress;
@@ -124,11 +129,13 @@ final class SourceAlignment {
       RelationId last = Collections.min(group, Comparator.comparingLong(this::oldestOf));
       long horizon = horizon(group, oldestOf(last));
       group.forEach(id -> horizons.put(id, horizon));
-      if (horizon == SourceReader.UNLIMITED || completeMillis(last) > nowMillis - Timings.DIRECT.healthyLagMillis()) {
+      if (horizon == SourceReader.UNLIMITED
+          || completeMillis(last) > nowMillis - Timings.DIRECT.healthyLagMillis()) {
         return;
       }
       Set<RelationId> held = new HashSet<>(group);
-      held.removeIf(id -> !oldest.containsKey(id) || (!id.equals(last) && hasNoPartIn(id, last, horizon)));
+      held.removeIf(
+          id -> !oldest.containsKey(id) || (!id.equals(last) && hasNoPartIn(id, last, horizon)));
       SortedSet<RelationId> free = gainers(group, held);
       if (free.isEmpty()) {
         return;
@@ -161,7 +168,8 @@ final class SourceAlignment {
         List<RelationId> sources = rootsOf(view);
         if (group.containsAll(sources)
             && Collections.disjoint(sources, held)
-            && sources.stream().anyMatch(id -> released.contains(id) || oldestOf(id) != SourceReader.UNLIMITED)) {
+            && sources.stream()
+                .anyMatch(id -> released.contains(id) || oldestOf(id) != SourceReader.UNLIMITED)) {
           free.addAll(sources);
         }
       }
@@ -201,21 +209,22 @@ final class SourceAlignment {
       return requireNonNull(progress.get(source)).completeMillis();
     }
 
-  private long horizon(Set<RelationId> group, long oldestMillis) {
-    if (oldestMillis == Backlog.UNKNOWN) {
-      return Long.MIN_VALUE;
+    private long horizon(Set<RelationId> group, long oldestMillis) {
+      if (oldestMillis == Backlog.UNKNOWN) {
+        return Long.MIN_VALUE;
+      }
+      Cut last = cuts.get(group);
+      long window = last == null ? MIN_WINDOW_MILLIS : last.nextWindow(oldestMillis);
+      if (oldestMillis >= nowMillis - window) {
+        // Nobody is behind. A limit would only hold back producers whose clocks run fast.
+        return SourceReader.UNLIMITED;
+      }
+      nextCuts.put(
+          group,
+          new Cut(oldestMillis + window, window, last != null && last.isReached(oldestMillis)));
+      return oldestMillis + window;
     }
-    Cut last = cuts.get(group);
-    long window = last == null ? MIN_WINDOW_MILLIS : last.nextWindow(oldestMillis);
-    if (oldestMillis >= nowMillis - window) {
-      // Nobody is behind. A limit would only hold back producers whose clocks run fast.
-      return SourceReader.UNLIMITED;
-    }
-    nextCuts.put(group,
-        new Cut(oldestMillis + window, window, last != null && last.isReached(oldestMillis)));
-    return oldestMillis + window;
- }
- }
+  }
 
   /** Returns the sets of sources that published views tie together. */
   private List<SortedSet<RelationId>> groups(Catalog catalog) {

@@ -1,26 +1,27 @@
 package io.tidemark.coordinator.epochs;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.plan.Catalog;
-import java.util.Comparator;
-import java.util.OptionalLong;
-import java.util.function.Predicate;
 import io.tidemark.plan.SharedInputs;
-import java.util.TreeMap;
 import io.tidemark.plan.ViewPriority;
-import java.util.ArrayDeque;
 import io.tidemark.protocol.CommittedEpoch;
-import java.util.Deque;
 import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.Timings;
+import io.tidemark.types.RelationId;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import io.tidemark.coordinator.placement.PlacementLimits;
-import io.tidemark.types.RelationId;
+import java.util.OptionalLong;
 import java.util.Set;
-import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.protocol.SourceProgress;
-import io.tidemark.protocol.Timings;
-import static java.util.Objects.requireNonNull;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Tells how the backlog of each source came about, and how it develops. It lasts a generation. */
 final class SourceBacklogs {
@@ -45,7 +46,8 @@ final class SourceBacklogs {
   }
 
   /** Learns from an epoch that commits. */
-  void observe(EpochPlan plan, CommittedEpoch epoch, SourceWatch watch, Timings timings, long nowNanos) {
+  void observe(
+      EpochPlan plan, CommittedEpoch epoch, SourceWatch watch, Timings timings, long nowNanos) {
     settled.retainAll(epoch.sources().keySet());
     late.keySet().retainAll(epoch.sources().keySet());
     advances.keySet().retainAll(epoch.sources().keySet());
@@ -88,9 +90,9 @@ final class SourceBacklogs {
     late.remove(source);
   }
 
-  
-
-  /** Returns whether a source has become late while it was read, and not by an outage or a pause. */
+  /**
+   * Returns whether a source has become late while it was read, and not by an outage or a pause.
+   */
   boolean hasFallenBehind(RelationId source) {
     return late.containsKey(source) && settled.contains(source);
   }
@@ -112,9 +114,11 @@ final class SourceBacklogs {
    */
   boolean delaysBystanders(Catalog catalog, long nowNanos) {
     SharedInputs inputs = catalog.inputs();
-    RelationId worst = late.keySet().stream().max(Comparator.comparingLong(this::events)).orElse(null);
+    RelationId worst =
+        late.keySet().stream().max(Comparator.comparingLong(this::events)).orElse(null);
     if (worst == null
-        || inputs.readersOf(worst).stream().anyMatch(view -> catalog.hasPriority(view, ViewPriority.CRITICAL))) {
+        || inputs.readersOf(worst).stream()
+            .anyMatch(view -> catalog.hasPriority(view, ViewPriority.CRITICAL))) {
       return false;
     }
     Predicate<RelationId> hasNoPart =

@@ -1,7 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.SortedSet;
-import java.util.TreeSet;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.BlockedInputs;
 import io.tidemark.plan.Catalog;
@@ -21,9 +19,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -111,7 +110,11 @@ public final class ViewFailures {
 
   /** Returns the next epoch's caution, given the errors of the last that has committed. */
   ThrottledViews caution(
-      Catalog catalog, List<ViewError> errors, Predicate<RelationId> isStopped, List<RelationId> overQuota, long nowNanos) {
+      Catalog catalog,
+      List<ViewError> errors,
+      Predicate<RelationId> isStopped,
+      List<RelationId> overQuota,
+      long nowNanos) {
     ThrottledViews resuming = ThrottledViews.NONE.resumingInTurn(catalog, errors);
     if (slowed.isEmpty()) {
       return resuming;
@@ -133,7 +136,8 @@ public final class ViewFailures {
         List.copyOf(halted),
         resuming.waiting(),
         blocks,
-        blocked.uncompiled(), List.of());
+        blocked.uncompiled(),
+        List.of());
   }
 
   private static boolean isBehind(Relation relation, List<ViewError> errors, Catalog catalog) {

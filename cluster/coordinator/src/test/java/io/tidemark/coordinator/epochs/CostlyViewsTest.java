@@ -1,20 +1,21 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.plan.Catalog;
-import org.junit.jupiter.params.provider.CsvSource;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.ViewCost;
+import io.tidemark.plan.ViewOptions;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
-import io.tidemark.types.RelationId;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import io.tidemark.plan.ViewCost;
-import io.tidemark.plan.ViewOptions;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CostlyViewsTest {
   private static final RelationId SOURCE = new RelationId(1000);
@@ -25,7 +26,8 @@ class CostlyViewsTest {
   private final SourceBacklogs backlogs = new SourceBacklogs();
   private final CostlyViews costly = new CostlyViews(backlogs);
   private final List<Relation> relations =
-      new ArrayList<>(List.of(new Relation.Source(SOURCE, "s", List.of(), List.of(), Map.of(), false)));
+      new ArrayList<>(
+          List.of(new Relation.Source(SOURCE, "s", List.of(), List.of(), Map.of(), false)));
   private final Map<RelationId, ViewCost> costs = new HashMap<>();
 
   @Test
@@ -93,7 +95,14 @@ class CostlyViewsTest {
     for (long cost : millis) {
       RelationId id = new RelationId(SOURCE.value() + relations.size());
       relations.add(
-          new Relation.View(id, "v" + id, List.of(), "", new Rel.Scan(SOURCE, List.of()), Map.of(ViewOptions.PRIORITY, priority), false));
+          new Relation.View(
+              id,
+              "v" + id,
+              List.of(),
+              "",
+              new Rel.Scan(SOURCE, List.of()),
+              Map.of(ViewOptions.PRIORITY, priority),
+              false));
       costs.put(id, new ViewCost(cost * 1_000_000, 1000));
     }
   }

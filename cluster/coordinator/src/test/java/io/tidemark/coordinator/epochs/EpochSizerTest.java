@@ -27,7 +27,16 @@ class EpochSizerTest {
     EpochPlan plan = new EpochPlan(new Stamp(1, 1), null, 1000, List.of(), List.of());
     for (int epoch = 0; epoch < 30; epoch++) {
       EpochResult result =
-          new EpochResult(epoch, List.of(), List.of(), 100, full, 1, new TreeMap<>(), List.of(), new TreeMap<>());
+          new EpochResult(
+              epoch,
+              List.of(),
+              List.of(),
+              100,
+              full,
+              1,
+              new TreeMap<>(),
+              List.of(),
+              new TreeMap<>());
       sizer.observe(0, 0, List.of(result), plan, Duration.ZERO);
       sizer.trailing(60_000, Timings.DIRECT, 0);
     }

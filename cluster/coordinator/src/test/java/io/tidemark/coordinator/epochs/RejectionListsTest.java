@@ -39,7 +39,9 @@ class RejectionListsTest {
                     0,
                     false,
                     0,
-                    new TreeMap<>(Map.of(SOURCE, list)), List.of(), new TreeMap<>()))
+                    new TreeMap<>(Map.of(SOURCE, list)),
+                    List.of(),
+                    new TreeMap<>()))
             .toList(),
         List.of(
             new ViewError(SOURCE, SqlState.INVALID_TEXT_REPRESENTATION, "", "", counted, 0, true)));

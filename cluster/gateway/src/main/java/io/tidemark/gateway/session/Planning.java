@@ -103,7 +103,8 @@ public final class Planning implements AutoCloseable {
     }
     return TableWaits.isLocked(plan(), snapshot())
         || (!hasWaited(TableWaits.LONGEST_BURST) && TableWaits.pinsABurst(plan(), snapshot()))
-        || (!hasWaited(TableWaits.LONGEST_BACKPRESSURE) && TableWaits.addsToBacklog(plan(), snapshot()));
+        || (!hasWaited(TableWaits.LONGEST_BACKPRESSURE)
+            && TableWaits.addsToBacklog(plan(), snapshot()));
   }
 
   private boolean hasWaited(Duration time) {

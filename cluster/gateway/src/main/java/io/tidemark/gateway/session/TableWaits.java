@@ -1,10 +1,10 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.plan.RelationState;
-import io.tidemark.plan.RelationStates;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.RelationState;
+import io.tidemark.plan.RelationStates;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.Statement;
@@ -58,7 +58,8 @@ public final class TableWaits {
     RelationStates states = new RelationStates(snapshot.catalog(), snapshot.errors());
     return snapshot.errors().stream()
         .filter(error -> states.of(error.view()) == RelationState.BURSTING)
-        .anyMatch(error -> snapshot.catalog().find(error.view()).filter(view -> !view.building()).isPresent());
+        .anyMatch(error ->
+            snapshot.catalog().find(error.view()).filter(view -> !view.building()).isPresent());
   }
 
   private static boolean pins(Plan plan) {
@@ -77,7 +78,8 @@ public final class TableWaits {
     return table != null
         && snapshot.errors().stream()
             .anyMatch(error ->
-                error.holdsSources(snapshot.catalog()) && feeds(table, List.of(error.view()), snapshot.catalog()));
+                error.holdsSources(snapshot.catalog())
+                    && feeds(table, List.of(error.view()), snapshot.catalog()));
   }
 
   private static boolean feeds(RelationId table, Collection<RelationId> some, Catalog catalog) {

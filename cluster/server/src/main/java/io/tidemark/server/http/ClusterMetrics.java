@@ -84,7 +84,8 @@ final class ClusterMetrics {
               "name"),
           new Sum(
               "suspended", "1 for each view that is suspended.", RELATIONS, "suspended", "name"),
-          new Sum("relation_state", "1 for each relation's state.", RELATIONS, null, "name", "state"),
+          new Sum(
+              "relation_state", "1 for each relation's state.", RELATIONS, null, "name", "state"),
           new Sum("source_state", "1 for each source's state.", SOURCES, null, "name", "state"),
           new Sum("sink_state", "1 for each sink's state.", SINKS, null, "name", "state"),
           new Sum(

@@ -25,14 +25,19 @@ final class CompiledCatalog {
   private final @Nullable Dataflow[] forStages;
 
   CompiledCatalog(
-      Catalog catalog, Map<RelationId, Boolean> paced, int shards, int lanes,
+      Catalog catalog,
+      Map<RelationId, Boolean> paced,
+      int shards,
+      int lanes,
       LongSupplier clockNanos,
       @Nullable CompiledCatalog earlier) {
     this.catalog = catalog;
- this.paced = paced;
+    this.paced = paced;
     requireGraphs(catalog);
     try {
-      plan = DataflowPlan.of(catalog, shards, paced, clockNanos, earlier == null ? null : earlier.plan);
+      plan =
+          DataflowPlan.of(
+              catalog, shards, paced, clockNanos, earlier == null ? null : earlier.plan);
     } catch (RuntimeException | StackOverflowError e) {
       throw ViewFailure.uncompiled(firstThatFails(catalog, shards), e);
     }

@@ -1,10 +1,10 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.plan.ViewCost;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.ViewCost;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -272,11 +272,14 @@ public final class EpochPipeline {
   }
 
   private CompiledCatalog program(EpochPlan plan) {
-    Catalog catalog = plan.catalog() == null ? requireNonNull(open).program.catalog() : plan.catalog();
+    Catalog catalog =
+        plan.catalog() == null ? requireNonNull(open).program.catalog() : plan.catalog();
     Map<RelationId, Boolean> paced = plan.caution().storing();
     return open != null && open.program.suits(catalog, paced)
         ? open.program
-        : new CompiledCatalog(catalog, paced,
+        : new CompiledCatalog(
+            catalog,
+            paced,
             shards,
             pumps.size(),
             context.clock()::nanos,

@@ -1,6 +1,5 @@
 package io.tidemark.worker.epochs;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -15,6 +14,7 @@ import io.tidemark.worker.sources.WorkerSources;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,9 +1,8 @@
 package io.tidemark.worker.epochs;
 
-import java.util.Set;
-import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SinkProgress;
+import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -13,6 +12,7 @@ import io.tidemark.worker.exchange.Exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -82,7 +82,10 @@ final class WorkerEpoch {
 
   EpochResult result() {
     Set<RelationId> paced = plan.caution().storing().keySet();
- costs.entrySet().removeIf(cost -> cost.getValue().nanos() < LEAST_REPORTED_NANOS && !paced.contains(cost.getKey()));
+    costs
+        .entrySet()
+        .removeIf(cost ->
+            cost.getValue().nanos() < LEAST_REPORTED_NANOS && !paced.contains(cost.getKey()));
     return new EpochResult(
         stamp().epoch(),
         readings,
@@ -91,6 +94,7 @@ final class WorkerEpoch {
         outOfRoom,
         changedBytes,
         storedRejections,
-        writes == null ? List.of() : writes.written(), costs);
+        writes == null ? List.of() : writes.written(),
+        costs);
   }
 }

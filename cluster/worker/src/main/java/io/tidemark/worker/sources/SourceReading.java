@@ -206,10 +206,14 @@ final class SourceReading implements AutoCloseable {
   private int poll(SourcePosition cursor, int maxEvents, long horizon, Ingestion sink) {
     long startNanos = clock.nanos();
     int most = Math.min(maxEvents, cursor.pace.events());
-    int events = sink.dataflow().read(sink.source().id(), () ->
-        lateness == null
-            ? cursor.poll(most, horizon, sink)
-            : lateness.poll(sink, judging -> cursor.poll(most, horizon, judging)));
+    int events =
+        sink.dataflow()
+            .read(
+                sink.source().id(),
+                () ->
+                    lateness == null
+                        ? cursor.poll(most, horizon, sink)
+                        : lateness.poll(sink, judging -> cursor.poll(most, horizon, judging)));
     cursor.pace.observe(events, clock.nanos() - startNanos);
     return events;
   }

@@ -125,9 +125,12 @@ public final class EpochScheduler {
             && account.burstNanos < SLICE_NANOS * Math.max(1, lanesAtWork));
   }
 
-  /** Grants a paced view up to so many more rows of input, of those that it may have in an epoch. */
+  /**
+   * Grants a paced view up to so many more rows of input, of those that it may have in an epoch.
+   */
   public synchronized int admit(CatchUp paced, int rows) {
-    int granted = Math.clamp(paced.rows() - (long) pacedRows.getOrDefault(paced.view(), 0), 0, rows);
+    int granted =
+        Math.clamp(paced.rows() - (long) pacedRows.getOrDefault(paced.view(), 0), 0, rows);
     pacedRows.merge(paced.view(), granted, Integer::sum);
     return granted;
   }

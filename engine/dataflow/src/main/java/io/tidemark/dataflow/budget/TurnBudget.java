@@ -1,10 +1,10 @@
 package io.tidemark.dataflow.budget;
 
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one piece of work may still do in its turn, which is one shard of one epoch. A multiple of
@@ -185,6 +185,8 @@ public final class TurnBudget {
     long made = madeBytes.getAsLong() - madeBefore;
     madeBefore += made;
     // Free bytes are not timed.
-    return freeBytes > 0 ? bytes : Math.clamp(ORDERED_ROW_COST * made, bytes / MAX_SHRINKING, bytes);
+    return freeBytes > 0
+        ? bytes
+        : Math.clamp(ORDERED_ROW_COST * made, bytes / MAX_SHRINKING, bytes);
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;

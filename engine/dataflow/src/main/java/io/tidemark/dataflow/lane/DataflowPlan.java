@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.Map;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.schedule.StageSchedule;
@@ -10,6 +9,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.RelationId;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,11 @@ public final class DataflowPlan {
   private final MemoryLimits limits;
 
   public DataflowPlan(
-      Catalog catalog, int shardCount, Map<RelationId, Boolean> paced, MemoryLimits limits, @Nullable DataflowPlan earlier) {
+      Catalog catalog,
+      int shardCount,
+      Map<RelationId, Boolean> paced,
+      MemoryLimits limits,
+      @Nullable DataflowPlan earlier) {
     this.limits = limits;
     this.catalog = catalog;
     this.schedule =
@@ -56,8 +60,13 @@ public final class DataflowPlan {
    *     again
    */
   public static DataflowPlan of(
-      Catalog catalog, int shardCount, Map<RelationId, Boolean> paced, LongSupplier clockNanos, @Nullable DataflowPlan earlier) {
-    return new DataflowPlan(catalog, shardCount, paced, MemoryLimits.ofThisProcess(clockNanos), earlier);
+      Catalog catalog,
+      int shardCount,
+      Map<RelationId, Boolean> paced,
+      LongSupplier clockNanos,
+      @Nullable DataflowPlan earlier) {
+    return new DataflowPlan(
+        catalog, shardCount, paced, MemoryLimits.ofThisProcess(clockNanos), earlier);
   }
 
   /** Returns the number of the last stage, which is at least 1. */

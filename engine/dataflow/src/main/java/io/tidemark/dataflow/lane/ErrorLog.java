@@ -98,7 +98,9 @@ final class ErrorLog {
   /** Returns a row's error with the name of its event, if the row is one. */
   SqlException blamingEvent(SqlException error, int row) {
     String name = nameOfEvent(row);
-    return name.isEmpty() ? error : new SqlException(error.state(), EventNotes.add(error.getMessage(), name));
+    return name.isEmpty()
+        ? error
+        : new SqlException(error.state(), EventNotes.add(error.getMessage(), name));
   }
 
   boolean skips(RelationId view) {

@@ -1,18 +1,18 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.Arrays;
+import io.tidemark.dataflow.bytes.CountedRows;
+import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.layout.Chunks;
+import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
-import io.tidemark.dataflow.layout.Chunks;
-import io.tidemark.dataflow.bytes.CountedRows;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.List;
-import io.tidemark.dataflow.pipeline.Pipeline;
-import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.types.SqlType;
 import java.util.stream.Stream;
-import io.tidemark.types.Vector;
 
 /**
  * The form in which rows wait in an {@link InputLog}: the columns that their edge reads, and then
@@ -33,7 +33,8 @@ final class InputChunks {
     inputTypes = edge.inputTypes();
     read = edge.columnsRead().stream().toArray();
     List<SqlType> types =
-        Stream.concat(IntStream.of(read).mapToObj(inputTypes::get), Stream.of(SqlType.TEXT)).toList();
+        Stream.concat(IntStream.of(read).mapToObj(inputTypes::get), Stream.of(SqlType.TEXT))
+            .toList();
     codec = new CountedRows(types, List.of());
     chunks = new Chunks(types, List.of(), MAX_ROWS);
   }
@@ -66,6 +67,7 @@ final class InputChunks {
       columns[read[i]] = stored.column(i);
     }
     return new Decoded(
-        new Batch(columns, stored.size(), stored.weights()), (BytesVector) stored.column(read.length));
+        new Batch(columns, stored.size(), stored.weights()),
+        (BytesVector) stored.column(read.length));
   }
 }

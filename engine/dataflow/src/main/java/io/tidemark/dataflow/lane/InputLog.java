@@ -1,14 +1,14 @@
 package io.tidemark.dataflow.lane;
 
-import java.nio.ByteBuffer;
-import io.tidemark.types.BytesVector;
-import org.jspecify.annotations.Nullable;
+import io.tidemark.dataflow.budget.TurnBudget;
+import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.schedule.Route;
+import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
-import io.tidemark.dataflow.budget.TurnBudget;
-import io.tidemark.plan.ViewError;
-import io.tidemark.dataflow.graph.ViewGraph;
+import io.tidemark.types.BytesVector;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The chunks of rows that wait before one edge in one shard, first in, first out. They commit with
@@ -79,7 +79,8 @@ final class InputLog {
   void save(ErrorLog errors) {
     if (changed) {
       ByteBuffer header = ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES);
-      write(HEADER, isEmpty() ? null : header.putLong(first).putLong(next).putInt(takenRows).array());
+      write(
+          HEADER, isEmpty() ? null : header.putLong(first).putLong(next).putInt(takenRows).array());
       errors.at(route.task()).addCondition(ViewError.storedInput(route.view(), addedBytes));
     }
   }
@@ -102,7 +103,11 @@ final class InputLog {
 
   private BytesVector keyOf(long number) {
     BytesVector key = new BytesVector();
-    key.add(ByteBuffer.allocate(Integer.BYTES + Long.BYTES).putInt(route.position()).putLong(number).array());
+    key.add(
+        ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+            .putInt(route.position())
+            .putLong(number)
+            .array());
     return key;
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.function.IntSupplier;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.exchange.BlockDecoder;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.function.LongSupplier;
-import io.tidemark.plan.Rel;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.aggregate.FailedGroups;
@@ -43,6 +41,7 @@ import io.tidemark.dataflow.topn.SharedThreshold;
 import io.tidemark.dataflow.topn.Shortlists;
 import io.tidemark.dataflow.topn.TopNOperator;
 import io.tidemark.dataflow.window.WindowOperator;
+import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.ViewError;
@@ -58,6 +57,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the runner of each kind of node. */
@@ -65,7 +65,9 @@ record NodeRunners(
     StageSchedule schedule,
     ErrorLog errors,
     Consumer<Batch> rejections,
-    EpochScheduler scheduler, LongSupplier madeBytes, int shardCount) {
+    EpochScheduler scheduler,
+    LongSupplier madeBytes,
+    int shardCount) {
   NodeRunner of(StageSchedule.Task task) {
     return switch (task.node()) {
       case OperatorNode.Grouping node ->
@@ -432,7 +434,9 @@ record NodeRunners(
             join,
             node.backlog(),
             lagOf(node.backlog()),
-            heldChangesOf(node), budget, shardCount,
+            heldChangesOf(node),
+            budget,
+            shardCount,
             schedule.relationOf(view).building() ? errors::addCondition : NodeRunners::fail);
     return (turn, inputs, activeRoutes) -> {
       if (turn.isHeld()) {

@@ -1,33 +1,34 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.ArrayList;
-import io.tidemark.types.Batch;
-import io.tidemark.types.BytesVector;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.CatchUp;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import io.tidemark.dataflow.bytes.Counts;
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.dataflow.Dataflow;
-import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.budget.EpochScheduler;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.budget.Priority;
+import io.tidemark.dataflow.budget.TurnBudget;
+import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.types.RelationId;
-import io.tidemark.dataflow.schedule.Route;
+import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.dataflow.pipeline.RowPicker;
-import io.tidemark.storage.ShardWriter;
+import io.tidemark.dataflow.schedule.Route;
 import io.tidemark.dataflow.schedule.StageSchedule;
-import io.tidemark.dataflow.budget.TurnBudget;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatchUp;
 import io.tidemark.plan.ViewPriority;
-import static java.util.Objects.requireNonNull;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives one lane's {@linkplain CatchUp paced} views the input that they have time for, and stores
@@ -42,7 +43,6 @@ final class PacedInput {
   private static final int GROWTH = 4;
 
   private final Catalog catalog;
-  private final StageSchedule schedule;
   private final Wiring wiring;
   private final EpochScheduler scheduler;
   private final Map<RelationId, List<Route>> routesByView;
@@ -74,7 +74,6 @@ final class PacedInput {
 
   PacedInput(Catalog catalog, StageSchedule schedule, Wiring wiring, EpochScheduler scheduler) {
     this.catalog = catalog;
-    this.schedule = schedule;
     this.wiring = wiring;
     this.scheduler = scheduler;
     routesByView =
@@ -177,7 +176,8 @@ final class PacedInput {
       int[] step = IntStream.range(at, at + count).toArray();
       long madeBefore = wiring.madeBytes();
       long nanosBefore = scheduler.nanos();
-      wiring.errors.amongEvents(step, () -> wiring.sendAtOnce(route, gate.picker.pick(rows, step, count)));
+      wiring.errors.amongEvents(
+          step, () -> wiring.sendAtOnce(route, gate.picker.pick(rows, step, count)));
       long fitting = count * STEP_NANOS / (scheduler.nanos() - nanosBefore + 1);
       gate.stepRows = Math.clamp(fitting, 1, Math.max(gate.stepRows, GROWTH * count));
       turn.budget.pay(Math.max(count, wiring.madeBytes() - madeBefore));
@@ -200,16 +200,19 @@ final class PacedInput {
   }
 
   private Turn turnOf(RelationId view) {
-    return turns.computeIfAbsent(view, _ -> {
-      boolean isLast = catalog.hasPriority(view, ViewPriority.BACKGROUND);
-      TurnBudget budget = new TurnBudget(scheduler, view, isLast ? Priority.PACED_LAST : Priority.PACED);
-      budget.beginTurn();
-      // However full the heap is, it takes one step.
-      budget.countInput(1);
-      return new Turn(
-          paced.stream().filter(each -> each.view().equals(view)).findAny().orElseThrow(),
-          budget,
-          scheduler.nanos());
-    });
+    return turns.computeIfAbsent(
+        view,
+        _ -> {
+          boolean isLast = catalog.hasPriority(view, ViewPriority.BACKGROUND);
+          TurnBudget budget =
+              new TurnBudget(scheduler, view, isLast ? Priority.PACED_LAST : Priority.PACED);
+          budget.beginTurn();
+          // However full the heap is, it takes one step.
+          budget.countInput(1);
+          return new Turn(
+              paced.stream().filter(each -> each.view().equals(view)).findAny().orElseThrow(),
+              budget,
+              scheduler.nanos());
+        });
   }
 }

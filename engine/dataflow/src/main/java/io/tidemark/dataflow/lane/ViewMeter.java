@@ -1,18 +1,18 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.BitSet;
-import java.util.function.IntSupplier;
-import io.tidemark.plan.SkippedRows;
-import io.tidemark.plan.ViewCost;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.schedule.StageSchedule;
+import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.ViewCost;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

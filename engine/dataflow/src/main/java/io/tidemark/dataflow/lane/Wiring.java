@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.plan.Catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -21,6 +20,7 @@ import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.dataflow.scratch.ScratchPool;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Sink;
 import io.tidemark.plan.SortKey;
@@ -113,13 +113,13 @@ final class Wiring {
 
   /** Notes that the lane works on a shard. */
   void enterShard(ShardWriter state, Dataflow.EpochContext epoch) {
- shard = state;
- paced.enterShard(state, epoch);
+    shard = state;
+    paced.enterShard(state, epoch);
   }
 
   /** Does the same, and notes that it works on a stage until its next flush. */
   void enterStage(ShardWriter state, Dataflow.EpochContext epoch) {
- enterShard(state, epoch);
+    enterShard(state, epoch);
     if (!inStage) {
       limits.scheduler().enter();
       inStage = true;
@@ -162,7 +162,8 @@ final class Wiring {
 
   /** Returns the way into a channel of the first stage, for records that any shard may take. */
   Destination toAnyShard(int channel) {
-    return outbox(StageSchedule.FIRST_SHARD_STAGE).destination(channel, Partitioner.byWholeKey(shardCount));
+    return outbox(StageSchedule.FIRST_SHARD_STAGE)
+        .destination(channel, Partitioner.byWholeKey(shardCount));
   }
 
   void sendAtOnce(Route route, Batch rows) {
@@ -279,7 +280,13 @@ final class Wiring {
   }
 
   private NodeRunner newRunner(StageSchedule.Task task) {
-    return new NodeRunners(schedule, errors.at(task), this::reject, limits.scheduler(), this::madeBytes, shardCount)
+    return new NodeRunners(
+            schedule,
+            errors.at(task),
+            this::reject,
+            limits.scheduler(),
+            this::madeBytes,
+            shardCount)
         .of(task);
   }
 

@@ -26,9 +26,12 @@ final class PathPushdown {
   /** The columns whose documents are needed anyway. */
   private final BitSet whole;
 
-  /** Takes the pipelines of all edges that start at the source's events, and the columns to leave whole. */
+  /**
+   * Takes the pipelines of all edges that start at the source's events, and the columns to leave
+   * whole.
+   */
   PathPushdown(List<Pipeline> pipelines, BitSet whole) {
- this.whole = whole;
+    this.whole = whole;
     eventTypes = pipelines.getFirst().inputTypes();
     for (Pipeline pipeline : pipelines) {
       Pipeline.Step first = pipeline.steps().getFirst();

@@ -1,13 +1,12 @@
 package io.tidemark.dataflow.schedule;
 
 import io.tidemark.dataflow.exchange.Distribution;
-import java.util.Map;
-import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.types.RelationId;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -20,7 +19,14 @@ import java.util.stream.Stream;
  * @param intake whether its rows may be stored before they take the edge
  */
 public record Route(
-    int number, StageSchedule.Task task, int position, NodeInput input, Edge edge, int channel, boolean direct, Intake intake) {
+    int number,
+    StageSchedule.Task task,
+    int position,
+    NodeInput input,
+    Edge edge,
+    int channel,
+    boolean direct,
+    Intake intake) {
 
   /** What becomes of rows that a view has no time for. See {@link io.tidemark.plan.CatchUp}. */
   public enum Intake {
@@ -34,7 +40,8 @@ public record Route(
     DRAINING;
 
     /** Returns that of an edge, given for each paced view whether it stores new input. */
-    static Intake of(Map<RelationId, Boolean> paced, RelationId view, OperatorNode node, Edge edge) {
+    static Intake of(
+        Map<RelationId, Boolean> paced, RelationId view, OperatorNode node, Edge edge) {
       Boolean stores = paced.get(view);
       if (stores == null || !canWait(node, edge)) {
         return AT_ONCE;

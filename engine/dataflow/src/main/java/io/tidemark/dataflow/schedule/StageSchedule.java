@@ -127,7 +127,9 @@ public final class StageSchedule {
 
     /** Returns the channel in which events go to the shards that store them, if it is paced. */
     public int logChannel() {
-      return firstChannel + node().inputs().size() + (node() instanceof OperatorNode.Grouping ? 1 : 0);
+      return firstChannel
+          + node().inputs().size()
+          + (node() instanceof OperatorNode.Grouping ? 1 : 0);
     }
 
     /** Returns whether the node's table is the view's. */
@@ -162,7 +164,11 @@ public final class StageSchedule {
    *
    * @param paced see {@link io.tidemark.plan.ThrottledViews#storing}
    */
-  public StageSchedule(Catalog catalog, int shardCount, Map<RelationId, Boolean> paced, @Nullable StageSchedule earlier) {
+  public StageSchedule(
+      Catalog catalog,
+      int shardCount,
+      Map<RelationId, Boolean> paced,
+      @Nullable StageSchedule earlier) {
     this.catalog = catalog;
     this.paced = paced;
     isPacedAsEarlier = earlier != null && earlier.paced.equals(paced);
@@ -256,7 +262,10 @@ public final class StageSchedule {
   /** Returns whether a task belongs to one of some views, or passes its rows straight to one. */
   public boolean serves(Task task, List<RelationId> views) {
     return views.contains(task.view())
-        || routesFrom(task).stream().filter(route -> route.intake() != Route.Intake.STORING).map(Route::view).anyMatch(views::contains)
+        || routesFrom(task).stream()
+            .filter(route -> route.intake() != Route.Intake.STORING)
+            .map(Route::view)
+            .anyMatch(views::contains)
         || followersOf(task).stream().anyMatch(follower -> serves(follower, views));
   }
 
@@ -306,7 +315,10 @@ public final class StageSchedule {
     tasks.stream()
         .filter(task -> paced.containsKey(task.view()))
         .flatMap(task -> task.node().edges().stream())
-        .forEach(edge -> stored.computeIfAbsent(edge.origin(), _ -> new BitSet()).or(edge.pipeline().columnsRead()));
+        .forEach(edge ->
+            stored
+                .computeIfAbsent(edge.origin(), _ -> new BitSet())
+                .or(edge.pipeline().columnsRead()));
     tasks.stream()
         .flatMap(task -> task.node().inputs().stream())
         .flatMap(input -> input.edges().stream())
@@ -314,7 +326,9 @@ public final class StageSchedule {
         .collect(
             Collectors.groupingBy(
                 Edge::origin, Collectors.mapping(Edge::pipeline, Collectors.toList())))
-        .forEach((origin, pipelines) -> pushdowns.put(origin, new PathPushdown(pipelines, stored.getOrDefault(origin, new BitSet()))));
+        .forEach((origin, pipelines) ->
+            pushdowns.put(
+                origin, new PathPushdown(pipelines, stored.getOrDefault(origin, new BitSet()))));
   }
 
   private Edge withPaths(Edge edge) {
@@ -333,7 +347,9 @@ public final class StageSchedule {
         }
         boolean direct = canStay(edge, input) && stageOf(task.view(), edge) == task.stage();
         Route.Intake intake = Route.Intake.of(paced, task.view(), task.node(), edge);
-        Route route = new Route(routes.size(), task, position, input, withPaths(edge), channel, direct, intake);
+        Route route =
+            new Route(
+                routes.size(), task, position, input, withPaths(edge), channel, direct, intake);
         routes.add(route);
         producer(task.view(), edge)
             .map(from -> routesByProducer.computeIfAbsent(from.number(), _ -> new ArrayList<>()))

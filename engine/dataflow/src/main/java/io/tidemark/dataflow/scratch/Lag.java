@@ -11,10 +11,10 @@ import java.util.function.Consumer;
 
 /**
  * Tells the coordinator that an operator has put off work in a shard. At first that only makes
- * reads of its view wait. If it lasts, the view's sources wait too, so that the work stops growing.
+ * reads of its view wait. If it lasts, the view gets no more input, so that the work stops growing.
  *
- * <p>While there is such work, a table holds twice the time since when, plus one once the sources
- * wait.
+ * <p>While there is such work, a table holds twice the time since when, plus one once it has
+ * lasted.
  */
 public final class Lag {
   private static final long PATIENCE_MICROS = Timestamps.MICROS_PER_SECOND;

@@ -3,6 +3,7 @@ package io.tidemark.systemtests.operations;
 import static io.tidemark.systemtests.operations.Sql.await;
 import static io.tidemark.systemtests.operations.Sql.run;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.systemtests.recovery.Rows;
 import io.tidemark.testkit.Commands;
@@ -101,6 +102,57 @@ class BackupTest {
                 "--restore=" + backup));
     assertThat(damaged.status()).isNotZero();
     assertThat(damaged.errors()).contains("shard-00003.gz is missing or damaged");
+  }
+
+  @Test
+  void aViewThatIsBehindHoldsUpNoBackupAndCatchesUpFromIt() throws Exception {
+    Path backup = dir.resolve("backup");
+    try (KafkaBroker kafka = KafkaBroker.start(dir.resolve("kafka"))) {
+      kafka.createTopic("sales", 1);
+      try (LocalCluster source =
+              LocalCluster.start(dir.resolve("source"), LocalCluster.Options.SMALL);
+          Connection sql = source.connect(0)) {
+        define(sql, kafka);
+        run(
+            sql,
+            """
+            CREATE MATERIALIZED VIEW costly AS
+              SELECT sum(length(regexp_replace(repeat(md5(buyer), 16), '([a-f]+)([0-9]+)', '\\2\\1', 'g'))) FROM sales
+            """);
+        produce(kafka, 0);
+        await(sql, COUNT, "" + EVENTS);
+        assertFails(sql, "TABLE costly", "57P03");
+        String epoch = run(sql, "SELECT pin_epoch()");
+        run(sql, "SET read_epoch = " + epoch);
+        assertFails(sql, "TABLE costly", "55000");
+
+        Commands.run(
+                Commands.tidemark(
+                    "backup",
+                    "--gateway=" + source.sqlPort(1),
+                    "--epoch=" + epoch,
+                    "--dir=" + backup))
+            .checkedOutput();
+      }
+      kafka.expire("sales", EVENTS);
+
+      try (LocalCluster restored =
+              LocalCluster.start(
+                  dir.resolve("restored"),
+                  LocalCluster.Options.SMALL,
+                  Map.of(),
+                  "--restore=" + backup);
+          Connection sql = restored.connect(0)) {
+        await(sql, "SELECT state FROM tidemark.relations WHERE name = 'costly'", "live");
+        assertThat(run(sql, "TABLE costly")).isEqualTo("" + 32L * 16 * EVENTS);
+      }
+    }
+  }
+
+  private static void assertFails(Connection sql, String query, String code) {
+    assertThatThrownBy(() -> run(sql, query))
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(code));
   }
 
   private static void define(Connection sql, KafkaBroker kafka) throws SQLException {
