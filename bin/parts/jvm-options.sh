@@ -44,7 +44,8 @@ add_node_options() {
   fi
   # A spike would take the rest of a gateway's heap at once, and wait seconds for its page faults.
   # So would the first load of a node that has had the time to warm up.
-  if [[ -n $memory && (" $* " == *\ --roles[=\ ]gateway\ * || " $* " == *\ --warm-up\ *) ]] &&
+  if [[ -n $memory && (" $* " == *\ --roles[=\ ]gateway\ * || " $* " == *\ --roles[=\ ]serving\ * ||
+    " $* " == *\ --warm-up\ *) ]] &&
     ((memory >= ZGC_MIB)); then
     options+=("-Xms${heap}m" -XX:+AlwaysPreTouch)
   fi

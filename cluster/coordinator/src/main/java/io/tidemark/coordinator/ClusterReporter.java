@@ -188,8 +188,9 @@ final class ClusterReporter {
     if (workers.known().contains(node) || placement.addresses().containsKey(node)) {
       roles.add(Role.WORKER);
     }
+    String servingObstacle = gateways.servingObstacle(node);
     if (gateways.known().contains(node)) {
-      roles.add(Role.GATEWAY);
+      roles.add(servingObstacle == null ? Role.GATEWAY : Role.SERVING);
     }
     Heard peer = coordinates ? peers.get(node) : null;
     LeavingNodes leavers = leader.membershipManager().departures();
@@ -215,6 +216,8 @@ final class ClusterReporter {
       detail = workers.status(node).fault();
     } else if (peer != null && !peer.status.waitingFor().isEmpty()) {
       detail = peer.status.waitingFor();
+    } else if (servingObstacle != null && !servingObstacle.isEmpty()) {
+      detail = servingObstacle;
     } else if (missing > 0) {
       detail = missing + " copies are not in sync";
     } else if (inSync == 0 && leader.isFar(node)) {

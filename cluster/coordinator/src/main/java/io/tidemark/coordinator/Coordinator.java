@@ -397,6 +397,12 @@ public final class Coordinator {
     // A follower answers too, since the leader's announcements may not reach this gateway.
     if (isNews && (leader != null || log().isCaughtUp())) {
       announcer.tell(status);
+      if (status.fromServingNode() && announcer.servedEpoch() > 0) {
+        network.send(
+            from,
+            Channel.GATEWAY,
+            new ToGateway.Kept(state.history().notice(state.placement().generation())));
+      }
     }
   }
 

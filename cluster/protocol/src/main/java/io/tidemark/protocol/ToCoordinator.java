@@ -167,6 +167,8 @@ public sealed interface ToCoordinator {
    * @param floor short queries may be reading any epoch from this one on
    * @param held the epochs that its transactions and long statements read
    * @param pins the pinned epochs that it has looked up, and so may begin to read at any moment
+   * @param servingObstacle null unless it is a serving node, which keeps the epochs that it reads
+   *     by itself. Then what keeps its replicas from being up to date, or an empty string.
    */
   record GatewayStatus(
       NodeId gateway,
@@ -175,8 +177,13 @@ public sealed interface ToCoordinator {
       Knowledge knowledge,
       long floor,
       List<Long> held,
-      List<Long> pins)
-      implements ToCoordinator {}
+      List<Long> pins,
+      @Nullable String servingObstacle)
+      implements ToCoordinator {
+    public boolean fromServingNode() {
+      return servingObstacle != null;
+    }
+  }
 
   /** What a gateway has heard of, so that only what it lacks is sent. */
   record Knowledge(long epoch, long catalogVersion, long placementVersion) {}
@@ -208,9 +215,16 @@ public sealed interface ToCoordinator {
    * @param era of the list of coordinators that it has
    * @param run names its process
    * @param stopping whether it asks for leave to stop
+   * @param serving whether it is a serving node
    */
   record Presence(
-      int era, long run, String address, boolean stopping, long wallMillis, NodeRelease release)
+      int era,
+      long run,
+      String address,
+      boolean stopping,
+      long wallMillis,
+      NodeRelease release,
+      boolean serving)
       implements ToCoordinator {}
 
   /** Asks for the highest epoch that the coordinator knows of, and tells it of the gateway's. */

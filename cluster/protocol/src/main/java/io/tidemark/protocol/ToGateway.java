@@ -59,6 +59,11 @@ public sealed interface ToGateway {
   record SessionsFound(long id, NodeId gateway, List<SessionRow> sessions, List<NodeId> gateways)
       implements ToGateway {}
 
+  /**
+   * Answers a serving node's heartbeat with what the workers keep, since any of it may be pinned.
+   */
+  record Kept(ToWorker.Committed notice) implements ToGateway {}
+
   /** Answers {@link ToCoordinator.Submit}. */
   record Settled(RequestId id, Outcome outcome) implements ToGateway {}
 }

@@ -10,6 +10,7 @@ import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.NodeVerb;
 import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.ServingReplicas;
 import io.tidemark.protocol.ShardResponse;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToGateway;
@@ -74,7 +75,7 @@ public final class ClusterClient implements Cluster {
     ticker = new Ticker(loop, platform.clock(), this::tick);
     usedNanos = platform.clock().nanos();
     heartbeatNanos = usedNanos;
-    lease = new Lease(platform, roster, feed);
+    lease = new Lease(platform, roster, feed, localShards.serving());
     confirmer = new EpochConfirmer(platform, loop, roster, feed, lease);
     gauge = new PressureGauge(platform.clock());
     reads = new ReadRouter(platform, feed, lease, gauge);
@@ -117,7 +118,10 @@ public final class ClusterClient implements Cluster {
   }
 
   @Override
-  public void confirm(Executor executor, Confirmation callback) {
+  public void confirm(Executor executor, Confirmation queries) {
+    ServingReplicas serving = localShards.serving();
+    Confirmation callback =
+        serving == null ? queries : new ServedConfirmation(serving, executor, queries);
     use();
     if (wakeUp.askIfDue()) {
       confirmer.confirm(executor, callback);
@@ -138,7 +142,8 @@ public final class ClusterClient implements Cluster {
 
   @Override
   public Pressure pressure() {
-    return gauge.pressure();
+    // A serving node's queries take nothing from ingest.
+    return lease.isLocal() ? Pressure.NONE : gauge.pressure();
   }
 
   @Override
@@ -168,10 +173,13 @@ public final class ClusterClient implements Cluster {
   @Override
   public CompletableFuture<Void> pin(Snapshot snapshot, int mostEpochs) {
     Snapshot.Hold hold = snapshot.hold();
-    return commands
-        .run(new Command.Pin(snapshot.epoch(), mostEpochs), Long.class, Outcomes.NO_LEADER)
-        .whenComplete((_, _) -> hold.close())
-        .thenAccept(_ -> {});
+    Supplier<CompletableFuture<Void>> pin =
+        () ->
+            commands
+                .run(new Command.Pin(snapshot.epoch(), mostEpochs), Long.class, Outcomes.NO_LEADER)
+                .whenComplete((_, _) -> hold.close())
+                .thenAccept(_ -> {});
+    return lease.isLocal() ? ServedPins.take(snapshot.epoch(), lease, pin) : pin.get();
   }
 
   @Override
@@ -276,6 +284,7 @@ public final class ClusterClient implements Cluster {
         feed.accept(update);
         confirmer.spare(coordinator);
       }
+      case ToGateway.Kept kept -> lease.keepLocally(kept.notice());
       case ToGateway.Confirmed answer -> confirmer.receive(coordinator, answer);
       case ToGateway.SessionsAsked asked ->
           loop.execute(() -> sessions.receive(coordinator, asked));
@@ -299,6 +308,9 @@ public final class ClusterClient implements Cluster {
     visibility.check();
     Placement placement = feed.placement();
     writes.follow(placement);
+    if (localShards.serving() != null) {
+      localShards.serving().place(placement);
+    }
     EpochSnapshot newest = feed.newest();
     if (newest != null) {
       pinned.keySet().retainAll(newest.pinned());

@@ -153,7 +153,9 @@ final class EpochConfirmer {
    * one that they committed while hearing it. While there are no commits, none is given up either.
    */
   private boolean isKeptFor(EpochSnapshot epoch) {
-    return feed.isLeased(epoch) || clock.nanos() - epoch.heardNanos() > NO_COMMITS_NANOS;
+    return lease.isLocal()
+        || feed.isLeased(epoch)
+        || clock.nanos() - epoch.heardNanos() > NO_COMMITS_NANOS;
   }
 
   private boolean isToBeHedged(Round current) {

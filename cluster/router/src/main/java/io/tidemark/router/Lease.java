@@ -1,11 +1,14 @@
 package io.tidemark.router;
 
 import io.tidemark.protocol.CoordinatorList;
+import io.tidemark.protocol.ServingReplicas;
 import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToWorker;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Platform;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +35,7 @@ final class Lease {
   private final Platform platform;
   private final Supplier<CoordinatorList> roster;
   private final EpochFeed feed;
+  private final @Nullable ServingReplicas serving;
   private final long incarnation;
   private final Map<Long, Integer> held = new ConcurrentHashMap<>();
   private final Set<Claim> claims = ConcurrentHashMap.newKeySet();
@@ -41,6 +45,7 @@ final class Lease {
 
   private final List<Sample> recent = new ArrayList<>();
   private long sequence;
+  private volatile long floor;
   private volatile long renewedNanos;
   private volatile long confirmingEpoch;
 
@@ -65,7 +70,12 @@ final class Lease {
     }
   }
 
-  Lease(Platform platform, Supplier<CoordinatorList> roster, EpochFeed feed) {
+  Lease(
+      Platform platform,
+      Supplier<CoordinatorList> roster,
+      EpochFeed feed,
+      @Nullable ServingReplicas serving) {
+    this.serving = serving;
     this.platform = platform;
     this.roster = roster;
     this.feed = feed;
@@ -131,6 +141,33 @@ final class Lease {
         .filter(epoch -> newest != null && !newest.pinned().contains(epoch));
   }
 
+  private Stream<Long> heldEpochs(@Nullable EpochSnapshot newest) {
+    return Stream.of(Stream.of(confirmingEpoch), held.keySet().stream(), onlyClaimed(newest))
+        .flatMap(epochs -> epochs)
+        .filter(epoch -> epoch > 0)
+        .distinct()
+        .sorted();
+  }
+
+  /** Returns whether this node keeps what it holds by itself, and the cluster only its claims. */
+  boolean isLocal() {
+    return serving != null;
+  }
+
+  /** Returns the oldest epoch that short queries may be reading. */
+  long floor() {
+    return floor;
+  }
+
+  /** Has a serving node's replicas keep what the workers do, and all that is needed here. */
+  synchronized void keepLocally(ToWorker.Committed notice) {
+    if (serving != null) {
+      Set<Long> epochs = new HashSet<>(pinNanos.keySet());
+      heldEpochs(feed.newest()).forEach(epochs::add);
+      serving.retain(notice, new ServingReplicas.Reading(floor, epochs));
+    }
+  }
+
   synchronized void renew() {
     long now = platform.clock().nanos();
     renewedNanos = now;
@@ -145,7 +182,7 @@ final class Lease {
     if (knowledge.epoch() > 0) {
       recent.add(new Sample(now, knowledge.epoch()));
     }
-    long floor = recent.isEmpty() ? 0 : recent.getFirst().epoch;
+    floor = recent.isEmpty() ? 0 : recent.getFirst().epoch;
     while (recent.size() > 1 && now - recent.getFirst().atNanos > SHORT_QUERY_NANOS) {
       recent.removeFirst();
     }
@@ -156,13 +193,11 @@ final class Lease {
             ++sequence,
             knowledge,
             floor,
-            Stream.of(Stream.of(confirmingEpoch), held.keySet().stream(), onlyClaimed(newest))
-                .flatMap(epochs -> epochs)
-                .filter(epoch -> epoch > 0)
-                .distinct()
-                .sorted()
-                .toList(),
-            List.copyOf(pinNanos.keySet()));
+            heldEpochs(newest).toList(),
+            serving == null
+                ? List.copyOf(pinNanos.keySet())
+                : claims.stream().map(claim -> claim.epoch).distinct().sorted().toList(),
+            serving == null ? null : serving.obstacle());
     roster
         .get()
         .coordinators()

@@ -1,5 +1,6 @@
 package io.tidemark.router;
 
+import io.tidemark.protocol.ServingReplicas;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableDirectory;
 import io.tidemark.types.Stamp;
@@ -10,10 +11,14 @@ import org.jspecify.annotations.Nullable;
  * The replicas that this process holds, which a gateway reads in place.
  *
  * @param directory gives that of the store which is open at the moment, if one is
+ * @param serving null unless they are a serving node's, and then no others are read
  */
-public record LocalShards(Readers readers, Supplier<@Nullable TableDirectory> directory) {
-  /** For a node that is no worker. */
-  public static final LocalShards NONE = new LocalShards((_, _) -> null, () -> null);
+public record LocalShards(
+    Readers readers,
+    Supplier<@Nullable TableDirectory> directory,
+    @Nullable ServingReplicas serving) {
+  /** For a node without replicas. */
+  public static final LocalShards NONE = new LocalShards((_, _) -> null, () -> null, null);
 
   /** Opens replicas. */
   public interface Readers {

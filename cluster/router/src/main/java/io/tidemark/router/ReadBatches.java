@@ -209,7 +209,7 @@ final class ReadBatches {
 
   CompletableFuture<byte[]> read(Stamp stamp, int shard, byte[] request) {
     Gathering batches = gathering.get();
-    if (batches == null) {
+    if (batches == null || lease.isLocal()) {
       return router.read(stamp, shard, request);
     }
     CompletableFuture<byte[]> result = new CompletableFuture<>();

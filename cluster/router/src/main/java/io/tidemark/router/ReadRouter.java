@@ -87,7 +87,10 @@ final class ReadRouter {
     this.feed = feed;
     this.lease = lease;
     this.gauge = gauge;
-    this.scans = new ScanQueue(clock, () -> feed.placement().addresses().size());
+    this.scans =
+        new ScanQueue(
+            clock,
+            () -> lease.isLocal() ? ShardPlacement.REPLICAS : feed.placement().addresses().size());
     this.ids = new AtomicLong(platform.newRandom().nextLong());
   }
 
@@ -101,7 +104,7 @@ final class ReadRouter {
 
   /** Returns the worker that is asked first for a sweep or a page. */
   NodeId workerOf(int shard) {
-    return feed.placement().shards().get(shard).leader();
+    return lease.isLocal() ? network.self() : feed.placement().shards().get(shard).leader();
   }
 
   CompletableFuture<byte[]> read(Stamp stamp, int shard, byte[] request) {
@@ -245,6 +248,10 @@ final class ReadRouter {
    * Returns the replicas to try, best first. Scans are spread; a point read stays here if it can.
    */
   private List<NodeId> replicas(Pending read) {
+    if (lease.isLocal()) {
+      // Otherwise a spike would go back to the workers at the worst moment.
+      return List.of(network.self());
+    }
     ShardPlacement shard = feed.placement().shards().get(read.read.shard());
     List<NodeId> replicas = new ArrayList<>(shard.holders());
     List<NodeId> inSync = replicas.subList(0, shard.inSync().size());

@@ -39,7 +39,7 @@ class PowerCutTest {
     ClusterFolder folder = new ClusterFolder(files.path("new/cluster"));
     folder.lock().close();
     ClusterDescription cluster =
-        new ClusterDescription(
+        ClusterDescription.of(
             "id", 3, 5440, 1 << 30, 16, null, ClusterLayout.onThisMachine(3, 5440));
 
     for (ClusterDescription version : List.of(cluster, cluster.withNodes(4))) {

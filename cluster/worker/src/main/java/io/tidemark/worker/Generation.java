@@ -3,7 +3,6 @@ package io.tidemark.worker;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardRequest;
-import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.query.ShardRequests;
@@ -14,6 +13,7 @@ import io.tidemark.worker.context.Lane;
 import io.tidemark.worker.context.WorkerContext;
 import io.tidemark.worker.epochs.EpochPipeline;
 import io.tidemark.worker.exchange.DataMessage;
+import io.tidemark.worker.replicas.Feeds;
 import io.tidemark.worker.replicas.ReplicaManager;
 import io.tidemark.worker.replicas.Transfers;
 import java.util.List;
@@ -25,12 +25,18 @@ final class Generation {
   private final WorkerContext context;
   private final ShardRequests requests;
   private final Transfers transfers;
+  private final Feeds feeds;
   private Placement placement;
   private @Nullable ReplicaManager replicas;
   private @Nullable EpochPipeline pipeline;
 
   Generation(
-      WorkerContext context, Placement placement, ShardRequests requests, Transfers transfers) {
+      WorkerContext context,
+      Placement placement,
+      ShardRequests requests,
+      Transfers transfers,
+      Feeds feeds) {
+    this.feeds = feeds;
     this.context = context;
     this.placement = placement;
     this.requests = requests;
@@ -140,11 +146,7 @@ final class Generation {
     if (notice.generation() != number() || replicas == null) {
       return;
     }
-    // Far behind, the tables will be fresh sooner with this worker back at work than without.
-    Timings timings = placement.grid().timings();
-    replicas.committed(
-        notice.stamp(),
-        timings.isBehind(notice.lagMillis()) && !timings.isFarBehind(notice.lagMillis()));
+    replicas.committed(notice);
     if (pipeline != null) {
       pipeline.committed(notice.stamp().epoch());
     }
@@ -176,6 +178,7 @@ final class Generation {
   private void start(long incarnation, boolean member, Runnable onBaseMissing) {
     ReplicaManager started = new ReplicaManager(context, placement, transfers);
     replicas = started;
+    started.whenDeltasPass(feeds::forward);
     boolean holdsBase =
         IntStream.range(0, placement.shards().size())
             .filter(shard -> member && leads(shard))

@@ -25,8 +25,11 @@ import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +39,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Answers reads at exactly the epoch that they name, or says that it cannot. Safe from any thread.
  */
-final class ReadServer {
+public final class ReadServer {
   private static final double POINT_READS_SHARE = 0.2;
 
   /**
@@ -54,7 +57,7 @@ final class ReadServer {
   private final Network network;
   private final Clock clock;
   private final ShardRequests requests;
-  private final Worker worker;
+  private final Replicas replicas;
   private final Utilisation utilisation;
   private final CpuShare pointReads;
   private final ReadQueue scans;
@@ -63,13 +66,27 @@ final class ReadServer {
   /** Pages share it, and one that has found no memory beside the others takes it alone. */
   private final ReadWriteLock pages = new ReentrantReadWriteLock();
 
-  ReadServer(
-      Platform platform, ShardRequests requests, Worker worker, Utilisation utilisation, int cpus) {
+  /**
+   * The replicas that are read.
+   *
+   * @param isCollected tells whether an epoch that a replica lacks is gone for good
+   */
+  public record Replicas(
+      BiFunction<Integer, Stamp, @Nullable ShardReader> snapshots,
+      LongPredicate isCollected,
+      Consumer<StorageFailure> onFailure) {}
+
+  public ReadServer(
+      Platform platform,
+      ShardRequests requests,
+      Replicas replicas,
+      Utilisation utilisation,
+      int cpus) {
     this.utilisation = utilisation;
     this.network = platform.network();
     this.clock = platform.clock();
     this.requests = requests;
-    this.worker = worker;
+    this.replicas = replicas;
     pointReads = new CpuShare(cpus * POINT_READS_SHARE, clock.nanos());
     scans = queue(cpus, i -> platform.newBulkLoop("scan-" + i), utilisation::busyLanes);
     coldReads = queue(DISK_READERS, i -> platform.newLoop("cold-read-" + i), () -> 0);
@@ -79,7 +96,7 @@ final class ReadServer {
    * Runs a point read in place if its rows are in memory. A scan goes to threads that yield to
    * everything else.
    */
-  void receive(NodeId gateway, ShardRequest.Read read) {
+  public void receive(NodeId gateway, ShardRequest.Read read) {
     if (read.bulk()) {
       enqueue(scans, gateway, read);
       return;
@@ -178,7 +195,7 @@ final class ReadServer {
       ShardRequest.Read read, UnaryOperator<ShardReader> manner, boolean strained) {
     Outcome outcome = run(read.stamp(), read.shard(), read.request(), manner);
     return outcome == null
-        ? new ShardResponse.Miss(read.id(), worker.isCollected(read.stamp().epoch()))
+        ? new ShardResponse.Miss(read.id(), replicas.isCollected.test(read.stamp().epoch()))
         : new ShardResponse.Answer(read.id(), outcome, strained);
   }
 
@@ -186,11 +203,11 @@ final class ReadServer {
   private @Nullable Outcome run(
       Stamp stamp, int shard, byte[] request, UnaryOperator<ShardReader> manner) {
     try {
-      ShardReader reader = worker.snapshot(shard, stamp);
+      ShardReader reader = replicas.snapshots.apply(shard, stamp);
       if (reader != null) {
         IntFunction<@Nullable ShardReader> others =
             other -> {
-              ShardReader replica = worker.snapshot(other, stamp);
+              ShardReader replica = replicas.snapshots.apply(other, stamp);
               return replica == null ? null : manner.apply(replica);
             };
         return new Outcome.Done(
@@ -202,7 +219,7 @@ final class ReadServer {
     } catch (EpochGone e) {
       LOG.debug("A read of shard {} at {} came too late", shard, stamp);
     } catch (StorageFailure e) {
-      worker.reportFailure(e);
+      replicas.onFailure.accept(e);
     } catch (NotInMemory e) {
       throw e;
     } catch (RuntimeException e) {

@@ -12,10 +12,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens a worker's store, and opens it again after each failure. That keeps what is intact, and
- * other replicas repair the rest. It belongs to the control loop.
+ * Opens a node's store, and opens it again after each failure. That keeps what is intact, and other
+ * replicas repair the rest. It belongs to the control loop.
  */
-final class StoreKeeper {
+public final class StoreKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(StoreKeeper.class);
   private static final Duration REOPEN_AFTER = Duration.ofSeconds(3);
 
@@ -28,7 +28,7 @@ final class StoreKeeper {
   private @Nullable String fault;
 
   /** Loading and closing take long, so they run on the loop {@code aside}. */
-  StoreKeeper(Supplier<Store> opener, Loop control, Loop aside, Consumer<Store> onOpened) {
+  public StoreKeeper(Supplier<Store> opener, Loop control, Loop aside, Consumer<Store> onOpened) {
     this.opener = opener;
     this.control = control;
     this.aside = aside;
@@ -36,16 +36,16 @@ final class StoreKeeper {
   }
 
   /** Returns the store while it is in service. Safe from any thread. */
-  @Nullable Store store() {
+  public @Nullable Store store() {
     return store;
   }
 
   /** Returns why the store is out of service, or null if it is in service or on its first try. */
-  @Nullable String fault() {
+  public @Nullable String fault() {
     return fault;
   }
 
-  void open() {
+  public void open() {
     aside.execute(() -> {
       try {
         Store opened = opener.get();
@@ -64,7 +64,7 @@ final class StoreKeeper {
    *
    * @param onceUnused runs the task that it is given when no loop touches the store any more
    */
-  void fail(StorageFailure failure, Consumer<Runnable> onceUnused) {
+  public void fail(StorageFailure failure, Consumer<Runnable> onceUnused) {
     Store failed = store;
     if (failed == null) {
       return;

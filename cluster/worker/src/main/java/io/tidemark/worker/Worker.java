@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.dataflow.ViewFailure;
-import io.tidemark.dataflow.graph.ViewGraph;
-import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
@@ -37,6 +35,8 @@ import io.tidemark.worker.context.Overruns;
 import io.tidemark.worker.context.WorkerContext;
 import io.tidemark.worker.epochs.PipelineWarmUp;
 import io.tidemark.worker.exchange.DataMessage;
+import io.tidemark.worker.replicas.FeedMessage;
+import io.tidemark.worker.replicas.Feeds;
 import io.tidemark.worker.replicas.ReplicaManager;
 import io.tidemark.worker.replicas.ReplicaMessage;
 import io.tidemark.worker.replicas.Transfers;
@@ -50,7 +50,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -86,6 +85,7 @@ public final class Worker {
   private final CoordinatorLink uplink;
   private final StatusReports reports;
   private final Shippers shippers;
+  private final Feeds feeds;
   private final ShardRequests requests;
   private final RandomGenerator random;
   private final RandomGenerator copyRandom;
@@ -109,6 +109,7 @@ public final class Worker {
     this.connectors = connectors;
     requests = Requests.create(QueryMemory.of(platform.memory()));
     warm = settings.warmedUp();
+    feeds = new Feeds(platform);
     control = platform.newLoop("worker");
     ticker = new Ticker(control, platform.clock(), this::tick);
     transferLoop = platform.newBulkLoop("copy");
@@ -206,8 +207,15 @@ public final class Worker {
   }
 
   private void listen() {
-    ReadServer reads = new ReadServer(platform, requests, this, utilisation, lanes.size());
+    ReadServer reads =
+        new ReadServer(
+            platform,
+            requests,
+            new ReadServer.Replicas(this::snapshot, this::isCollected, this::reportFailure),
+            utilisation,
+            lanes.size());
     network.listen(Channel.WORKER, ToWorker.class, control, this::receive);
+    network.listen(Channel.FEED, FeedMessage.class, control, feeds::receive);
     network.listen(
         Channel.DATA,
         DataMessage.class,
@@ -350,7 +358,8 @@ public final class Worker {
             newScope(next),
             reports::changed);
     Generation entering =
-        new Generation(context, next, requests, new Transfers(context, transferLoop, copyRandom));
+        new Generation(
+            context, next, requests, new Transfers(context, transferLoop, copyRandom), feeds);
     leaveGeneration(() ->
         entering.scope().onControlLoop(() -> entering.enter(incarnation, this::renewIncarnation)));
     generation = entering;
@@ -367,13 +376,7 @@ public final class Worker {
     }
     List<Loop> loops =
         Stream.concat(lanes.stream().map(Lane::loop), Stream.of(transferLoop)).toList();
-    AtomicInteger left = new AtomicInteger(loops.size());
-    loops.forEach(loop ->
-        loop.execute(() -> {
-          if (left.decrementAndGet() == 0) {
-            control.execute(then);
-          }
-        }));
+    GenerationScope.afterPassOver(loops, control, then);
   }
 
   private void retain(ToWorker.Committed notice) {
@@ -385,18 +388,7 @@ public final class Worker {
       Store open = keeper.store();
       if (open != null) {
         open.retain(
-            new Retention(
-                notice.stamp(),
-                notice.floor(),
-                notice.pins(),
-                table ->
-                    table.relation().value() >= Catalog.FIRST_USER_ID
-                        && table.relation().value() < notice.nextRelation()
-                        && !notice.relations().contains(table.relation())
-                        && !notice
-                            .keptParts()
-                            .getOrDefault(table.relation(), List.of())
-                            .contains(ViewGraph.ownPart(table))));
+            new Retention(notice.stamp(), notice.floor(), notice.pins(), DroppedTables.of(notice)));
       }
       inGeneration(current -> current.committed(notice));
     }

@@ -23,5 +23,7 @@ public enum Channel {
   /** Gateways' requests to confirm an epoch. Every query waits for one. */
   CONFIRM,
   /** The coordinators' answers to them. */
-  CONFIRMED
+  CONFIRMED,
+  /** Deltas from workers to serving nodes, and the requests for them. */
+  FEED
 }

@@ -1,6 +1,7 @@
 package io.tidemark.storage;
 
 import io.tidemark.types.Stamp;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -11,5 +12,11 @@ import java.util.function.Predicate;
  * @param floor every epoch from this one on stays readable
  * @param pins so do these, which are sorted
  * @param isDropped tells the tables that no readable epoch has a use for
+ * @param isInUse tells which of those epochs a serving node's own queries may be reading
  */
-public record Retention(Stamp committed, long floor, long[] pins, Predicate<TableId> isDropped) {}
+public record Retention(
+    Stamp committed, long floor, long[] pins, Predicate<TableId> isDropped, LongPredicate isInUse) {
+  public Retention(Stamp committed, long floor, long[] pins, Predicate<TableId> isDropped) {
+    this(committed, floor, pins, isDropped, _ -> false);
+  }
+}

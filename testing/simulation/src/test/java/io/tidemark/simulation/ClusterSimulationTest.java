@@ -42,6 +42,11 @@ class ClusterSimulationTest {
         .anyMatch(run -> run.diskTurns() > 0);
   }
 
+  @Test
+  void theyHoldOnServingNodes() {
+    check(Math.ceilDiv(SEEDS, 16), Run::withServingNodes);
+  }
+
   @CanIgnoreReturnValue
   private static List<Run.Summary> check(int seeds, LongFunction<Run.Summary> play) {
     SortedMap<Long, AssertionError> failures = Collections.synchronizedSortedMap(new TreeMap<>());

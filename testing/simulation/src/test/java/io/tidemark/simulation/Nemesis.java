@@ -236,6 +236,7 @@ final class Nemesis {
       case CHANGE_COORDINATORS -> {
         List<NodeId> nodes =
             new ArrayList<>(simulation.nodes().stream().map(SimulatedNode::id).toList());
+        nodes.removeIf(SimulatedCluster::isServing);
         Collections.shuffle(nodes, random);
         administer(
             NodeVerb.SET_COORDINATORS,

@@ -81,6 +81,17 @@ final class Run {
     return play(run);
   }
 
+  /** Adds two serving nodes, which take their share of the clients and of the faults. */
+  static Summary withServingNodes(long seed) {
+    Run run = new Run(seed, SimulatedCluster.Shape.small(3 + (int) (seed % 2)).withServing(2));
+    if (seed % 3 == 1) {
+      run.nemesis.keepWorkMoving();
+    } else if (seed % 3 == 2) {
+      run.nemesis.loseDisksInTurn();
+    }
+    return play(run);
+  }
+
   private static Summary of(long seed, SimulatedCluster.Shape shape) {
     return play(new Run(seed, shape));
   }

@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 final class SimulatedCluster {
 
   private static final int COORDINATORS = 3;
+  private static final String SERVING = "serving";
 
   final SinkTopics topics;
   private final Simulation simulation;
@@ -38,14 +39,20 @@ final class SimulatedCluster {
    * How large a cluster is, and from how many workers on it uses groups.
    *
    * @param perMachine above 1, the coordinators do not work, and the workers do nothing else
+   * @param serving how many serving nodes there are beside the others
    */
-  record Shape(int nodes, int shards, int groupedFrom, int perMachine, int coordinators) {
+  record Shape(
+      int nodes, int shards, int groupedFrom, int perMachine, int coordinators, int serving) {
     Shape(int nodes, int shards, int groupedFrom, int perMachine) {
-      this(nodes, shards, groupedFrom, perMachine, COORDINATORS);
+      this(nodes, shards, groupedFrom, perMachine, COORDINATORS, 0);
     }
 
     Shape withCoordinators(int count) {
-      return new Shape(nodes, shards, groupedFrom, perMachine, count);
+      return new Shape(nodes, shards, groupedFrom, perMachine, count, serving);
+    }
+
+    Shape withServing(int count) {
+      return new Shape(nodes, shards, groupedFrom, perMachine, coordinators, count);
     }
 
     static Shape small(int nodes) {
@@ -56,7 +63,9 @@ final class SimulatedCluster {
       if (perMachine > 1) {
         return coordinates ? EnumSet.of(Role.COORDINATOR, Role.GATEWAY) : EnumSet.of(Role.WORKER);
       }
-      return coordinates ? EnumSet.allOf(Role.class) : EnumSet.of(Role.WORKER, Role.GATEWAY);
+      return coordinates
+          ? EnumSet.of(Role.COORDINATOR, Role.WORKER, Role.GATEWAY)
+          : EnumSet.of(Role.WORKER, Role.GATEWAY);
     }
 
     String machine(int node) {
@@ -73,7 +82,10 @@ final class SimulatedCluster {
     this.simulation = simulation;
     topics = new SinkTopics(simulation);
     simulation.network().requireIntroductions();
-    List<NodeId> names = IntStream.range(0, nodes).mapToObj(i -> new NodeId("n" + i)).toList();
+    List<NodeId> names =
+        IntStream.range(0, nodes + shape.serving())
+            .mapToObj(i -> new NodeId(i < nodes ? "n" + i : SERVING + (i - nodes)))
+            .toList();
     SortedMap<NodeId, String> coordinators = new TreeMap<>();
     names.subList(0, shape.coordinators()).forEach(name -> coordinators.put(name, name + ":1"));
     for (NodeId name : names) {
@@ -82,7 +94,7 @@ final class SimulatedCluster {
           new NodeConfig(
               name,
               "simulated",
-              shape.roles(coordinates),
+              isServing(name) ? Set.of(Role.SERVING) : shape.roles(coordinates),
               Path.of("unused"),
               name + ":1",
               name + ":1",
@@ -103,6 +115,10 @@ final class SimulatedCluster {
       }
     }
     simulation.nodes().forEach(SimulatedNode::start);
+  }
+
+  static boolean isServing(NodeId node) {
+    return node.name().startsWith(SERVING);
   }
 
   /** Stops the node as SIGTERM does, and starts it again as a service manager would. */

@@ -114,6 +114,11 @@ public final class LocalCluster implements AutoCloseable {
     up("--nodes=" + nodes);
   }
 
+  /** Starts or removes serving nodes, until there are so many. New ones run on these CPUs. */
+  public void resizeServing(int nodes, String cpus) {
+    runOn(cpus, "up", "--serving=" + nodes);
+  }
+
   /** Stops and starts one node after the other. */
   public void restartInTurn() {
     run("restart");
@@ -124,10 +129,14 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void run(String verb, String... arguments) {
+    runOn(options.cpus(), verb, arguments);
+  }
+
+  private void runOn(String cpus, String verb, String... arguments) {
     reportDeaths();
     ProcessBuilder call = command(verb, arguments);
-    if (!options.cpus().isEmpty()) {
-      call.command().addAll(0, List.of("taskset", "-c", options.cpus()));
+    if (!cpus.isEmpty()) {
+      call.command().addAll(0, List.of("taskset", "-c", cpus));
     }
     call.environment().merge("TIDEMARK_JAVA_OPTS", options.javaOptions(), (a, b) -> a + " " + b);
     Commands.run(call).checkedOutput();

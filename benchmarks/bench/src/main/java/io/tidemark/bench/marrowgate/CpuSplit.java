@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** CPU lists for taskset. Both are empty if nothing is confined. */
-record CpuSplit(String engine, String others) {
-  /** Gives the engine the first of the CPUs that this process may use. */
-  static CpuSplit of(int engineCores) {
+/** CPU lists for taskset. All are empty if nothing is confined. */
+record CpuSplit(String engine, String serving, String others) {
+  /**
+   * Gives the engine the first of the CPUs that this process may use, and serving nodes the next.
+   */
+  static CpuSplit of(int engineCores, int servingCores) {
     if (engineCores == 0) {
-      return new CpuSplit("", "");
+      return new CpuSplit("", "", "");
     }
     List<String> cpus;
     try {
@@ -21,13 +23,15 @@ record CpuSplit(String engine, String others) {
     } catch (IOException e) {
       throw new IllegalArgumentException("--engine-cores needs Linux", e);
     }
-    if (engineCores >= cpus.size()) {
+    int taken = engineCores + servingCores;
+    if (taken >= cpus.size()) {
       throw new IllegalArgumentException(
           "--engine-cores must leave one of the " + cpus.size() + " CPUs for Kafka and the load");
     }
     return new CpuSplit(
         String.join(",", cpus.subList(0, engineCores)),
-        String.join(",", cpus.subList(engineCores, cpus.size())));
+        String.join(",", cpus.subList(servingCores == 0 ? 0 : engineCores, taken)),
+        String.join(",", cpus.subList(taken, cpus.size())));
   }
 
   /**

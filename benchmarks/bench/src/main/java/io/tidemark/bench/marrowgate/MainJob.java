@@ -23,6 +23,12 @@ public final class MainJob {
   public boolean run(Scenario scenario) throws Exception {
     require(load.rate > 0 && load.seconds > 0, "--rate and --seconds must be positive");
     require(load.connections > 0 && where.nodes > 0, "--connections and --nodes must be positive");
+    require(
+        where.serving >= 0 && where.servingCores >= 0,
+        "--serving and --serving-cores cannot be negative");
+    require(
+        where.servingCores == 0 || (where.serving > 0 && where.engineCores > 0),
+        "--serving-cores needs --serving and --engine-cores");
     require(load.keys > 0 && load.keys <= MAX_KEYS, "--keys must lie between 1 and " + MAX_KEYS);
     require(
         LongStream.of(
@@ -58,6 +64,10 @@ public final class MainJob {
           .forEach(System.out::println);
       return outcome.verdict().wrong() == 0 && outcome.drained();
     }
+  }
+
+  public boolean hasServingNodes() {
+    return where.serving > 0;
   }
 
   /** Returns whether the job starts a cluster itself. */

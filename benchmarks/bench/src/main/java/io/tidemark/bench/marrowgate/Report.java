@@ -51,7 +51,7 @@ final class Report {
     this.machine = machine;
     this.startUp = startUp;
     this.options = options;
-    engineCores = where.engineCores;
+    engineCores = where.engineCores + where.servingCores;
     this.outcome = outcome;
     first = outcome.ticks().getFirst();
     last = outcome.ticks().getLast();

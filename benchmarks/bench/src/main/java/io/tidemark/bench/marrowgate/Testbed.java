@@ -33,7 +33,7 @@ public final class Testbed implements AutoCloseable {
   private final Map<Long, Usage> spent = new ConcurrentHashMap<>();
   private @Nullable KafkaBroker broker;
   private @Nullable LocalCluster cluster;
-  private CpuSplit cpus = CpuSplit.of(0);
+  private CpuSplit cpus = CpuSplit.of(0, 0);
   private @Nullable Duration startUp;
   private boolean closed;
 
@@ -54,7 +54,7 @@ public final class Testbed implements AutoCloseable {
   void start(Runnable withBroker) {
     // An interrupted run must not leave gigabytes behind.
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "clear-testbed"));
-    cpus = CpuSplit.of(options.engineCores);
+    cpus = CpuSplit.of(options.engineCores, options.servingCores);
     cpus.leaveEngineCpus();
     boolean startsKafka = options.brokers == null && options.needsKafka;
     if (!startsKafka && !options.gateways.isEmpty()) {
@@ -62,7 +62,7 @@ public final class Testbed implements AutoCloseable {
       return;
     }
     // A scenario may double the nodes.
-    int nodePorts = PORTS_PER_PROCESS * 2 * options.nodes;
+    int nodePorts = PORTS_PER_PROCESS * (2 * options.nodes + options.serving);
     int port =
         options.basePort > 0 ? options.basePort : FreePorts.range(nodePorts + PORTS_PER_PROCESS);
     if (startsKafka) {
@@ -88,6 +88,9 @@ public final class Testbed implements AutoCloseable {
                   options.nodes, port, memory(), options.shards, cpus.engine(), ""),
               new Launcher(options.nodeBuild, !options.privileged),
               Map.of());
+      if (options.serving > 0) {
+        cluster.resizeServing(options.serving, cpus.serving());
+      }
       startUp = Duration.ofNanos(System.nanoTime() - startNanos);
     }
   }
@@ -120,6 +123,7 @@ public final class Testbed implements AutoCloseable {
     }
     return cluster.members().stream()
         .filter(member -> member.sqlPort() > 0)
+        .filter(member -> options.serving == 0 || member.roles().contains("serving"))
         .map(member -> new Gateway("127.0.0.1", member.sqlPort()))
         .toList();
   }

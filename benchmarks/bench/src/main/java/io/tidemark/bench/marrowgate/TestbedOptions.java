@@ -17,6 +17,17 @@ public final class TestbedOptions {
   int engineCores;
 
   @Option(
+      names = "--serving",
+      description = "Serving nodes beside the others, which then get all queries. Default: 0.")
+  int serving;
+
+  @Option(
+      names = "--serving-cores",
+      description =
+          "With --engine-cores: the serving nodes get this many further CPUs. Default: they share the engine's.")
+  int servingCores;
+
+  @Option(
       names = "--memory",
       paramLabel = "SIZE",
       description =

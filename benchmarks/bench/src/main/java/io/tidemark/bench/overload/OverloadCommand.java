@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -184,10 +183,14 @@ public final class OverloadCommand implements Callable<Integer> {
         Spike.LENGTH.toSeconds() + AFTERMATH_SECONDS,
         (timeline, start) -> {
           long end = start + Spike.LENGTH.toMillis();
-          return Stream.concat(
-                  spike.judge(timeline.between(start, end)).stream(),
-                  Stream.of(timeline.isFreshAgain(end), timeline.refusalsEnd(end)))
-              .toList();
+          Timeline during = timeline.between(start, end);
+          List<Target> targets = new ArrayList<>(spike.judge(during));
+          targets.addAll(List.of(timeline.isFreshAgain(end), timeline.refusalsEnd(end)));
+          if (job.hasServingNodes()) {
+            targets.add(
+                during.staysAsFreshAs(timeline.between(start - 1000L * CALM_SECONDS, start)));
+          }
+          return targets;
         },
         List.of(spike));
   }

@@ -54,6 +54,16 @@ record Timeline(List<Point> points) {
     return Target.atMost("worst lag", max(p -> p.worst().lagMillis()), FRESH_MILLIS, "ms");
   }
 
+  /** Judges whether the seconds' worst lags are on average within a tenth of a calmer time's. */
+  Target staysAsFreshAs(Timeline calm) {
+    double before = calm.mean(p -> p.worst().lagMillis());
+    double now = mean(p -> p.worst().lagMillis());
+    return new Target(
+        "lag moves by under a tenth",
+        now < 1.1 * before,
+        "from %.0f to %.0f ms".formatted(before, now));
+  }
+
   Target commitsEvery(long millis) {
     return Target.atMost(
         "longest gap between commits", max(p -> p.worst().stallMillis()), millis, "ms");

@@ -10,6 +10,7 @@ import io.tidemark.protocol.Command.Administer;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.ShardPlacement;
+import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlException;
@@ -139,6 +140,12 @@ public final class NodeCommands {
     }
     if (!change.coordinators().equals(register.voters())) {
       change.coordinators().forEach(this::requireRunning);
+    }
+    for (NodeId node : change.coordinators()) {
+      ToCoordinator.Presence presence = register.presence(node);
+      if (presence != null && presence.serving()) {
+        throw refusal("%s is a serving node, so it cannot be a coordinator".formatted(node));
+      }
     }
     for (NodeId node : coordinatorsOf(next)) {
       if (next.isRemoved(node)) {

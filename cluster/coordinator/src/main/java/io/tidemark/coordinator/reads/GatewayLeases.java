@@ -8,6 +8,7 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,6 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The gateways' leases, which decide what the next commit keeps readable. They run on this node's
@@ -102,7 +104,8 @@ public final class GatewayLeases {
                   new ToCoordinator.Knowledge(0, -1, -1),
                   history.floor(),
                   held,
-                  List.of());
+                  List.of(),
+                  null);
           long silentNanos = clock.nanos() - WorkerHeartbeats.SILENCE.toNanos();
           Lease lease = new Lease(status, silentNanos, silentNanos);
           lease.lastPossibleEpoch = wasServing ? history.latest().epoch() + 1 : 0;
@@ -117,6 +120,15 @@ public final class GatewayLeases {
 
   public Set<NodeId> known() {
     return leases.keySet();
+  }
+
+  /** Returns what a node has last said of its serving replicas, or null if it has none. */
+  public @Nullable String servingObstacle(NodeId node) {
+    return leases.getOrDefault(node, Collections.emptySortedMap()).values().stream()
+        .filter(lease -> lease.status.incarnation() != INHERITED)
+        .max(Comparator.comparingLong(lease -> lease.renewedNanos))
+        .map(lease -> lease.status.servingObstacle())
+        .orElse(null);
   }
 
   public boolean isHeard(NodeId gateway) {
@@ -158,11 +170,21 @@ public final class GatewayLeases {
     // get a confirmation that was up to 3 s on its way, and needs a moment to hold that epoch.
     long lowest =
         heard().stream()
-            .mapToLong(GatewayStatus::floor)
-            .filter(floor -> floor > 0)
+            .filter(status -> status.floor() > 0)
+            .mapToLong(this::floorOf)
             .min()
             .orElse(latestEpoch);
     return Math.min(keptFrom, Math.max(lowest, epochBefore(DEAFNESS_NANOS)));
+  }
+
+  /**
+   * A serving node needs the workers' epochs only to pin one that it has just read. It gets as long
+   * for that as a healthy gateway takes, however far it trails.
+   */
+  private long floorOf(GatewayStatus status) {
+    return status.fromServingNode()
+        ? Math.max(status.floor(), epochBefore(WorkerHeartbeats.SILENCE.toNanos()))
+        : status.floor();
   }
 
   private boolean isDeaf(GatewayStatus status) {
@@ -199,6 +221,9 @@ public final class GatewayLeases {
 
   private Stream<Long> held(Lease lease, ReadableEpochs history, long committing) {
     GatewayStatus status = lease.status;
+    if (status.fromServingNode()) {
+      return status.pins().stream();
+    }
     if (isHeard(lease)) {
       List<Long> known =
           isDeaf(status)

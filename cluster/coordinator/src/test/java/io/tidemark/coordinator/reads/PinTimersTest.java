@@ -95,7 +95,7 @@ class PinTimersTest {
   private boolean lapsesWithin(int minutes) {
     GatewayStatus gateway =
         new GatewayStatus(
-            new NodeId("gateway"), 1, 1, new Knowledge(EPOCH, 0, 0), EPOCH, held, List.of());
+            new NodeId("gateway"), 1, 1, new Knowledge(EPOCH, 0, 0), EPOCH, held, List.of(), null);
     for (int second = 0; second <= 60 * minutes; second++) {
       if (!timers.lapsed(List.of(pin), List.of(gateway)).isEmpty()) {
         return true;

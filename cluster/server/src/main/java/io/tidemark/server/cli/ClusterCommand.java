@@ -65,11 +65,18 @@ final class ClusterCommand {
     @Nullable Integer nodes;
 
     @Option(
+        names = "--serving",
+        paramLabel = "N",
+        description =
+            "The number of serving nodes beside those: gateways with replicas of their own, for which no commit waits. Default: 0. Another number adds or removes some.")
+    @Nullable Integer serving;
+
+    @Option(
         names = "--base-port",
         paramLabel = "P",
         converter = Positive.class,
         description =
-            "All ports lie in P to P + 10 N; the first node's SQL is on P. Default: 5440.")
+            "All ports lie in P to P + 10 N, for N nodes of all kinds; the first node's SQL is on P. Default: 5440.")
     @Nullable Integer basePort;
 
     @Option(
@@ -122,6 +129,9 @@ final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+      if (serving != null && serving < 0) {
+        throw new CommandFailure("--serving cannot be negative");
+      }
       ClusterFolder folder = where.folder();
       try (Closeable _ = folder.lock()) {
         ClusterDescription cluster;
@@ -156,8 +166,10 @@ final class ClusterCommand {
               cluster, () -> backup.ifPresent(found -> cluster.restore(found, where.dir)));
         }
         folder.startMissingNodes(Duration.ofSeconds(timeoutSeconds), isNew && !noWarmUp);
-        new RollingChanges(folder, Duration.ofSeconds(timeoutSeconds))
-            .resize(Objects.requireNonNullElse(nodes, cluster.nodes()));
+        RollingChanges changes = new RollingChanges(folder, Duration.ofSeconds(timeoutSeconds));
+        changes.resize(Objects.requireNonNullElse(nodes, cluster.nodes()));
+        changes.resizeServing(
+            Objects.requireNonNullElse(serving, cluster.serving().nodes()), !noWarmUp);
         System.out.println("The cluster is up. Connect with: " + cluster.psqlCommand());
         System.out.println("Its console is at " + cluster.consoleUrl());
       }
@@ -168,17 +180,22 @@ final class ClusterCommand {
       boolean spread = hosts.areGiven();
       int count = Objects.requireNonNullElse(nodes, spread ? 1 : ClusterDescription.DEFAULT_NODES);
       int port = Objects.requireNonNullElse(basePort, ClusterDescription.DEFAULT_BASE_PORT);
-      long share = Math.max(MemorySize.LEAST_BYTES, MemorySize.halfOfThisMachine() / count);
-      return new ClusterDescription(
-          spread ? hosts.clusterId() : UUID.randomUUID().toString(),
-          count,
-          port,
-          Objects.requireNonNullElse(memoryBytes, share),
-          Objects.requireNonNullElse(
-              shardCount,
-              ClusterDescription.defaultShards(count * Math.max(1, hosts.hosts.size()))),
-          credentialsOr(null),
-          spread ? hosts.layout(count, port) : ClusterLayout.onThisMachine(count, port));
+      int servingCount = Objects.requireNonNullElse(serving, 0);
+      long share =
+          Math.max(
+              MemorySize.LEAST_BYTES,
+              MemorySize.halfOfThisMachine() / ((long) count + servingCount));
+      return ClusterDescription.of(
+              spread ? hosts.clusterId() : UUID.randomUUID().toString(),
+              count,
+              port,
+              Objects.requireNonNullElse(memoryBytes, share),
+              Objects.requireNonNullElse(
+                  shardCount,
+                  ClusterDescription.defaultShards(count * Math.max(1, hosts.hosts.size()))),
+              credentialsOr(null),
+              spread ? hosts.layout(count, port) : ClusterLayout.onThisMachine(count, port))
+          .withServingNodes(servingCount);
     }
 
     private ClusterDescription updated(ClusterDescription old) {
@@ -194,7 +211,8 @@ final class ClusterCommand {
           Objects.requireNonNullElse(memoryBytes, old.memoryBytes()),
           old.shards(),
           credentialsOr(old.credentials()),
-          old.layout());
+          old.layout(),
+          old.serving());
     }
 
     private @Nullable String credentialsOr(@Nullable String otherwise) {

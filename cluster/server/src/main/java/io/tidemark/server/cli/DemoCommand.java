@@ -43,7 +43,7 @@ final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     var cluster =
-        new ClusterDescription(
+        ClusterDescription.of(
             UUID.randomUUID().toString(),
             ClusterDescription.DEFAULT_NODES,
             basePort,

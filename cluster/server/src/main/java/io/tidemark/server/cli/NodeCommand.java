@@ -66,7 +66,7 @@ final class NodeCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "ROLE",
       description =
-          "Any of coordinator, worker and gateway. Default: worker and gateway, and coordinator if"
+          "Any of coordinator, worker and gateway, or serving alone. Default: worker and gateway, and coordinator if"
               + " --coordinators names this node.")
   @Nullable Set<Role> roles;
 
@@ -282,6 +282,10 @@ final class NodeCommand implements Callable<Integer> {
     if (roles.contains(Role.COORDINATOR) != listedAsCoordinator) {
       throw new CommandFailure(
           "a node has the coordinator role if and only if --coordinators names it");
+    }
+    if (roles.contains(Role.SERVING) && (listedAsCoordinator || roles.contains(Role.WORKER))) {
+      throw new CommandFailure(
+          "a serving node can be neither a coordinator nor a worker, since commits would wait for it");
     }
     return EnumSet.copyOf(roles);
   }

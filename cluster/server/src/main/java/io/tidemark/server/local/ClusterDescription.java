@@ -32,7 +32,8 @@ public record ClusterDescription(
     long memoryBytes,
     int shards,
     @Nullable String credentials,
-    ClusterLayout layout) {
+    ClusterLayout layout,
+    ServingLayout serving) {
   public static final int DEFAULT_NODES = 3;
   public static final int DEFAULT_BASE_PORT = 5440;
   public static final int DEFAULT_SHARDS = 256;
@@ -45,7 +46,26 @@ public record ClusterDescription(
   private static final long SERVER_BYTES = 2L << 30;
 
   public ClusterDescription {
-    if (basePort + (long) PORTS_PER_NODE * nodes > 65535) {
+    // Releases before 0.4.0 wrote none.
+    serving = Objects.requireNonNullElse(serving, ServingLayout.NONE);
+    checkPorts(basePort, serving.slotsUsed(nodes));
+  }
+
+  /** Describes a cluster without serving nodes. */
+  public static ClusterDescription of(
+      String clusterId,
+      int nodes,
+      int basePort,
+      long memoryBytes,
+      int shards,
+      @Nullable String credentials,
+      ClusterLayout layout) {
+    return new ClusterDescription(
+        clusterId, nodes, basePort, memoryBytes, shards, credentials, layout, ServingLayout.NONE);
+  }
+
+  private static void checkPorts(int basePort, long nodes) {
+    if (basePort + PORTS_PER_NODE * nodes > 65535) {
       throw new CommandFailure(
           "%d nodes from port %d on need ports past 65535".formatted(nodes, basePort));
     }
@@ -53,7 +73,9 @@ public record ClusterDescription(
 
   /** Returns the roles of a node that is not told which to take. */
   public static Set<Role> usualRoles(boolean coordinator) {
-    return coordinator ? EnumSet.allOf(Role.class) : EnumSet.of(Role.WORKER, Role.GATEWAY);
+    return coordinator
+        ? EnumSet.of(Role.COORDINATOR, Role.WORKER, Role.GATEWAY)
+        : EnumSet.of(Role.WORKER, Role.GATEWAY);
   }
 
   public static int defaultShards(int nodes) {
@@ -62,12 +84,25 @@ public record ClusterDescription(
 
   public ClusterDescription withNodes(int count) {
     return new ClusterDescription(
-        clusterId, count, basePort, memoryBytes, shards, credentials, layout);
+        clusterId, count, basePort, memoryBytes, shards, credentials, layout, serving);
+  }
+
+  public ClusterDescription withServingNodes(int count) {
+    checkPorts(basePort, (long) nodes + count);
+    return new ClusterDescription(
+        clusterId,
+        nodes,
+        basePort,
+        memoryBytes,
+        shards,
+        credentials,
+        layout,
+        serving.resized(count, nodes));
   }
 
   ClusterDescription withLayout(ClusterLayout other) {
     return new ClusterDescription(
-        clusterId, nodes, basePort, memoryBytes, shards, credentials, other);
+        clusterId, nodes, basePort, memoryBytes, shards, credentials, other, serving);
   }
 
   static int peerPort(int basePort, int index) {
@@ -93,32 +128,39 @@ public record ClusterDescription(
     }
   }
 
-  int sqlPort(int index) {
-    return basePort + PORTS_PER_NODE * index;
+  int peerPort(int index) {
+    return peerPort(
+        basePort, index < nodes ? serving.slotOfOther(index) : serving.slots().get(index - nodes));
   }
 
-  int peerPort(int index) {
-    return peerPort(basePort, index);
+  /** Returns how many nodes there are. Wherever they are counted, the serving nodes come last. */
+  int allNodes() {
+    return nodes + serving.nodes();
+  }
+
+  NodeId name(int index) {
+    return index < nodes ? layout.name(index) : layout.servingName(index - nodes);
   }
 
   NodeConfig nodeConfig(int index, Path folder) {
+    boolean serves = index >= nodes;
     SortedMap<NodeId, String> coordinators = new TreeMap<>();
     layout.coordinators().forEach((name, address) -> coordinators.put(new NodeId(name), address));
-    NodeId name = layout.name(index);
+    NodeId name = name(index);
     int processors = Runtime.getRuntime().availableProcessors();
     return new NodeConfig(
         name,
         clusterId,
-        layout.roles(index),
+        serves ? Set.of(Role.SERVING) : layout.roles(index),
         folder.resolve(name.name()),
         peerAddress(index),
         peerAddress(index),
-        new InetSocketAddress(layout.host(), sqlPort(index)),
+        new InetSocketAddress(layout.host(), peerPort(index) - 1),
         coordinators,
         Loss.NONE,
         Objects.requireNonNullElse(layout.machine(), name.name()),
         layout.zone(),
-        Math.ceilDiv(processors, nodes),
+        Math.ceilDiv(processors, serves ? serving.nodes() : nodes),
         index < layout.servers() ? Math.max(memoryBytes, SERVER_BYTES) : memoryBytes,
         shards,
         layout.workers(),

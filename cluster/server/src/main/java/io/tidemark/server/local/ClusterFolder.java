@@ -195,7 +195,7 @@ public final class ClusterFolder {
   }
 
   private List<NodeProcess> nodes(ClusterDescription cluster) {
-    return IntStream.range(0, cluster.nodes())
+    return IntStream.range(0, cluster.allNodes())
         .mapToObj(i -> new NodeProcess(cluster.nodeConfig(i, root), cluster.peerPort(i), root))
         .toList();
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,11 +44,13 @@ public record ClusterLayout(
    * Lays out a cluster on loopback. In a large one the first few nodes serve, and the rest work.
    */
   public static ClusterLayout onThisMachine(int nodes, int basePort) {
+    return onThisMachine(nodes, index -> ClusterDescription.peerPort(basePort, index));
+  }
+
+  private static ClusterLayout onThisMachine(int nodes, IntUnaryOperator peerPorts) {
     SortedMap<String, String> coordinators = new TreeMap<>();
     for (int i = 0; i < (nodes < COORDINATORS ? 1 : COORDINATORS); i++) {
-      coordinators.put(
-          "node" + (i + 1),
-          ClusterDescription.HOST + ":" + ClusterDescription.peerPort(basePort, i));
+      coordinators.put("node" + (i + 1), ClusterDescription.HOST + ":" + peerPorts.applyAsInt(i));
     }
     boolean large = nodes >= LARGE_FROM_NODES;
     int servers = large ? Math.max(COORDINATORS, nodes / NODES_PER_GATEWAY) : 0;
@@ -89,11 +92,11 @@ public record ClusterLayout(
   }
 
   /** Returns this layout of a small cluster on this machine, once the cluster has so many nodes. */
-  ClusterLayout grownTo(int nodes, int basePort) {
+  ClusterLayout grownTo(int nodes, IntUnaryOperator peerPorts) {
     if (coordinators.size() > 1 || nodes <= workers) {
       return this;
     }
-    ClusterLayout grown = onThisMachine(Math.min(nodes, COORDINATORS), basePort);
+    ClusterLayout grown = onThisMachine(Math.min(nodes, COORDINATORS), peerPorts);
     return new ClusterLayout(
         host,
         prefix,
@@ -112,6 +115,10 @@ public record ClusterLayout(
 
   NodeId name(int index) {
     return new NodeId(prefix + (index + 1));
+  }
+
+  NodeId servingName(int index) {
+    return new NodeId((machine == null ? "" : prefix) + "serving" + (index + 1));
   }
 
   Set<Role> roles(int index) {

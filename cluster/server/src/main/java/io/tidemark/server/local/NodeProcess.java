@@ -28,7 +28,7 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
   }
 
   boolean servesSql() {
-    return config.roles().contains(Role.GATEWAY);
+    return Role.servesSql(config.roles());
   }
 
   Path logFolder() {
@@ -125,8 +125,9 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
 
   List<String> command(boolean warmUp) {
     List<String> command = new ArrayList<>();
-    if (config.roles().equals(Set.of(Role.WORKER))) {
-      // Among hundreds of equals, the coordinators would miss their heartbeats.
+    if (config.roles().equals(Set.of(Role.WORKER)) || config.roles().contains(Role.SERVING)) {
+      // Among hundreds of equals, the coordinators would miss their heartbeats. Nor must a serving
+      // node's queries go ahead of the workers' lanes.
       command.addAll(List.of("nice", "-n", "5"));
     }
     command.add(launcher());

@@ -2,12 +2,14 @@ package io.tidemark.server.local;
 
 import io.tidemark.protocol.NodeVerb;
 import io.tidemark.server.CommandFailure;
+import io.tidemark.types.NodeId;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -27,19 +29,40 @@ public final class RollingChanges {
 
   /** Starts further nodes, or removes the last ones. The others must be running. */
   public void resize(int nodes) throws IOException, InterruptedException {
-    ClusterDescription old = folder.description();
-    ClusterDescription next = old.withNodes(nodes);
-    if (nodes < old.nodes()) {
-      call(NodeVerb.REMOVE_NODES, nodes, old.nodes());
-      folder.stop(folder.nodes().subList(nodes, old.nodes()));
+    changeTo(folder.description().withNodes(nodes), false);
+    finishGrowth(folder.description());
+  }
+
+  /** Does the same with the serving nodes. Nothing waits for those, so they may warm up first. */
+  public void resizeServing(int nodes, boolean warmUp) throws IOException, InterruptedException {
+    changeTo(folder.description().withServingNodes(nodes), warmUp);
+  }
+
+  private void changeTo(ClusterDescription next, boolean warmUp)
+      throws IOException, InterruptedException {
+    List<NodeId> removed = onlyIn(folder.description(), next);
+    List<NodeId> added = onlyIn(next, folder.description());
+    if (!removed.isEmpty()) {
+      call(NodeVerb.REMOVE_NODES, removed);
+      folder.stop(
+          folder.nodes().stream().filter(node -> removed.contains(node.config().name())).toList());
       folder.describe(next);
-    } else if (nodes > old.nodes()) {
+    } else if (!added.isEmpty()) {
       folder.checkThisBuildCanJoin();
-      call(NodeVerb.ADD_NODES, old.nodes(), nodes);
+      call(NodeVerb.ADD_NODES, added);
       folder.describe(next);
-      folder.startMissingNodes(timeout);
+      folder.startMissingNodes(timeout, warmUp);
     }
-    finishGrowth(next);
+  }
+
+  private static List<NodeId> onlyIn(ClusterDescription cluster, ClusterDescription other) {
+    List<NodeId> names = new ArrayList<>(first(cluster.allNodes(), cluster));
+    names.removeAll(first(other.allNodes(), other));
+    return names;
+  }
+
+  private static List<NodeId> first(int nodes, ClusterDescription cluster) {
+    return IntStream.range(0, nodes).mapToObj(cluster::name).toList();
   }
 
   /**
@@ -48,12 +71,12 @@ public final class RollingChanges {
    * then finds in its options that an old copy of its disk does not know all of the cluster.
    */
   private void finishGrowth(ClusterDescription cluster) throws IOException, InterruptedException {
-    ClusterLayout grown = cluster.layout().grownTo(cluster.nodes(), cluster.basePort());
+    ClusterLayout grown = cluster.layout().grownTo(cluster.nodes(), cluster::peerPort);
     if (!grown.equals(cluster.layout())) {
       if (grown.coordinators().size() > 1 && coordinatorCount() == 1) {
         // An interrupted command may have left them starting.
         await("the new nodes have not joined", () -> unheard(cluster.layout()));
-        call(NodeVerb.SET_COORDINATORS, 0, ClusterLayout.COORDINATORS);
+        call(NodeVerb.SET_COORDINATORS, first(ClusterLayout.COORDINATORS, cluster));
       }
       folder.describe(cluster.withLayout(grown));
     }
@@ -112,10 +135,8 @@ public final class RollingChanges {
     }
   }
 
-  private void call(NodeVerb verb, int fromIndex, int toIndex) {
-    ClusterLayout layout = folder.description().layout();
-    List<String> names =
-        IntStream.range(fromIndex, toIndex).mapToObj(i -> layout.name(i).name()).toList();
+  private void call(NodeVerb verb, List<NodeId> nodes) {
+    List<String> names = nodes.stream().map(NodeId::name).toList();
     try (Connection connection = connect(Duration.ZERO)) {
       NodeCalls.call(connection, verb, names);
     } catch (SQLException e) {

@@ -178,7 +178,8 @@ public final class NodeLifecycle {
             config.advertise(),
             stopping,
             platform.clock().wallMillis(),
-            RELEASE);
+            RELEASE,
+            config.roles().contains(Role.SERVING));
     Stream.concat(roster.coordinators().stream(), config.coordinators().keySet().stream())
         .distinct()
         .forEach(node -> network.send(node, Channel.COORDINATOR, presence));

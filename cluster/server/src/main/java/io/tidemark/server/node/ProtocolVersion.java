@@ -15,6 +15,7 @@ import io.tidemark.query.read.Fragment;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.codec.Schema;
 import io.tidemark.worker.exchange.DataMessage;
+import io.tidemark.worker.replicas.FeedMessage;
 import io.tidemark.worker.replicas.ReplicaMessage;
 import java.time.zone.ZoneRulesProvider;
 import java.util.List;
@@ -40,7 +41,8 @@ public final class ProtocolVersion {
           ShardRequest.class,
           ShardResponse.class,
           DataMessage.class,
-          ReplicaMessage.class);
+          ReplicaMessage.class,
+          FeedMessage.class);
 
   /** What messages carry as CBOR, under its encoded names. */
   private static final List<Class<?>> PAYLOADS =

@@ -10,6 +10,7 @@ import io.tidemark.router.LocalShards;
 import io.tidemark.runtime.Platform;
 import io.tidemark.upgrade.Upgrade;
 import io.tidemark.worker.Worker;
+import io.tidemark.worker.serving.ServingNode;
 import io.tidemark.worker.status.WorkerSettings;
 import java.util.Optional;
 
@@ -40,10 +41,13 @@ public final class Roles {
             new PlacementManager.Formation(config.shards(), config.workers(), config.groupedFrom()),
             new Upgrade()));
     LocalShards localShards = LocalShards.NONE;
-    if (config.roles().contains(Role.WORKER)) {
-      long memory = config.memoryBytes();
-      long jvmBytes = platform.memory().heapBytes() + JVM_BYTES + memory / MEMORY_PER_JVM_BYTE;
-      long storeBytes = Math.max(memory / 8, memory - jvmBytes);
+    long memory = config.memoryBytes();
+    long jvmBytes = platform.memory().heapBytes() + JVM_BYTES + memory / MEMORY_PER_JVM_BYTE;
+    long storeBytes = Math.max(memory / 8, memory - jvmBytes);
+    if (config.roles().contains(Role.SERVING)) {
+      ServingNode serving = ServingNode.start(platform, config.lanes(), storeBytes);
+      localShards = new LocalShards(serving::snapshotInMemory, serving::directory, serving);
+    } else if (config.roles().contains(Role.WORKER)) {
       WorkerSettings settings =
           new WorkerSettings(
               lifecycle::roster,
@@ -54,9 +58,9 @@ public final class Roles {
               storeBytes,
               warmedUp);
       Worker worker = Worker.start(platform, settings, connectors);
-      localShards = new LocalShards(worker::snapshotInMemory, worker::directory);
+      localShards = new LocalShards(worker::snapshotInMemory, worker::directory, null);
     }
-    return config.roles().contains(Role.GATEWAY)
+    return Role.servesSql(config.roles())
         ? Optional.of(ClusterClient.start(platform, lifecycle::roster, localShards))
         : Optional.empty();
   }

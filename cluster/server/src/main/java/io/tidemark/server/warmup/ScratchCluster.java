@@ -131,7 +131,9 @@ public final class ScratchCluster implements AutoCloseable {
           new NodeConfig(
               name(i),
               clusterId,
-              i < shape.servers ? EnumSet.allOf(Role.class) : EnumSet.of(Role.WORKER),
+              i < shape.servers
+                  ? EnumSet.of(Role.COORDINATOR, Role.WORKER, Role.GATEWAY)
+                  : EnumSet.of(Role.WORKER),
               folder.resolve(name(i).name()),
               address,
               address,

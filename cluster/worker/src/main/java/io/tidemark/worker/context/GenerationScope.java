@@ -7,7 +7,9 @@ import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.Store;
 import io.tidemark.worker.status.Utilisation;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -30,6 +32,17 @@ public final class GenerationScope {
     this.utilisation = utilisation;
     this.onFailure = onFailure;
     this.onDataflowFailure = onDataflowFailure;
+  }
+
+  /** Runs a task on the control loop once each of the others has run all that it has now. */
+  public static void afterPassOver(List<Loop> loops, Loop control, Runnable then) {
+    AtomicInteger left = new AtomicInteger(loops.size());
+    loops.forEach(loop ->
+        loop.execute(() -> {
+          if (left.decrementAndGet() == 0) {
+            control.execute(then);
+          }
+        }));
   }
 
   public boolean hasEnded() {

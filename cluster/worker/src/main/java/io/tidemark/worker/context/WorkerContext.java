@@ -1,12 +1,9 @@
 package io.tidemark.worker.context;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
-import io.tidemark.storage.Shard;
 import io.tidemark.storage.Store;
-import io.tidemark.types.NodeId;
 import io.tidemark.types.NodeMemory;
 import java.util.List;
 
@@ -18,13 +15,10 @@ public record WorkerContext(
     Store store,
     List<Lane> lanes,
     GenerationScope scope,
-    Runnable statusChanged) {
-  public NodeId self() {
-    return network.self();
-  }
-
-  /** Returns a replica that this node is known to have. */
-  public Shard shard(int shard) {
-    return requireNonNull(store.shard(shard));
+    Runnable statusChanged)
+    implements ReplicaContext {
+  @Override
+  public List<Loop> laneLoops() {
+    return lanes.stream().map(Lane::loop).toList();
   }
 }

@@ -1,7 +1,8 @@
 package io.tidemark.worker.replicas;
 
+import io.tidemark.runtime.Loop;
 import io.tidemark.storage.Delta;
-import io.tidemark.worker.context.WorkerContext;
+import io.tidemark.worker.context.ReplicaContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,15 +19,17 @@ final class ApplyQueue {
   /** Waking another lane is worth it for about this much work. */
   private static final int BYTES_PER_LANE = 16 << 10;
 
-  private final WorkerContext context;
+  private final ReplicaContext context;
+  private final List<Loop> loops;
   private final Consumer<List<Delta>> onApplied;
   private final Queue<List<Delta>> runs =
       new PriorityQueue<>(Comparator.comparingLong(ApplyQueue::epochOf));
   private int nextLane;
 
   /** The listener gets the last delta of each run that has been applied, on the control loop. */
-  ApplyQueue(WorkerContext context, Consumer<List<Delta>> onApplied) {
+  ApplyQueue(ReplicaContext context, Consumer<List<Delta>> onApplied) {
     this.context = context;
+    loops = context.laneLoops();
     this.onApplied = onApplied;
   }
 
@@ -41,10 +44,10 @@ final class ApplyQueue {
     synchronized (runs) {
       runs.addAll(added);
     }
-    int lanes = context.lanes().size();
+    int lanes = loops.size();
     for (long left = Math.min(lanes, Math.ceilDiv(bytes, BYTES_PER_LANE)); left > 0; left--) {
       nextLane = (nextLane + 1) % lanes;
-      context.scope().run(context.lanes().get(nextLane).loop(), () -> applyBefore(Long.MAX_VALUE));
+      context.scope().run(loops.get(nextLane), () -> applyBefore(Long.MAX_VALUE));
     }
   }
 

@@ -59,7 +59,7 @@ final class EarlyDeltas {
     room.freeBytes += heapBytes(requireNonNull(byEpoch.pollFirstEntry()).getValue());
   }
 
-  private static long heapBytes(Delta delta) {
+  static long heapBytes(Delta delta) {
     return (long) OVERHEAD_BYTES + delta.changes().length;
   }
 }

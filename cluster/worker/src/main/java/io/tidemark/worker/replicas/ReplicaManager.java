@@ -4,13 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardPlacement;
+import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToWorker;
 import io.tidemark.runtime.Channel;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.Shard;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
-import io.tidemark.worker.context.WorkerContext;
+import io.tidemark.worker.context.ReplicaContext;
 import io.tidemark.worker.epochs.EpochPipeline;
 import io.tidemark.worker.exchange.DataMessage;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -32,16 +35,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaManager implements EpochPipeline.Replicas {
 
-  private final WorkerContext context;
+  private final ReplicaContext context;
   private final Transfers transfers;
   private final TransferPace pace;
   private final ApplyQueue applying;
+  private final boolean serving;
   private final long roomBytes;
   private final EarlyDeltas.Room earlyRoom;
   private final SortedMap<Integer, ReplicaProgress> replicas = new TreeMap<>();
   private Placement placement;
   private Stamp committed;
   private Runnable onApplied = () -> {};
+  private Consumer<List<Delta>> onDeltas = _ -> {};
 
   /** A replica whose head lies before this has missed deltas. */
   private long dueEpoch;
@@ -54,7 +59,19 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   private long unsyncedBytes;
 
   /** Takes over the store's replicas, which must be rolled back and synced. */
-  public ReplicaManager(WorkerContext context, Placement placement, Transfers transfers) {
+  public ReplicaManager(ReplicaContext context, Placement placement, Transfers transfers) {
+    this(context, placement, transfers, false);
+  }
+
+  /** Does the same for a serving node, which has all shards and is in no placement. */
+  public static ReplicaManager serving(
+      ReplicaContext context, Placement placement, Transfers transfers) {
+    return new ReplicaManager(context, placement, transfers, true);
+  }
+
+  private ReplicaManager(
+      ReplicaContext context, Placement placement, Transfers transfers, boolean serving) {
+    this.serving = serving;
     this.context = context;
     this.placement = placement;
     this.transfers = transfers;
@@ -87,19 +104,33 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
     replicas
         .values()
         .forEach(replica ->
-            replica.inSync = next.shards().get(replica.shard).inSync().contains(context.self()));
+            replica.inSync =
+                !serving && next.shards().get(replica.shard).inSync().contains(context.self()));
   }
 
-  public void committed(Stamp stamp, boolean behind) {
-    if (stamp.epoch() > committed.epoch()) {
-      committed = stamp;
-      pace.setBehind(behind);
+  public void committed(ToWorker.Committed notice) {
+    if (notice.stamp().epoch() > committed.epoch()) {
+      committed = notice.stamp();
+      // Far behind, the tables will be fresh sooner with this worker back at work than without.
+      Timings timings = placement.grid().timings();
+      pace.setBehind(
+          timings.isBehind(notice.lagMillis()) && !timings.isFarBehind(notice.lagMillis()));
     }
   }
 
   /** Has a task run whenever deltas of other leaders have been applied. */
   public void whenApplied(Runnable task) {
     onApplied = task;
+  }
+
+  /** Shows a listener all deltas that are sealed here or arrive, before they are committed. */
+  public void whenDeltasPass(Consumer<List<Delta>> listener) {
+    onDeltas = listener;
+  }
+
+  /** Returns how many replicas have missed deltas. */
+  public long behind() {
+    return replicas.values().stream().filter(replica -> replica.applied.epoch() < dueEpoch).count();
   }
 
   @Override
@@ -127,6 +158,7 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
             .network()
             .send(node, Channel.DATA, new DataMessage.Deltas(its.getFirst().stamp(), its)));
     syncIfEpochIsWhole();
+    onDeltas.accept(deltas);
   }
 
   @Override
@@ -146,6 +178,7 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
       }
     }
     applyEarly(touched);
+    onDeltas.accept(deltas);
   }
 
   /** Does what is due by time. */
@@ -225,7 +258,9 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
 
   private boolean isHolder(int shard) {
     ShardPlacement holders = placement.shards().get(shard);
-    return holders.assigned().contains(context.self()) || holders.inSync().contains(context.self());
+    return serving
+        || holders.assigned().contains(context.self())
+        || holders.inSync().contains(context.self());
   }
 
   /**
@@ -359,6 +394,9 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   }
 
   private TransferPace.Need need(ReplicaProgress replica) {
+    if (serving) {
+      return TransferPace.Need.REPAIR;
+    }
     ShardPlacement shard = placement.shards().get(replica.shard);
     if (replica.inSync || !placement.redundancy().isMetBy(shard.inSync())) {
       return TransferPace.Need.URGENT;

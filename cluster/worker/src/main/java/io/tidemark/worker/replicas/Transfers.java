@@ -11,7 +11,7 @@ import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.UnsoundImport;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
-import io.tidemark.worker.context.WorkerContext;
+import io.tidemark.worker.context.ReplicaContext;
 import io.tidemark.worker.replicas.ReplicaMessage.Begin;
 import io.tidemark.worker.replicas.ReplicaMessage.Chunk;
 import io.tidemark.worker.replicas.ReplicaMessage.More;
@@ -41,7 +41,7 @@ public final class Transfers {
   /** Any worker that hears a request for more of this refuses it, and so shows that it is there. */
   private static final long NO_TRANSFER = 0;
 
-  private final WorkerContext context;
+  private final ReplicaContext context;
   private final Loop loop;
   private final RandomGenerator random;
   private final SortedMap<Long, Sending> sending = new TreeMap<>();
@@ -92,7 +92,7 @@ public final class Transfers {
   }
 
   /** Sets up transfers that run on the loop, which alone may use the random numbers. */
-  public Transfers(WorkerContext context, Loop loop, RandomGenerator random) {
+  public Transfers(ReplicaContext context, Loop loop, RandomGenerator random) {
     this.context = context;
     this.loop = loop;
     this.random = random;

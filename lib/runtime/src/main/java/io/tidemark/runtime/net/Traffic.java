@@ -35,7 +35,7 @@ enum Traffic {
     return switch (channel) {
       case RAFT, COORDINATOR, WORKER, GATEWAY, MEMBERSHIP -> CONTROL;
       case REQUEST, RESPONSE, CONFIRM, CONFIRMED -> QUERY;
-      case DATA, COPY -> BULK;
+      case DATA, COPY, FEED -> BULK;
     };
   }
 }

@@ -72,9 +72,13 @@ public final class Output {
 
   /** Appends the contents of another buffer. */
   public Output append(Output other) {
-    reserve(other.size);
-    System.arraycopy(other.data, 0, data, size, other.size);
-    size += other.size;
+    return append(other.data, 0, other.size);
+  }
+
+  public Output append(byte[] bytes, int at, int length) {
+    reserve(length);
+    System.arraycopy(bytes, at, data, size, length);
+    size += length;
     return this;
   }
 

@@ -134,8 +134,7 @@ final class Importer implements Shard.Import {
           || !record.predecessor().equals(target.head())) {
         throw incomplete();
       }
-      target.replica.copy(record);
-      store.evictor.keepUp();
+      target.copy(record);
     }
     // Writing here holds a fast sender to the pace of this disk.
     files.write(files.log::write);

@@ -8,6 +8,7 @@ import io.tidemark.storage.Shard;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.Store;
 import io.tidemark.storage.TableDirectory;
+import io.tidemark.storage.TableId;
 import io.tidemark.storage.Usage;
 import io.tidemark.storage.file.Base;
 import io.tidemark.storage.file.LostFiles;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The store of one node. */
@@ -42,6 +44,7 @@ final class NodeStore implements Store {
   final NodeFiles files;
   final Checkpointer checkpointer;
   final Evictor evictor;
+  final @Nullable Predicate<TableId> isServed;
   private final Map<Integer, NodeShard> shards = new ConcurrentHashMap<>();
   private final Loop logLoop;
   private final Loop bulkLoop;
@@ -63,10 +66,11 @@ final class NodeStore implements Store {
   NodeStore(StoreOpener opener) {
     Platform platform = opener.platform;
     StoreLimits limits = opener.limits;
+    isServed = opener.isServed;
     logLoop = opener.loop("store-log");
     bulkLoop = opener.bulkLoop("store-compactor");
     budget = new Budget(limits.memoryBytes());
-    files = new NodeFiles(platform.disk().folder(StoreOpener.FOLDER), logLoop, budget);
+    files = new NodeFiles(platform.disk().folder(opener.folder()), logLoop, budget);
     lostFiles = new LostFiles(files.folder);
     firstLogPosition = files.log.end();
     checkpointer = new Checkpointer(files);
@@ -226,8 +230,7 @@ final class NodeStore implements Store {
       state.close();
       throw new StorageFailure("shard %d was removed during its import".formatted(old.shard), null);
     }
-    target.replica = register(old.shard, state);
-    old.state.close();
+    target.replace(register(old.shard, state));
     listReplicas();
   }
 
@@ -261,7 +264,7 @@ final class NodeStore implements Store {
 
   private static void release(@Nullable NodeShard shard) {
     if (shard != null) {
-      shard.replica.state.close();
+      shard.close();
     }
   }
 
@@ -287,6 +290,7 @@ final class NodeStore implements Store {
   /** Replicas collect as they take deltas. This does it for those that take none. */
   private void sweep() {
     sweepIsScheduled.set(false);
+    shards.values().forEach(NodeShard::closeUnused);
     for (StoredReplica replica : replicas) {
       if (!replica.collectIfIdle(retention)) {
         scheduleSweep();

@@ -4,21 +4,34 @@ import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.Store;
+import io.tidemark.storage.TableId;
 import io.tidemark.storage.format.UnknownFormat;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Opens a node's store again and again, on the same loops, since a loop never ends. */
 public final class StoreOpener implements Supplier<Store> {
   public static final String FOLDER = "shards";
+  private static final String SERVING_FOLDER = "serving";
 
   final Platform platform;
   final StoreLimits limits;
+
+  /** The tables of a serving node's store, or null for a worker's. */
+  final @Nullable Predicate<TableId> isServed;
+
   private final Map<String, Loop> loops = new ConcurrentHashMap<>();
 
   public StoreOpener(Platform platform, StoreLimits limits) {
+    this(platform, limits, null);
+  }
+
+  StoreOpener(Platform platform, StoreLimits limits, @Nullable Predicate<TableId> isServed) {
+    this.isServed = isServed;
     this.platform = platform;
     this.limits = limits;
   }
@@ -32,6 +45,10 @@ public final class StoreOpener implements Supplier<Store> {
     } catch (UncheckedIOException | UnknownFormat e) {
       throw new StorageFailure("the store cannot be opened: " + e.getMessage(), e);
     }
+  }
+
+  String folder() {
+    return isServed == null ? FOLDER : SERVING_FOLDER;
   }
 
   Loop loop(String name) {

@@ -2,6 +2,8 @@ package io.tidemark.storage.node;
 
 import io.tidemark.runtime.Platform;
 import io.tidemark.storage.Store;
+import io.tidemark.storage.TableId;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Opens stores. */
@@ -21,5 +23,15 @@ public final class Stores {
   /** Returns a way to {@link #open} the store each time that it has failed, without new threads. */
   public static Supplier<Store> opener(Platform platform, long memoryBudgetBytes) {
     return new StoreOpener(platform, StoreLimits.of(memoryBudgetBytes));
+  }
+
+  /**
+   * Returns the same for a serving node's store. Its replicas have only some of the tables, so they
+   * lie in the folder {@code serving}, where no worker looks. No other node knows which epochs are
+   * read here, so an import keeps those.
+   */
+  public static Supplier<Store> servingOpener(
+      Platform platform, long memoryBudgetBytes, Predicate<TableId> isServed) {
+    return new StoreOpener(platform, StoreLimits.of(memoryBudgetBytes), isServed);
   }
 }

@@ -31,6 +31,7 @@ final class ChangeReader implements ShardReader {
   private static final int KEYS_PER_GET = 16;
 
   private final ShardState state;
+  private final boolean isOneChain;
   private final EpochState earlier;
   private final EpochState later;
   private final ShardReader shown;
@@ -41,12 +42,20 @@ final class ChangeReader implements ShardReader {
   private final BytesVector theirKeys = new BytesVector();
   private final BytesVector theirValues = new BytesVector();
 
-  ChangeReader(ShardState state, EpochState earlier, EpochState later, boolean showsEarlier) {
+  ChangeReader(
+      ShardState earlierState,
+      EpochState earlier,
+      ShardState state,
+      EpochState later,
+      boolean showsEarlier) {
+    isOneChain = earlierState == state;
     this.state = state;
     this.earlier = earlier;
     this.later = later;
-    shown = state.reader(showsEarlier ? earlier : later);
-    other = state.reader(showsEarlier ? later : earlier);
+    ShardReader before = new EpochReader(earlierState.tables, earlier, true);
+    ShardReader after = new EpochReader(state.tables, later, true);
+    shown = showsEarlier ? before : after;
+    other = showsEarlier ? after : before;
   }
 
   @Override
@@ -167,7 +176,9 @@ final class ChangeReader implements ShardReader {
     List<byte[]> keys = new ArrayList<>();
     UndoLog undo = state.tables.undo;
     synchronized (state.tables) {
-      if (state.tables.isClosed() || earlier.number() < state.chain.horizon().number()) {
+      if (!isOneChain
+          || state.tables.isClosed()
+          || earlier.number() < state.chain.horizon().number()) {
         return Optional.empty();
       }
       for (EpochState epoch : state.chain.between(earlier.number(), later.number())) {

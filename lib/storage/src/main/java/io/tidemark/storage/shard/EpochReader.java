@@ -61,7 +61,7 @@ class EpochReader implements ShardReader {
       IntStream.Builder misses;
       long ticket = tables.beginRead(epoch, mayBlock);
       try {
-        Table table = tables.find(id);
+        Table table = tables.findToRead(id);
         if (table == null) {
           for (; next < keys.size; next++) {
             values.addNull();
@@ -115,7 +115,7 @@ class EpochReader implements ShardReader {
       SegmentStack stack;
       long ticket = tables.beginRead(epoch, mayBlock);
       try {
-        Table table = tables.find(id);
+        Table table = tables.findToRead(id);
         if (table == null) {
           break;
         }
@@ -149,7 +149,7 @@ class EpochReader implements ShardReader {
     while (keys.size < end) {
       long ticket = tables.beginRead(epoch, mayBlock);
       try {
-        Table table = tables.find(id);
+        Table table = tables.findToRead(id);
         if (table == null) {
           return limit - (end - keys.size);
         }

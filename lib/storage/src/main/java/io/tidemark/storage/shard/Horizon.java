@@ -1,6 +1,8 @@
 package io.tidemark.storage.shard;
 
+import io.tidemark.storage.Retention;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
  * What may be collected: all that is seen neither from this committed epoch on, nor by the pins. It
@@ -9,6 +11,16 @@ import java.util.Arrays;
  * @param pins sorted epoch numbers
  */
 public record Horizon(long epoch, long[] pins) {
+  /** Returns this, without collecting anything that a retention keeps. */
+  public Horizon sparing(Retention retention) {
+    return new Horizon(
+        Math.min(epoch, retention.floor()),
+        LongStream.concat(Arrays.stream(pins), Arrays.stream(retention.pins()))
+            .distinct()
+            .sorted()
+            .toArray());
+  }
+
   boolean keeps(EpochState old) {
     return Arrays.binarySearch(pins, old.number()) >= 0;
   }

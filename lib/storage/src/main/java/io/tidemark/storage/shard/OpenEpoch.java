@@ -198,16 +198,37 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
     int start = in.position();
     BytesVector patched = new BytesVector();
     for (int i = 0; i < keys.size; i++) {
-      int length = in.smallNumber();
-      if (length == WHOLE) {
-        in.number();
-        length = in.smallNumber();
-      } else {
+      if (!skipChange(in)) {
         patched.addFrom(keys, i);
       }
-      Patch.skip(in, length);
     }
     in.seek(start);
     return patched;
+  }
+
+  /** Passes over a run, and returns its table. */
+  static TableId skipRun(Input in) {
+    TableId table = in.table();
+    int count = in.smallNumber();
+    for (int i = 0; i < count; i++) {
+      int length = in.smallNumber();
+      in.seek(in.position() + length);
+    }
+    for (int i = 0; i < count; i++) {
+      var _ = skipChange(in);
+    }
+    return table;
+  }
+
+  /** Passes over a change, and returns whether it has the whole value. */
+  private static boolean skipChange(Input in) {
+    int length = in.smallNumber();
+    boolean isWhole = length == WHOLE;
+    if (isWhole) {
+      in.number();
+      length = in.smallNumber();
+    }
+    Patch.skip(in, length);
+    return isWhole;
   }
 }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -97,18 +98,31 @@ public final class ShardState {
     return open;
   }
 
-  public ShardReader reader(EpochState epoch) {
+  /** Has reads of all other tables fail, rather than find them empty. */
+  public void restrictReads(Predicate<TableId> isReadable) {
+    tables.isReadable = isReadable;
+  }
+
+  /** Returns whether it holds any of these epochs. */
+  public boolean hasAny(LongPredicate epochs) {
+    return chain.between(0, Long.MAX_VALUE).stream().mapToLong(EpochState::number).anyMatch(epochs);
+  }
+
+  /** Returns a reader that looks for earlier epochs first in the states that this one replaced. */
+  public ShardReader reader(EpochState epoch, List<ShardState> superseded) {
     return new EpochReader(tables, epoch, true) {
       @Override
       public ShardReader changedSince(long earlierEpoch, boolean before) {
-        List<EpochState> earlier =
-            chain.between(earlierEpoch - 1, Math.min(earlierEpoch, epoch.number()));
-        if (earlier.isEmpty()) {
-          throw new EpochGone(
-              "this copy of shard %d no longer holds epoch %d"
-                  .formatted(tables.shard, earlierEpoch));
+        for (int i = 0; i <= superseded.size(); i++) {
+          ShardState holder = i < superseded.size() ? superseded.get(i) : ShardState.this;
+          List<EpochState> earlier =
+              holder.chain.between(earlierEpoch - 1, Math.min(earlierEpoch, epoch.number()));
+          if (!earlier.isEmpty()) {
+            return new ChangeReader(holder, earlier.getFirst(), ShardState.this, epoch, before);
+          }
         }
-        return new ChangeReader(ShardState.this, earlier.getFirst(), epoch, before);
+        throw new EpochGone(
+            "this copy of shard %d no longer holds epoch %d".formatted(tables.shard, earlierEpoch));
       }
     };
   }

@@ -12,12 +12,15 @@ import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
 import io.tidemark.storage.table.RowMap;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.lang.ref.Reference;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +56,8 @@ final class Tables {
   long changes;
 
   long changesOnDisk;
+
+  volatile Predicate<TableId> isReadable = _ -> true;
 
   private final StampedLock lock = new StampedLock();
   private final Map<TableId, Table> byId = new LinkedHashMap<>();
@@ -120,6 +125,15 @@ final class Tables {
 
   @Nullable Table find(TableId id) {
     return byId.get(id);
+  }
+
+  @Nullable Table findToRead(TableId id) {
+    if (!isReadable.test(id)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a serving node has only the rows that queries read, which are not enough for a backup; connect to another gateway");
+    }
+    return find(id);
   }
 
   Table findOrCreate(TableId id) {

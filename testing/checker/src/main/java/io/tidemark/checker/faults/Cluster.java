@@ -37,7 +37,7 @@ public final class Cluster implements AutoCloseable {
     this.faketime = faketime;
     this.layout = layout;
     this.dir = dir;
-    int nodePorts = PORTS_PER_NODE * (layout.nodes + 1);
+    int nodePorts = PORTS_PER_NODE * (layout.allNodes() + 1);
     basePort = layout.basePort > 0 ? layout.basePort : FreePorts.range(nodePorts + 2);
     int kafkaPort = basePort + nodePorts;
     broker =
@@ -72,7 +72,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   public List<String> gateways() {
-    return IntStream.range(0, layout.nodes).mapToObj(node -> HOST + sqlPort(node)).toList();
+    return IntStream.range(0, layout.allNodes()).mapToObj(node -> HOST + sqlPort(node)).toList();
   }
 
   public KafkaBroker broker() {
@@ -83,10 +83,17 @@ public final class Cluster implements AutoCloseable {
     return nodes;
   }
 
+  /** Returns, as a new list, the nodes that could be coordinators. */
+  List<Node> withoutServingNodes() {
+    List<Node> others = new ArrayList<>(nodes);
+    others.subList(layout.nodes, layout.allNodes()).clear();
+    return others;
+  }
+
   /** Starts a further worker under a new name. It is the last of the nodes until it is dropped. */
   Node startSpare() throws IOException {
     Node spare =
-        new Node("spare" + ++spares, dir, arguments(layout.nodes, "--roles=worker"), faketime);
+        new Node("spare" + ++spares, dir, arguments(layout.allNodes(), "--roles=worker"), faketime);
     nodes.add(spare);
     spare.start();
     return spare;
@@ -150,8 +157,14 @@ public final class Cluster implements AutoCloseable {
     for (int node = 0; node < layout.nodes; node++) {
       nodes.add(new Node(name(node), dir, arguments(node, "--sql=" + sqlPort(node)), faketime));
     }
-    network.forward(layout.nodes, advertisedPort(layout.nodes), listeningPort(layout.nodes));
-    for (int node = 0; node < layout.nodes; node++) {
+    int spare = layout.allNodes();
+    for (int node = layout.nodes; node < spare; node++) {
+      List<String> arguments = arguments(node, "--roles=serving");
+      arguments.add("--sql=" + sqlPort(node));
+      nodes.add(new Node(name(node), dir, arguments, faketime));
+    }
+    network.forward(spare, advertisedPort(spare), listeningPort(spare));
+    for (int node = 0; node < spare; node++) {
       network.forward(node, advertisedPort(node), listeningPort(node));
       nodes
           .get(node)

@@ -10,6 +10,12 @@ public final class Layout {
       description = "Nodes; three are also coordinators. Default: ${DEFAULT-VALUE}.")
   int nodes = 3;
 
+  @Option(
+      names = "--serving",
+      paramLabel = "N",
+      description = "Serving nodes beside those. Default: ${DEFAULT-VALUE}.")
+  int serving;
+
   @Option(names = "--shards", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int shards = 32;
 
@@ -28,6 +34,11 @@ public final class Layout {
   @Option(
       names = "--base-port",
       paramLabel = "P",
-      description = "All ports lie in P to P + 3 N + 4. Default: any free ones.")
+      description =
+          "All ports lie in P to P + 3 N + 4, for N nodes of all kinds. Default: any free ones.")
   int basePort;
+
+  int allNodes() {
+    return nodes + serving;
+  }
 }

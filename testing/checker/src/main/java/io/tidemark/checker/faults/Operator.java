@@ -7,7 +7,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -91,7 +90,7 @@ final class Operator {
 
   void setCoordinators() throws IOException {
     Node spare = startSpare();
-    List<Node> chosen = new ArrayList<>(cluster.nodes());
+    List<Node> chosen = cluster.withoutServingNodes();
     Collections.shuffle(chosen, random);
     setCoordinators(chosen.subList(0, 1 + 2 * random.nextInt(chosen.size() < 5 ? 2 : 3)));
     Clock.sleepMillis(random.nextLong(3000));

@@ -19,6 +19,7 @@ class ModelTest {
     "rising,  EPOCHS=2",
     "restart, TERMS=3 RECORDS=2",
     "eras,    EPOCHS=1",
+    "serving, EPOCHS=4",
   })
   void noInterleavingBreaksAPromise(String model, String bounds) throws IOException {
     assertThat(Spin.brokenPromise(model, List.of(bounds.split(" ", -1)))).isEmpty();
@@ -52,6 +53,13 @@ class ModelTest {
     "restart, WITHOUT_HIGHEST_TERM,        termHasOneLeader",
     "restart, WITHOUT_SPENT_VOTE,          termHasOneLeader",
     "restart, WITHOUT_COMMITTED_ADMISSION, termHasOneLeader",
+    "serving, WITHOUT_STAMPED_READS,       answerIsCommittedHistory",
+    "serving, WITHOUT_PREDECESSOR,         answerIsCommittedHistory",
+    "serving, WITHOUT_ROLLBACK,            answerIsCommittedHistory",
+    "serving, WITHOUT_SPARING,             heldEpochStays",
+    "serving, WITHOUT_SUPERSEDED,          heldEpochStays",
+    "serving, WITHOUT_WAITING_DROPS,       answerHasItsTable",
+    "serving, WITHOUT_WORKERS_EPOCHS,      pinIsReadable",
   })
   void eachGuardIsNeeded(String model, String macros, String promise) throws IOException {
     assertThat(Spin.brokenPromise(model, List.of(macros.split(" ", -1)))).contains(promise);
