@@ -83,18 +83,19 @@ final class SinkReader {
   }
 
   private void note(ConsumerRecord<byte[], byte[]> record) {
-    JsonNode change = JsonMapper.shared().readTree(record.value());
+    Query query = Query.sent()[sent.names().indexOf(record.topic())];
+JsonNode change = JsonMapper.shared().readTree(record.value());
     history.accept(
         new Entry.Sent(
-            Query.sent()[sent.names().indexOf(record.topic())],
+            query,
             Long.parseLong(
                 new String(record.headers().lastHeader("tidemark-epoch").value(), UTF_8)),
             new String(record.key(), UTF_8),
-            values(change.get("before")),
-            values(change.get("after"))));
+            values(query, change.get("before")),
+            values(query, change.get("after"))));
   }
 
-  private static long[] values(JsonNode row) {
-    return row.valueStream().mapToLong(JsonNode::longValue).toArray();
+  private static long[] values(Query query, JsonNode row) {
+return row.isNull() ? new long[0] : query.columns().stream().map(row::get).mapToLong(JsonNode::longValue).toArray();
   }
 }
