@@ -94,11 +94,11 @@ public enum Query {
   }
 
   /** Returns the columns of a query that reads all of a relation. */
-public List<String> columns() {
-return List.of(rest.substring(0, rest.indexOf(" FROM ")).split(", ", -1));
-}
+  public List<String> columns() {
+    return List.of(rest.substring(0, rest.indexOf(" FROM ")).split(", ", -1));
+  }
 
-/** Returns the relation of a query that reads all of one. */
+  /** Returns the relation of a query that reads all of one. */
   String relation() {
     return rest.substring(rest.lastIndexOf(' ') + 1);
   }

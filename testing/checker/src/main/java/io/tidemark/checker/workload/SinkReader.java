@@ -84,7 +84,7 @@ final class SinkReader {
 
   private void note(ConsumerRecord<byte[], byte[]> record) {
     Query query = Query.sent()[sent.names().indexOf(record.topic())];
-JsonNode change = JsonMapper.shared().readTree(record.value());
+    JsonNode change = JsonMapper.shared().readTree(record.value());
     history.accept(
         new Entry.Sent(
             query,
@@ -96,6 +96,8 @@ JsonNode change = JsonMapper.shared().readTree(record.value());
   }
 
   private static long[] values(Query query, JsonNode row) {
-return row.isNull() ? new long[0] : query.columns().stream().map(row::get).mapToLong(JsonNode::longValue).toArray();
+    return row.isNull()
+        ? new long[0]
+        : query.columns().stream().map(row::get).mapToLong(JsonNode::longValue).toArray();
   }
 }
