@@ -42,10 +42,19 @@ searches for peers, and a frame reuses the middle of the last one. The input's s
 
 An early row under a running total of a million rows took 4.3 s on a node of 1 GiB. The slowest write to another table took 0.26 s meanwhile.
 
+Three nodes of 2 GiB then ran both views for five minutes at 15,000 orders a second, with a watermark. Beside them one key got 1,800 events
+a second into a frame of 107,000. Sampled each second, no view trailed by over 0.17 s. The count's state stayed at 270 to 278 MB a replica from
+the second minute on, and the hot key's at 5 to 8 MB. That of `lag` grew with the buyers, to 235 MB.
+
 ## What failed
 
 - Leaves were split only when rows came. When 3,000 narrow rows each got a `first_value` of 300 KB, a leaf of megabytes was written
   and read again for each row, and the view had not caught up after 40 s. Wide results now split their leaf too.
+- All input went into the trees at once. A backfill gave one key 540,000 events in an epoch, which took 3 s, and the view was set aside.
+  Beyond 2,048 changes, a partition's input now needs budget, or waits in a table.
+- The first such version computed results after each page of waiting rows. Out of order, each page made a whole frame stale again, and a
+  million events were not in after 70 s. Results now wait until no rows do. That backfill takes 48 s on three cold nodes that share 4 CPUs,
+  and other writes still waited for up to 3.7 s during it.
 
 ## What still costs more than it changes
 

@@ -90,6 +90,21 @@ class WindowFunctionsTest {
   }
 
   @Test
+  void aFloodIntoOnePartitionIsTakenInSteps() {
+    engine.limitFanOut(64 << 10);
+    view("SELECT count(*), sum(s) FROM (SELECT sum(x) OVER (ORDER BY id) s FROM t) r");
+    engine.insert("t", rows(40_000, _ -> 1)).step();
+    assertThat(engine.isBehind()).isTrue();
+    engine.insert("t", "90000,1").delete("t", "2,1", "80000,1").restart();
+    assertThat(engine.catchUp().read("v")).containsExactly("39999,799980000");
+
+    String[] early = IntStream.range(-6000, 0).mapToObj(id -> id + ",1").toArray(String[]::new);
+    long before = engine.shard(0).readKeys();
+    assertThat(engine.insert("t", early).catchUp().read("v")).containsExactly("45999,1057977000");
+    assertThat(engine.shard(0).readKeys() - before).as("one rewrite for all of them").isLessThan(20_000);
+  }
+
+  @Test
   void rowsThatGoDuringARewriteLeaveNothingBehind() {
     engine.limitFanOut(16 << 10);
     view("SELECT id, sum(id) OVER (PARTITION BY x ORDER BY id) FROM t");

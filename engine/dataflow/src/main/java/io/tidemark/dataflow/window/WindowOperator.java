@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.window;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.bytes.Counts;
@@ -34,6 +35,9 @@ public final class WindowOperator {
   /** How many partitions' roots are read together, and how much put-off work. */
   private static final int PAGE_ROWS = 64;
 
+  /** One lane does all of a partition's work, so only this many of its changes need no budget. */
+  private static final int FREE_CHANGES = 2048;
+
   private final Tables tables;
   private final TurnBudget budget;
   private final KeyCodec partitions;
@@ -49,7 +53,7 @@ public final class WindowOperator {
    *
    * @param nodes is hashed, and has the trees
    * @param stale is ordered, and has the partitions with stale rows
-   * @param copies is ordered, and has the rows of which many copies have yet to come or go
+   * @param copies is ordered, and has how many copies of a row have yet to come or go
    * @param visits is ordered, and has the partitions that wait for a watermark
    */
   public record Tables(TableId nodes, TableId stale, TableId copies, TableId visits) {}
@@ -71,6 +75,10 @@ public final class WindowOperator {
 
     Change(byte[] partition, byte[] key, long weight) {
       this(partition, key, weight, Longs.fromByteArray(Arrays.copyOf(partition, Long.BYTES)));
+    }
+
+    int bytes() {
+      return partition.length + key.length;
     }
   }
 
@@ -111,9 +119,16 @@ public final class WindowOperator {
   public boolean process(
       Records input, boolean wasBehind, long watermark, ShardWriter state, Consumer<Batch> output) {
     budget.beginTurn();
-    budget.countInput(TurnBudget.bytesOf(input.keys));
+    List<List<Change>> changes = changesOf(input.keys, row -> Counts.read(input.values, row));
+    long freeBytes = 0;
+    for (List<Change> partition : changes) {
+      for (int i = 0; i < Math.min(partition.size(), FREE_CHANGES); i++) {
+        freeBytes += partition.get(i).bytes() + TurnBudget.ROW_OVERHEAD_BYTES;
+      }
+    }
+    budget.countInput(freeBytes);
     Turn turn = new Turn(state, output, wasBehind, watermark);
-    turn.apply(changesOf(input.keys, row -> Counts.read(input.values, row)));
+    turn.apply(changes, Origin.INPUT);
     boolean isBehind =
         turn.mayBeBehind && !(turn.workOff(tables.copies) && turn.workOff(tables.stale));
     turn.visitDue();
@@ -121,8 +136,8 @@ public final class WindowOperator {
     return isBehind;
   }
 
-  /** Returns each row once, in order. */
-  private List<Change> changesOf(BytesVector rows, IntToLongFunction weights) {
+  /** Returns each partition's rows, once each and in order. */
+  private List<List<Change>> changesOf(BytesVector rows, IntToLongFunction weights) {
     int[] lengths = new int[rows.size];
     partitions.measure(rows, lengths);
     Change[] sorted = new Change[rows.size];
@@ -146,7 +161,21 @@ public final class WindowOperator {
                   Math.addExact(changes.removeLast().weight, change.weight))
               : change);
     }
-    return changes;
+    List<List<Change>> byPartition = new ArrayList<>();
+    for (int from = 0, to = 1; from < changes.size(); to++) {
+      if (to == changes.size() || !Arrays.equals(changes.get(from).partition, changes.get(to).partition)) {
+        byPartition.add(changes.subList(from, to));
+        from = to;
+      }
+    }
+    return byPartition;
+  }
+
+  /** Where changes come from. Only those of the input have weights. */
+  private enum Origin {
+    INPUT,
+    WAITING_ROWS,
+    VISIT
   }
 
   /** One call for one shard. */
@@ -154,6 +183,8 @@ public final class WindowOperator {
     private final ShardWriter state;
     private final Consumer<Batch> output;
     private final long watermark;
+    private final Records owed = new Records();
+    private final Records later = new Records();
     private final @Nullable Visits visits;
 
     /** While this is false, the tables of put-off work are known to be empty. */
@@ -180,7 +211,7 @@ public final class WindowOperator {
       }
       for (boolean mayBeMore = true; mayBeMore && hasBudget; ) {
         BytesVector due = visits.take(watermark, PAGE_ROWS);
-        apply(changesOf(due, _ -> 0));
+        apply(changesOf(due, _ -> 0), Origin.VISIT);
         mayBeMore = due.size > 0;
         hasBudget &= mayBeMore && budget.pay(TurnBudget.bytesOf(due));
       }
@@ -212,26 +243,15 @@ public final class WindowOperator {
         if (page.size() == 0 || !hasBudget) {
           return page.size() == 0;
         }
-        apply(changesOf(page.keys, _ -> 0));
+        apply(changesOf(page.keys, _ -> 0), table.equals(tables.copies) ? Origin.WAITING_ROWS : Origin.VISIT);
       }
     }
 
-    void apply(List<Change> changes) {
-      List<List<Change>> page = new ArrayList<>();
-      for (int from = 0, to = 1; from < changes.size(); to++) {
-        boolean isLast = to == changes.size();
-        if (isLast || !Arrays.equals(changes.get(from).partition, changes.get(to).partition)) {
-          page.add(changes.subList(from, to));
-          from = to;
-        }
-        if (isLast || page.size() == PAGE_ROWS) {
-          applyToPartitions(page);
-          page.clear();
-        }
-      }
+    void apply(List<List<Change>> partitions, Origin origin) {
+      Lists.partition(partitions, PAGE_ROWS).forEach(page -> applyPage(page, origin));
     }
 
-    private void applyToPartitions(List<List<Change>> page) {
+    private void applyPage(List<List<Change>> page, Origin origin) {
       roots.clear();
       page.forEach(changes -> roots.keys.add(changes.getFirst().partition));
       state.get(tables.nodes, roots.keys, roots.values);
@@ -239,22 +259,55 @@ public final class WindowOperator {
         byte[] partition = page.get(i).getFirst().partition;
         tree.open(partition, roots.values, i, state);
         boolean wasStale = tree.staleRows() > 0;
-        page.get(i).forEach(this::applyCopies);
-        refresh(partition);
+        // Results that were computed while rows still wait would soon be stale again.
+        boolean rowsWait = origin == Origin.WAITING_ROWS || (origin == Origin.INPUT && mayBeBehind && hasWaitingRows(partition));
+        boolean isFree = origin == Origin.INPUT;
+        for (List<Change> some : Lists.partition(page.get(i), FREE_CHANGES)) {
+          applyRows(some, isFree);
+          isFree = false;
+        }
+        if (!rowsWait) {
+ refresh(partition);
+}
         sweep(partition);
         tree.close();
         if (wasStale != (tree.staleRows() > 0)) {
-          putOff(tables.stale, new Change(partition, new byte[0], wasStale ? 0 : 1));
+          later.keys.add(partition);
+ Counts.append(later.values, wasStale ? 0 : 1);
+ putOff(tables.stale);
         }
       }
       store.flush(state);
     }
 
-    /** Each copy has its own results, so one change can be any amount of work. */
-    private void applyCopies(Change change) {
-      long owed = mayBeBehind ? owedCopies(change) : 0;
-      long left = Math.addExact(change.weight, owed);
-      for (boolean isFirst = true; left != 0 && (isFirst || hasBudget); isFirst = false) {
+    private boolean hasWaitingRows(byte[] partition) {
+      owed.clear();
+      return state.scan(tables.copies, KeyRange.prefixed(partition), null, 1, owed.keys, owed.values) > 0;
+    }
+
+    private void applyRows(List<Change> changes, boolean isFree) {
+      owed.clear();
+      if (mayBeBehind) {
+        changes.forEach(change -> RowColumns.appendWhole(owed.keys, change.partition, change.key));
+        state.get(tables.copies, owed.keys, owed.values);
+      }
+      for (int i = 0; i < changes.size(); i++) {
+        Change change = changes.get(i);
+        long before = owed.size() == 0 ? 0 : Counts.read(owed.values, i);
+        long due = Math.addExact(change.weight, before);
+        long left = applyCopies(change, due, isFree);
+        if (left != before) {
+          RowColumns.appendWhole(later.keys, change.partition, change.key);
+          Counts.append(later.values, left);
+        }
+      }
+      putOff(tables.copies);
+    }
+
+    /** Each copy has its own results, so only the first can be free. Returns how many are left. */
+    private long applyCopies(Change change, long copies, boolean isFree) {
+      long left = copies;
+      for (boolean pays = !isFree; left != 0 && (!pays || hasBudget); pays = true) {
         if (left > 0) {
           invalidate(tree.insert(change.key));
         } else {
@@ -262,13 +315,11 @@ public final class WindowOperator {
         }
         left -= Long.signum(left);
         tree.trim(change.key.length);
-        if (!isFirst) {
-          pay(change.partition.length + change.key.length);
+        if (pays) {
+          pay(change.bytes());
         }
       }
-      if (left != owed) {
-        putOff(tables.copies, new Change(change.partition, change.key, left));
-      }
+      return left;
     }
 
     private void remove(Change change) {
@@ -317,24 +368,12 @@ public final class WindowOperator {
       return hasBudget;
     }
 
-    private long owedCopies(Change change) {
-      BytesVector count = new BytesVector();
-      state.get(tables.copies, keyOf(change), count);
-      return Counts.read(count, 0);
-    }
-
-    /** Stores a change for later, or deletes it if it has no weight. */
-    private void putOff(TableId table, Change change) {
-      BytesVector count = new BytesVector();
-      Counts.append(count, change.weight);
-      state.put(table, keyOf(change), count);
-      mayBeBehind = true;
-    }
-
-    private static BytesVector keyOf(Change change) {
-      BytesVector key = new BytesVector();
-      RowColumns.appendWhole(key, change.partition, change.key);
-      return key;
+    private void putOff(TableId table) {
+      if (later.size() > 0) {
+        state.put(table, later.keys, later.values);
+        later.clear();
+        mayBeBehind = true;
+      }
     }
   }
 }
