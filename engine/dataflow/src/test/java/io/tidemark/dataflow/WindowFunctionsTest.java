@@ -101,7 +101,9 @@ class WindowFunctionsTest {
     String[] early = IntStream.range(-6000, 0).mapToObj(id -> id + ",1").toArray(String[]::new);
     long before = engine.shard(0).readKeys();
     assertThat(engine.insert("t", early).catchUp().read("v")).containsExactly("45999,1057977000");
-    assertThat(engine.shard(0).readKeys() - before).as("one rewrite for all of them").isLessThan(20_000);
+    assertThat(engine.shard(0).readKeys() - before)
+        .as("one rewrite for all of them")
+        .isLessThan(20_000);
   }
 
   @Test

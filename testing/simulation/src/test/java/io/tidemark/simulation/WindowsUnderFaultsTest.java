@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
+import io.tidemark.plan.RelationState;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -110,7 +111,8 @@ class WindowsUnderFaultsTest {
               n));
     }
     eventually(session -> session.write("INSERT INTO t VALUES ($1, '')", 0));
-    assertThat(eventually(Session::latest).whyUnfinished()).isPresent();
+    assertThat(eventually(Session::latest).errors())
+        .anyMatch(error -> error.kind() == RelationState.BURSTING);
     simulation.nodes().forEach(SimulatedNode::crash);
     simulation.nodes().forEach(SimulatedNode::start);
     List<String> rows =

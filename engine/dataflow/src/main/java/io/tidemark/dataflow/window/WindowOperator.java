@@ -163,7 +163,8 @@ public final class WindowOperator {
     }
     List<List<Change>> byPartition = new ArrayList<>();
     for (int from = 0, to = 1; from < changes.size(); to++) {
-      if (to == changes.size() || !Arrays.equals(changes.get(from).partition, changes.get(to).partition)) {
+      if (to == changes.size()
+          || !Arrays.equals(changes.get(from).partition, changes.get(to).partition)) {
         byPartition.add(changes.subList(from, to));
         from = to;
       }
@@ -243,7 +244,9 @@ public final class WindowOperator {
         if (page.size() == 0 || !hasBudget) {
           return page.size() == 0;
         }
-        apply(changesOf(page.keys, _ -> 0), table.equals(tables.copies) ? Origin.WAITING_ROWS : Origin.VISIT);
+        apply(
+            changesOf(page.keys, _ -> 0),
+            table.equals(tables.copies) ? Origin.WAITING_ROWS : Origin.VISIT);
       }
     }
 
@@ -260,21 +263,23 @@ public final class WindowOperator {
         tree.open(partition, roots.values, i, state);
         boolean wasStale = tree.staleRows() > 0;
         // Results that were computed while rows still wait would soon be stale again.
-        boolean rowsWait = origin == Origin.WAITING_ROWS || (origin == Origin.INPUT && mayBeBehind && hasWaitingRows(partition));
+        boolean rowsWait =
+            origin == Origin.WAITING_ROWS
+                || (origin == Origin.INPUT && mayBeBehind && hasWaitingRows(partition));
         boolean isFree = origin == Origin.INPUT;
         for (List<Change> some : Lists.partition(page.get(i), FREE_CHANGES)) {
           applyRows(some, isFree);
           isFree = false;
         }
         if (!rowsWait) {
- refresh(partition);
-}
+          refresh(partition);
+        }
         sweep(partition);
         tree.close();
         if (wasStale != (tree.staleRows() > 0)) {
           later.keys.add(partition);
- Counts.append(later.values, wasStale ? 0 : 1);
- putOff(tables.stale);
+          Counts.append(later.values, wasStale ? 0 : 1);
+          putOff(tables.stale);
         }
       }
       store.flush(state);
@@ -282,7 +287,9 @@ public final class WindowOperator {
 
     private boolean hasWaitingRows(byte[] partition) {
       owed.clear();
-      return state.scan(tables.copies, KeyRange.prefixed(partition), null, 1, owed.keys, owed.values) > 0;
+      return state.scan(
+              tables.copies, KeyRange.prefixed(partition), null, 1, owed.keys, owed.values)
+          > 0;
     }
 
     private void applyRows(List<Change> changes, boolean isFree) {
