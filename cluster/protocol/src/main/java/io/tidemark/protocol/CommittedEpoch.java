@@ -2,6 +2,7 @@ package io.tidemark.protocol;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.RelationState;
 import io.tidemark.plan.SinkProgress;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewOptions;
@@ -87,11 +88,19 @@ public record CommittedEpoch(
         .flatMap(source ->
             source.views().keySet().stream().filter(view -> source.ofView(view) < source.micros()))
         .distinct()
+        .filter(id -> !hasWorkLeft(id))
         .filter(id ->
             catalog.find(id).orElse(null) instanceof Relation.View view
                 && !view.building()
                 && ViewOptions.emitOnClose(view.options()))
         .map(view -> ViewError.bursts(view, 1));
+  }
+
+  /** Returns whether a view has yet to finish with some of the input that it has got. */
+  public boolean hasWorkLeft(RelationId view) {
+    return errors.stream()
+        .filter(error -> error.view().equals(view) && error.kind() != RelationState.UNALIGNED)
+        .anyMatch(error -> error.passes() || error.blocks());
   }
 
   /** Returns how far a new view has read each partition of a source, if it has begun to. */

@@ -156,6 +156,24 @@ class ClosingTest {
   }
 
   @Test
+  void withoutTimeToSpareASweepTakesManyEpochs() {
+    engine.create(SKIP + "SELECT count(*) FROM (SELECT DISTINCT * FROM a) d");
+    engine.insert(
+        "a",
+        IntStream.range(0, 20_000)
+            .mapToObj(n -> START.plusSeconds(n) + ",1,1")
+            .toArray(String[]::new));
+    engine.catchUp().hurry();
+    for (int left : new int[] {8000, 0}) {
+      advance(START.plusSeconds(20_000 - left));
+      assertThat(engine.storedRows()).isGreaterThan(left + 5000);
+      IntStream.range(0, 15).forEach(_ -> engine.restart().step());
+      assertThat(engine.storedRows()).isEqualTo(left + 1 + engine.shardCount());
+    }
+    assertThat(engine.read("v")).containsExactly("20000");
+  }
+
+  @Test
   void rowsFromTheFarFutureDoNotStopTheFreeing() {
     engine.create(SKIP + "SELECT count(*) FROM (SELECT DISTINCT * FROM a) d");
     IntStream.range(0, 100).forEach(n -> engine.insert("a", "2200-01-01,1," + n, "infinity,1,1"));

@@ -99,6 +99,7 @@ final class Engine {
   private long minScratchBytes;
   private long epoch;
   private long nextOffset;
+  private long deadlineNanos = Long.MAX_VALUE;
   private long timeMicros;
   private long parcelBytes;
   private ThrottledViews caution = ThrottledViews.NONE;
@@ -145,6 +146,12 @@ final class Engine {
   /** Gives bursts a share of their budgets. */
   Engine pace(double share) {
     plan.scheduler().setShare(share);
+    return this;
+  }
+
+  /** Has every epoch be past its deadline. */
+  Engine hurry() {
+    deadlineNanos = 0;
     return this;
   }
 
@@ -359,7 +366,7 @@ final class Engine {
   /** Runs one epoch. */
   void step() {
     epoch++;
-    plan.scheduler().beginEpoch(Long.MAX_VALUE);
+    plan.scheduler().beginEpoch(deadlineNanos);
     ingest();
     writes.forEach(Runnable::run);
     writes.clear();

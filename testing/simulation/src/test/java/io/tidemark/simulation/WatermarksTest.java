@@ -3,12 +3,15 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.plan.RelationState;
 import io.tidemark.protocol.TimedVerdicts;
+import io.tidemark.router.Snapshot;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +112,38 @@ class WatermarksTest {
     define("CREATE MATERIALIZED VIEW all_events AS SELECT * FROM orders");
     define(
         "CREATE MATERIALIZED VIEW about WITH (late_events = 'skip', history = 'available') AS SELECT * FROM orders");
+  }
+
+  @Test
+  void aSourcesFirstViewHasClosedWhatItsHistoryCloses() {
+    define("DROP MATERIALIZED VIEW v1");
+    LongStream.range(0, 400).forEach(n -> append((int) n % 2, n));
+    pass(1);
+    define(
+        "CREATE MATERIALIZED VIEW closed AS SELECT DISTINCT ts FROM orders EMIT ON WINDOW CLOSE");
+    assertThat(cluster.query("SELECT count(*) FROM closed")).containsExactly("388");
+  }
+
+  @Test
+  void aViewThatIsBehindClosesNothingEarlyAndHoldsNobodyUp() {
+    define(
+        """
+        CREATE MATERIALIZED VIEW pairs AS SELECT count(*) FROM orders a JOIN orders b ON a.ts = b.ts AND a.id - b.id < 1
+        GROUP BY date_trunc('minute', a.ts) EMIT ON WINDOW CLOSE
+        """);
+    IntStream.range(0, 5000)
+        .forEach(n -> log.append(n % 2, START.toEpochMilli(), n, 1000 * START.toEpochMilli(), 1L));
+    send(0, 2, 2, 100);
+    send(1, 100);
+    assertThat(watermark()).isEqualTo("90");
+    Snapshot meanwhile = cluster.outcome(cluster.session(0).latest()).orElseThrow();
+    assertThat(meanwhile.errors()).anyMatch(error -> error.kind() == RelationState.BEHIND);
+    assertThat(meanwhile.whyUnfinished()).isEmpty();
+    while (!cluster.query("SELECT name FROM tidemark.relations WHERE state = 'behind'").isEmpty()) {
+      assertThat(cluster.simulation.now()).isLessThan(Duration.ofMinutes(3));
+      cluster.simulation.runFor(Duration.ofMillis(20));
+    }
+    assertThat(cluster.query("TABLE pairs")).containsExactly(Integer.toString(5000 * 5001 / 2 + 4));
   }
 
   /** Checks the live view and a new one. */

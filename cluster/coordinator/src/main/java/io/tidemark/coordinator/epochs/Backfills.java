@@ -65,6 +65,7 @@ final class Backfills {
     final SortedMap<RelationId, long[]> starts = new TreeMap<>();
     final SortedMap<RelationId, long[]> auditedFrom = new TreeMap<>();
     final SortedMap<RelationId, long[]> goals = new TreeMap<>();
+    final SortedMap<RelationId, Long> watermarks = new TreeMap<>();
     int loadedShards;
 
     /** Whether its starts are only where an earlier leader or attempt left off. */
@@ -327,8 +328,7 @@ final class Backfills {
       if (paced.maySwitch(catalog, build, epoch, isReady)
           && views.stream().noneMatch(view -> isResuming(catalog, view, epoch))
           && views.stream()
-              .allMatch(
-                  view -> WatermarkPlanner.hasCaughtUp((Relation.View) catalog.get(view), epoch))
+              .allMatch(view -> isDelayed(view, epoch) || hasClosed(catalog, view, epoch))
           && handovers.losesNothing(catalog, build, epoch)
           && SinkBuilds.areReady(catalog, build, epoch, this::fail)) {
         finished.addAll(views);
@@ -362,6 +362,11 @@ final class Backfills {
         && (!isDelayed(view, epoch)
             || (paced.losesGround(view, epoch, clock.nanos())
                 && build.predecessorOf(view).stream().allMatch(old -> isDelayed(old, epoch))));
+  }
+
+  private boolean hasClosed(Catalog catalog, RelationId view, CommittedEpoch epoch) {
+    return WatermarkPlanner.hasCaughtUp(
+        (Relation.View) catalog.get(view), epoch, requireNonNull(started.get(view)).watermarks);
   }
 
   private static boolean isDelayed(RelationId view, CommittedEpoch epoch) {

@@ -5,6 +5,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.KeptState;
 import io.tidemark.plan.LateEvents;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.ViewOptions;
 import io.tidemark.plan.Watermark;
 import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
@@ -63,8 +64,7 @@ final class WatermarkPlanner {
     Catalog catalog = state.history().catalogOf(epoch);
     if (!(catalog.find(id).orElse(null) instanceof Relation.View view)
         || catalog.suspended().containsKey(id)
-        || epoch.errors().stream()
-            .anyMatch(error -> error.view().equals(id) && (error.passes() || error.blocks()))) {
+        || epoch.hasWorkLeft(id)) {
       return Watermark.NONE;
     }
     WatermarkProgress progress = epoch.watermarkOf(source);
@@ -99,15 +99,24 @@ final class WatermarkPlanner {
         : null;
   }
 
-  /** Returns whether a new view has closed all that it would have if it had always been there. */
-  static boolean hasCaughtUp(Relation.View view, CommittedEpoch epoch) {
-    return !LateEvents.areSkippedBy(view)
-        || view.reads().stream()
-            .map(epoch::watermarkOf)
-            .allMatch(progress -> {
+  /**
+   * Returns whether a new view has closed all that it would have if it had always been there.
+   *
+   * @param goals by source, the watermark that was due when this was first asked
+   */
+  static boolean hasCaughtUp(
+      Relation.View view, CommittedEpoch epoch, Map<RelationId, Long> goals) {
+    view.reads()
+        .forEach(source -> goals.putIfAbsent(source, epoch.watermarkOf(source).dueMicros()));
+    return !ViewOptions.emitOnClose(view.options())
+        || goals.entrySet().stream()
+            .allMatch(goal -> {
+              WatermarkProgress progress = epoch.watermarkOf(goal.getKey());
               RelationId owner = ownerOfKeptState(view, progress);
               return progress.ofView(view.id())
-                  >= (owner == null ? progress.micros() : progress.ofView(owner));
+                  >= (owner == null
+                      ? Math.max(goal.getValue(), progress.micros())
+                      : progress.ofView(owner));
             });
   }
 

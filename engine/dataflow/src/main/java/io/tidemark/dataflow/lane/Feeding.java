@@ -161,7 +161,8 @@ final class Feeding {
       runner.run(turn, records, activeRoutes);
     } else {
       sweeps
-          .computeIfAbsent(task.number(), _ -> new StateSweep(task, freeing))
+          .computeIfAbsent(
+              task.number(), _ -> new StateSweep(task, freeing, wiring.limits.scheduler()))
           .around(turn, counted -> runner.run(counted, records, activeRoutes));
     }
   }

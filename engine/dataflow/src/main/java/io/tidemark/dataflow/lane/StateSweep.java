@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.budget.EpochScheduler;
+import io.tidemark.dataflow.budget.Priority;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Deadlines;
 import io.tidemark.dataflow.graph.Freeing;
@@ -35,8 +37,10 @@ final class StateSweep {
   private final List<TableId> tables;
   private final Deadlines deadlines;
   private final KeyCodec codec;
+  private final EpochScheduler scheduler;
 
-  StateSweep(StageSchedule.Task task, Freeing freeing) {
+  StateSweep(StageSchedule.Task task, Freeing freeing, EpochScheduler scheduler) {
+    this.scheduler = scheduler;
     view = task.view();
     notes = ViewGraph.sweepTable(task.node().ownTable());
     tables = freeing.tablesOf(task.node());
@@ -44,7 +48,7 @@ final class StateSweep {
     codec = KeyCodec.of(Freeing.keyTypesOf(task.node()));
   }
 
-  /** Runs the node, and then as much of a scan as its writes call for. */
+  /** Runs the node, and then as much of a scan as its writes call for, or time allows. */
   void around(NodeRunner.Turn turn, Consumer<NodeRunner.Turn> node) {
     ShardWriter state = turn.state();
     WriteCounter counter = new WriteCounter(state);
@@ -67,7 +71,8 @@ final class StateSweep {
     if (counter.rows == 0 && !progress.isScanning()) {
       return;
     }
-    for (long rows = PAGE_ROWS + PACE * counter.rows; rows > 0 && progress.isScanning(); ) {
+    long rows = PAGE_ROWS + PACE * counter.rows;
+    while (progress.isScanning() && (rows > 0 || scheduler.hasTime(Priority.PACED))) {
       rows -= scanPage(progress, watermark, state);
     }
     note.values.clear();

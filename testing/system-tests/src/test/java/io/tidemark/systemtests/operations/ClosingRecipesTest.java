@@ -70,6 +70,11 @@ class ClosingRecipesTest {
         for (String view : recipes.subList(1, recipes.size())) {
           run(sql, view);
         }
+        kafka.createTopic("ledger", 1);
+        run(
+            sql,
+            "CREATE SINK ledger FROM closed_days WITH (connector = 'kafka', brokers = '%s', topic = 'ledger', format = 'json', envelope = 'append')"
+                .formatted(kafka.address()));
         List<List<String>> atPin = assertAgree(sql, postgres);
         String epoch = run(sql, "SELECT pin_epoch()");
 
@@ -83,6 +88,11 @@ class ClosingRecipesTest {
 
         run(sql, replacement.replace("count(*)", "count(cart_id)"));
         assertAgree(sql, postgres);
+        Sql.await(
+            sql,
+            "SELECT sent_epoch >= %s FROM tidemark.sinks"
+                .formatted(run(sql, "SELECT current_epoch()")),
+            "t");
 
         run(sql, "SET read_epoch = " + epoch);
         assertThat(contents(sql)).isEqualTo(atPin);
@@ -101,6 +111,7 @@ class ClosingRecipesTest {
           Connection sql = restored.connect(0)) {
         assertAgree(sql, postgres);
         assertThat(run(sql, "SELECT count(*) FROM tidemark.late_events")).isEqualTo("20000");
+        run(sql, "DROP SINK ledger");
         assertThatThrownBy(() -> run(sql, replacement.replace("count(*)", "max(amount)")))
             .hasMessageContaining("would lose events");
       }
