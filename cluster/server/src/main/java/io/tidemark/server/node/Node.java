@@ -1,6 +1,6 @@
 package io.tidemark.server.node;
 
-import io.tidemark.connectors.avro.RenamedFields;
+import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.connectors.standard.StandardConnectors;
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.coordinator.RestorePointFile;
@@ -106,7 +106,7 @@ public final class Node implements AutoCloseable {
                   config.credentials() == null ? null : config.credentials().security(),
                   new SourceChecks(
                       StandardConnectors::validate,
-                      RenamedFields::noteIn,
+                      KafkaSource::withRenamedFields,
                       Thread::startVirtualThread)));
       gateway.ifPresent(sql -> platform.network().readOn(Channel.CONFIRMED, sql.firstLoop()));
       gateway.ifPresent(sql -> sql.whenCrowded(platform::yieldToQueries));

@@ -2,7 +2,6 @@ package io.tidemark.connectors.avro;
 
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.decoding.FieldMatcher;
-import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.plan.OtherFields;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -30,12 +30,13 @@ public final class RenamedFields {
    * stores rows from Avro. Throws a {@link SqlException} if columns are added to an existing source
    * and the registry cannot be asked.
    */
-  public static Relation.Source noteIn(Relation.Source source, int firstNew) {
+  public static Relation.Source noteIn(
+      Relation.Source source, int firstNew, Supplier<FieldMatcher> matcher) {
     if (!Upserts.feed(source) || !"avro".equals(source.options().get("format"))) {
       return source;
     }
     if (firstNew == 0) {
-      return withOption(source);
+      return withOption(source, matcher);
     }
     List<Set<String>> fields = namesOfFields(new SourceOptions(source.options()), true);
     return source.widened(
@@ -49,7 +50,8 @@ public final class RenamedFields {
             .toList());
   }
 
-  private static Relation.Source withOption(Relation.Source source) {
+  private static Relation.Source withOption(
+      Relation.Source source, Supplier<FieldMatcher> matching) {
     SourceOptions given = new SourceOptions(source.options());
     List<Set<String>> fields;
     try {
@@ -59,7 +61,7 @@ public final class RenamedFields {
       return source;
     }
     List<Column> columns = source.columns();
-    FieldMatcher matcher = KafkaSource.of(source, given).fieldMatcher();
+    FieldMatcher matcher = matching.get();
     List<ColumnAliases.Alias> found = new ArrayList<>();
     for (Set<String> names : fields) {
       for (String name : names) {

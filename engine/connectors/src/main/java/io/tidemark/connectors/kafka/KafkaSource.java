@@ -4,7 +4,7 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
-import io.tidemark.connectors.decoding.FieldMatcher;
+import io.tidemark.connectors.avro.RenamedFields;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.LongVector;
@@ -79,8 +79,12 @@ public record KafkaSource(
         surroundings);
   }
 
-  public FieldMatcher fieldMatcher() {
-    return format.fieldMatcher();
+  /** See {@link RenamedFields#noteIn}. */
+  public static Relation.Source withRenamedFields(Relation.Source source, int firstNew) {
+    return RenamedFields.noteIn(
+        source,
+        firstNew,
+        () -> of(source, new SourceOptions(source.options())).format.fieldMatcher());
   }
 
   private static long startAt(SourceOptions options) {
