@@ -43,6 +43,23 @@ class SinksTest {
   }
 
   @Test
+  void writesGoOnWhileTheBrokersAreAwayForTenMinutesAndAreThenSent() {
+    sink("stock", UPSERT);
+    topics.away = true;
+    for (int minute = 0; minute < 10; minute++) {
+      run("UPDATE stock SET n = n + 1");
+      nodes.simulation.runFor(Duration.ofMinutes(1));
+    }
+    assertThat(status("state")).isEqualTo("unreachable");
+
+    topics.away = false;
+    nodes.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(changes()).hasSize(20);
+    assertThat(topics.rowsAt("out", Long.MAX_VALUE)).containsExactly("1 20", "2 30");
+  }
+
+  @Test
   void withoutASnapshotOnlyLaterChangesAreSent() {
     sink("stock", UPSERT + ", snapshot = 'false'");
     run("UPDATE stock SET n = 11 WHERE id = 1");
