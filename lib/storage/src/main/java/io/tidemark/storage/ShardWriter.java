@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import java.util.function.Consumer;
 import io.tidemark.types.BytesVector;
 
 /** Changes one shard in its open epoch. Reads see those changes. */
@@ -9,4 +10,12 @@ public interface ShardWriter extends ShardReader {
    * {@link #get} of the same keys, and when a key is put only once in an epoch.
    */
   void put(TableId table, BytesVector keys, BytesVector values);
+
+  /**
+   * Has some work change a table's values in place, during which it must not use this writer.
+   * Returns false, without running it, if the table cannot be edited, as when it is partly on disk.
+   */
+  default boolean edit(TableId table, ValueEditor.Format format, Consumer<ValueEditor> work) {
+    return false;
+  }
 }

@@ -68,6 +68,11 @@ public abstract class Accumulator {
    */
   public void spill(BytesVector groupKeys, ShardWriter state, TableId table) {}
 
+  /** Returns false only if a group is sure to be empty. */
+  public boolean mayHoldRows(int group) {
+    return true;
+  }
+
   /** Returns whether the table for {@link #spill} must be ordered. */
   public boolean spillsInOrder() {
     return false;

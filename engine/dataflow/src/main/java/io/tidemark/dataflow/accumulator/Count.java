@@ -29,9 +29,12 @@ public final class Count extends Accumulator {
   public void add(Selection rows, Vector argument) {
     for (int i = 0; i < rows.count; i++) {
       int row = rows.rows[i];
-      int group = rows.groups[row];
-      counts[group] = Math.addExact(counts[group], rows.weights[row]);
+      add(rows.groups[row], rows.weights[row]);
     }
+  }
+
+  void add(int group, long count) {
+    counts[group] = Math.addExact(counts[group], count);
   }
 
   @Override

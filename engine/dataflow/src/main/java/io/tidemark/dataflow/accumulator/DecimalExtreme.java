@@ -16,7 +16,7 @@ import java.util.Map;
  * The minimum or maximum of numerics that are never retracted. Of equal values it keeps the one
  * with the smallest scale, whatever their order. A state is the group's tag and then its value.
  */
-final class DecimalExtreme extends Accumulator {
+final class DecimalExtreme extends NumberAccumulator {
   private static final byte EMPTY = 0;
   private static final byte WIDE = 1;
 
@@ -55,6 +55,25 @@ final class DecimalExtreme extends Accumulator {
         offer(rows.groups[row], values.unscaled[row], values.scales[row] + FIRST_SCALE);
       }
     }
+  }
+
+  @Override
+  int scaleOf(int group) {
+    return switch (tags[group]) {
+      case EMPTY -> NO_NUMBER;
+      case WIDE -> WIDE_NUMBER;
+      default -> tags[group] - FIRST_SCALE;
+    };
+  }
+
+  @Override
+  long digitsOf(int group) {
+    return unscaled[group];
+  }
+
+  @Override
+  void addNumber(int group, long digits, int scale, long rowCount) {
+    offer(group, digits, scale + FIRST_SCALE);
   }
 
   private void offer(int group, long digits, int tag) {

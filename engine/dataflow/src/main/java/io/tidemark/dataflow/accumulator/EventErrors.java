@@ -40,6 +40,11 @@ public final class EventErrors extends Accumulator {
   }
 
   @Override
+  public boolean mayHoldRows(int group) {
+    return errors.get(group) != null;
+  }
+
+  @Override
   public void reserve(int groupCount) {
     errors.reserve(groupCount);
     soundParts = Scratch.atLeast(soundParts, groupCount);

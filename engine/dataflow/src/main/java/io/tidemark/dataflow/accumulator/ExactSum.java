@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * #FIRST_SUM}, then the scale unless the terms are integers, then their number if they can be
  * retracted.
  */
-final class ExactSum extends Accumulator {
+final class ExactSum extends NumberAccumulator {
   private static final int EMPTY = 0;
   private static final int WIDE = 1;
   private static final int FIRST_SUM = 2;
@@ -130,7 +130,7 @@ final class ExactSum extends Accumulator {
 
   private void addTerm(int group, long unscaled, int scale, long weight) {
     if (isNarrowProduct(unscaled, weight)) {
-      addSum(group, unscaled * weight, scale, weight);
+      addNumber(group, unscaled * weight, scale, weight);
     } else {
       addWideTerm(group, BigDecimal.valueOf(unscaled, scale), weight);
     }
@@ -146,7 +146,25 @@ final class ExactSum extends Accumulator {
     wide.charge(meter);
   }
 
-  private void addSum(int group, long sum, int scale, long termCount) {
+  @Override
+  int scaleOf(int group) {
+    if (scales[group] == DecimalVector.WIDE) {
+      return WIDE_NUMBER;
+    }
+    return isEmpty(group) ? NO_NUMBER : scales[group];
+  }
+
+  @Override
+  long digitsOf(int group) {
+    return sums[group];
+  }
+
+  long termsOf(int group) {
+    return terms[group];
+  }
+
+  @Override
+  void addNumber(int group, long sum, int scale, long termCount) {
     long total = sums[group] + sum;
     if (scales[group] == scale && isNarrow(total)) {
       sums[group] = total;
@@ -205,7 +223,7 @@ final class ExactSum extends Accumulator {
       if (code >= FIRST_SUM) {
         int scale = scaled ? (int) in.unsigned(i) : 0;
         long termCount = retractable ? in.signed(i) : 1;
-        addSum(in.groups[i], Varint.unzigzag(code - FIRST_SUM), scale, termCount);
+        addNumber(in.groups[i], Varint.unzigzag(code - FIRST_SUM), scale, termCount);
       } else if (code == WIDE) {
         WideSum wide = widen(in.groups[i]);
         wide.merge(in, i);

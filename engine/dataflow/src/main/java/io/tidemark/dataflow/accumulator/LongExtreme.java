@@ -11,7 +11,7 @@ import java.util.Arrays;
  * {@link #EMPTY}, or the zigzagged value plus {@link #FIRST_VALUE}, or, where that would wrap,
  * {@link #ESCAPE} and the value.
  */
-final class LongExtreme extends Accumulator {
+final class LongExtreme extends NumberAccumulator {
   private static final int EMPTY = 0;
   private static final int ESCAPE = 1;
   private static final int FIRST_VALUE = 2;
@@ -48,6 +48,21 @@ final class LongExtreme extends Accumulator {
       int row = rows.rows[i];
       offer(rows.groups[row], values[row]);
     }
+  }
+
+  @Override
+  int scaleOf(int group) {
+    return seen[group] == 0 ? NO_NUMBER : 0;
+  }
+
+  @Override
+  long digitsOf(int group) {
+    return best[group] ^ flip;
+  }
+
+  @Override
+  void addNumber(int group, long digits, int scale, long rowCount) {
+    offer(group, digits);
   }
 
   private void offer(int group, long value) {

@@ -68,7 +68,21 @@ public final class Selection {
     narrowTo(kept);
   }
 
-  private void narrowTo(int kept) {
+  /** Returns where to list the rows to keep. That may be the array of those that are selected. */
+  int[] room() {
+    return someRows;
+  }
+
+  public int size() {
+    return count;
+  }
+
+  public int row(int index) {
+    return rows[index];
+  }
+
+  /** Keeps the first rows that are listed in {@link #room}. */
+  void narrowTo(int kept) {
     rows = someRows;
     count = kept;
   }

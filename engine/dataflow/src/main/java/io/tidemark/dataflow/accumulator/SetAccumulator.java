@@ -255,6 +255,29 @@ abstract class SetAccumulator extends Accumulator {
     }
   }
 
+  @Override
+  public final boolean mayHoldRows(int group) {
+    return spilled[group] != 0 || keptCounts[group] + values.size(group) > 0;
+  }
+
+  /** Appends a group's values and returns true, if all are in its row and take few enough bytes. */
+  final boolean list(int group, int maxBytes, BytesVector out) {
+    if (spilled[group] > 0
+        || keptLengths[group] - keptCounts[group] + values.bytes(group, 0) > maxBytes) {
+      return false;
+    }
+    for (int left = keptCounts[group], at = keptStarts[group]; left > 0; left--) {
+      int lengthBytes = Varint.length(keptData, at);
+      int length = (int) Varint.read(keptData, at, lengthBytes);
+      out.add(keptData, at + lengthBytes, length);
+      at += lengthBytes + length;
+    }
+    for (int e = values.first(group); e != ValueCounts.NO_ENTRY; e = values.next(e)) {
+      out.add(values.data(), values.start(e), values.length(e));
+    }
+    return true;
+  }
+
   final boolean mustSpill(int group) {
     return spilled[group] > 0 || values.bytes(group, TYPICAL_ENTRY_OVERHEAD) > MAX_INLINE_BYTES;
   }

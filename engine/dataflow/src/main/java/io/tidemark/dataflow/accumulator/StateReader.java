@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.accumulator;
 
+import io.tidemark.dataflow.bytes.Words;
+import io.tidemark.storage.ValueEditor;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Varint;
 import io.tidemark.types.BytesVector;
@@ -24,9 +26,7 @@ public final class StateReader {
   /** Puts a cursor at the start of each state that is not NULL. */
   public void open(BytesVector states, int[] stateGroups) {
     data = states.data;
-    groups = Scratch.atLeast(groups, states.size);
-    positions = Scratch.atLeast(positions, states.size);
-    ends = Scratch.atLeast(ends, states.size);
+    reserve(states.size);
     int[] groups = this.groups;
     int[] positions = this.positions;
     int[] ends = this.ends;
@@ -50,6 +50,41 @@ public final class StateReader {
     }
   }
 
+  private void reserve(int cursors) {
+    groups = Scratch.atLeast(groups, cursors);
+    positions = Scratch.atLeast(positions, cursors);
+    ends = Scratch.atLeast(ends, cursors);
+  }
+
+  /** Gives the cursors of packed states to another reader, and returns whether there are any. */
+  boolean moveTo(StateReader packed, ValueEditor.Format format) {
+    packed.reserve(count);
+    packed.data = data;
+    int moved = 0;
+    for (int i = 0, size = count; i < size; i++) {
+      int at = positions[i];
+      if (format.matches(Words.loadWithin(data, at), ends[i] - at)) {
+        packed.set(moved++, groups[i], at, ends[i]);
+      } else if (moved > 0) {
+        set(i - moved, groups[i], at, ends[i]);
+      }
+    }
+    packed.count = moved;
+    count -= moved;
+    return moved > 0;
+  }
+
+  private void set(int cursor, int group, int position, int end) {
+    groups[cursor] = group;
+    positions[cursor] = position;
+    ends[cursor] = end;
+  }
+
+  /** Returns a packed state's {@linkplain BitField spot}. */
+  long spot(int cursor) {
+    return BitField.spot(positions[cursor], (ends[cursor] - positions[cursor]) >>> 3);
+  }
+
   /** Moves each cursor past a number. */
   void skipNumbers() {
     byte[] data = this.data;
@@ -64,9 +99,7 @@ public final class StateReader {
     int kept = 0;
     for (int i = 0; i < count; i++) {
       if (positions[i] < ends[i]) {
-        groups[kept] = groups[i];
-        positions[kept] = positions[i];
-        ends[kept++] = ends[i];
+        set(kept++, groups[i], positions[i], ends[i]);
       }
     }
     count = kept;

@@ -1,5 +1,8 @@
 package io.tidemark.dataflow.aggregate;
 
+import io.tidemark.storage.ValueEditor;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.dataflow.accumulator.PackedStates;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.storage.ShardWriter;
@@ -13,7 +16,10 @@ import java.util.List;
 
 /** Groups in memory, found by their keys. It belongs to one thread. */
 public final class GroupTable {
+  private static final int NO_GROUP = -1;
+
   private final Groups groups;
+  private final boolean retractable;
   private final KeyCodec keyCodec;
   private final boolean keyless;
   private final KeyTable table = new KeyTable();
@@ -22,12 +28,16 @@ public final class GroupTable {
   private int[] rowGroups = {};
   private boolean combining = true;
 
+  /** The rows that were added wholly in place, less those that were not. */
+  private int fitBalance;
+
   public GroupTable(AggregateSpec spec) {
     this(spec, new Groups(spec));
   }
 
   GroupTable(AggregateSpec spec, Groups groups) {
     this.groups = groups;
+    retractable = spec.retractable();
     keyCodec = KeyCodec.of(spec.keyTypes());
     keyless = spec.keyTypes().isEmpty();
   }
@@ -50,6 +60,7 @@ public final class GroupTable {
   public void clear() {
     table.clear();
     groups.clear();
+    fitBalance = 0;
   }
 
   /** Says whether rows look for their group. Otherwise each becomes a group of its own. */
@@ -65,6 +76,67 @@ public final class GroupTable {
   /** Adds rows whose keys are encoded already. */
   public void add(BytesVector keys, Batch rows, AggregateInput feed) {
     groups.add(rows, groupsOf(keys), feed);
+  }
+
+  /** Returns which stored states can be added to in place, or null if none can. */
+  public ValueEditor.@Nullable Format packedFormat() {
+    PackedStates packed = groups.packed();
+    return packed == null ? null : packed.format();
+  }
+
+  /**
+   * Adds rows to their stored groups, before any failed row or state is added here. What does not
+   * fit one accumulator's field goes to that accumulator here, so nothing has to be taken back.
+   */
+  public void addInPlace(ValueEditor stored, BytesVector keys, Batch rows, AggregateInput feed) {
+    PackedStates packed = groups.packed();
+    if (packed == null || (rows.weights() != null && !retractable)) {
+      add(keys, rows, feed);
+      return;
+    }
+
+    long[] cells = stored.open(keys);
+    fitBalance += keys.size;
+    rowGroups = Scratch.atLeast(rowGroups, keys.size);
+    Arrays.fill(rowGroups, 0, keys.size, NO_GROUP);
+    for (int row = 0; row < keys.size; row++) {
+      // A failed group must hear of a sound row even if no accumulator does.
+      if (cells[row] == ValueEditor.NO_CELL) {
+        giveGroup(keys, row);
+      }
+    }
+    groups.growTo(table.size());
+    groups.add(
+        rows,
+        rowGroups,
+        feed,
+        (state, selected, argument) -> {
+          packed.addInPlace(state, cells, selected, argument);
+          int known = table.size();
+          for (int i = 0; i < selected.size(); i++) {
+            giveGroup(keys, selected.row(i));
+          }
+          if (table.size() > known) {
+            groups.growTo(table.size());
+          }
+        });
+  }
+
+  private void giveGroup(BytesVector keys, int row) {
+    if (rowGroups[row] == NO_GROUP) {
+      rowGroups[row] = numberOf(keys, row);
+      fitBalance -= 2;
+    }
+  }
+
+  /** Returns whether most rows that were to be added in place have needed a group here. */
+  public boolean mostRowsMisfit() {
+    return fitBalance < 0;
+  }
+
+  /** Returns a key's place in {@link #keys}. A new key is appended there, without a state. */
+  public int numberOf(BytesVector keys, int row) {
+    return table.intern(keys.data, keys.starts[row], keys.lengths[row]);
   }
 
   /** Makes the groups of these keys fail for as long as the rows are not retracted. */
@@ -87,20 +159,23 @@ public final class GroupTable {
    * Folds the groups, which are one epoch's changes, into those that a shard stores.
    *
    * @param firstSidePart the number of the first of the aggregate's side tables
+   * @param packs whether to pack all groups that fit, for later rows to be added in place
    * @param before is filled with each group's old state, or NULL
    * @return each group's new state, or NULL if it is gone. The caller stores them.
    */
   public BytesVector foldInto(
-      ShardWriter state, TableId stored, int firstSidePart, BytesVector before) {
+      ShardWriter state, TableId stored, int firstSidePart, boolean packs, BytesVector before) {
     before.clear();
     state.get(stored, keys(), before);
     rowGroups = Scratch.atLeast(rowGroups, size());
-    Arrays.setAll(rowGroups, group -> group);
+    for (int group = 0; group < size(); group++) {
+      rowGroups[group] = group;
+    }
     groups.mergeStored(before, rowGroups);
     groups.spill(keys(), state, stored.relation(), firstSidePart);
-    BytesVector after = states();
-    groups.eraseEmpty(after);
-    return after;
+    groups.writeStored(states, before, packs);
+    groups.eraseEmpty(states);
+    return states;
   }
 
   private int[] groupsOf(Batch rows) {

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.aggregate;
 
+import org.jspecify.annotations.Nullable;
+import io.tidemark.dataflow.accumulator.PackedStates;
 import io.tidemark.dataflow.accumulator.Accumulator;
 import io.tidemark.dataflow.accumulator.Accumulators;
 import io.tidemark.dataflow.accumulator.Count;
@@ -42,6 +44,7 @@ final class Groups {
   private final Selection selection = new Selection();
   private final StateReader reader = new StateReader();
   private final StateWriter writer = new StateWriter();
+  private final @Nullable PackedStates packed;
   private boolean hasErrors;
   private int size;
 
@@ -60,6 +63,16 @@ final class Groups {
     accumulators = spec.states().stream().map(accumulatorOf).toArray(Accumulator[]::new);
     errors =
         spec.retractable() ? Accumulators.extreme(SqlType.TEXT, false, true) : new EventErrors();
+    packed = PackedStates.of(accumulators, spec.states(), spec.inputTypes(), spec.retractable());
+  }
+
+  /** Gets the rows for an accumulator first, and leaves those selected that it does not take. */
+  interface Shortcut {
+    void take(int state, Selection rows, Vector argument);
+  }
+
+  @Nullable PackedStates packed() {
+    return packed;
   }
 
   void growTo(int groupCount) {
@@ -83,6 +96,10 @@ final class Groups {
   }
 
   void add(Batch rows, int[] rowGroups, AggregateInput feed) {
+    add(rows, rowGroups, feed, (_, _, _) -> {});
+  }
+
+  void add(Batch rows, int[] rowGroups, AggregateInput feed, Shortcut shortcut) {
     selection.reset(rows.size(), rowGroups, rows.weights());
     for (AggregateInput.Binding binding : feed.bindings()) {
       selection.selectAll();
@@ -92,7 +109,10 @@ final class Groups {
       Vector argument =
           binding.argument() == AggregateCall.NONE ? NO_ARGUMENT : rows.column(binding.argument());
       selection.keepPresent(argument);
-      accumulators[binding.state()].add(selection, argument);
+      shortcut.take(binding.state(), selection, argument);
+      if (selection.size() > 0) {
+        accumulators[binding.state()].add(selection, argument);
+      }
     }
     if (hasErrors && errors instanceof EventErrors events) {
       for (int row = 0; row < rows.size(); row++) {
@@ -127,6 +147,9 @@ final class Groups {
   /** As {@link #merge}, for each group's stored state. Only a spill and a write may follow. */
   void mergeStored(BytesVector states, int[] stateGroups) {
     reader.open(states, stateGroups);
+    if (packed != null) {
+      packed.merge(reader);
+    }
     for (Accumulator accumulator : accumulators) {
       accumulator.mergeStored(reader);
     }
@@ -136,6 +159,9 @@ final class Groups {
   /** Reads one state into each empty group, as far as the wanted accumulators' results need it. */
   void load(BytesVector states, int[] stateGroups, BitSet wanted) {
     reader.open(states, stateGroups);
+    if (packed != null) {
+      packed.load(reader, wanted);
+    }
     for (int state = 0; state < accumulators.length; state++) {
       if (wanted.get(state)) {
         accumulators[state].load(reader);
@@ -197,6 +223,29 @@ final class Groups {
       errors.write(writer);
     }
     writer.finish(states);
+  }
+
+  /**
+   * As {@link #write}, for the store. A group that was packed stays so if it can.
+   *
+   * @param packsAll whether to pack the others too
+   */
+  void writeStored(BytesVector states, BytesVector before, boolean packsAll) {
+    if (packed == null) {
+      write(states);
+      return;
+    }
+    PackedStates form = packed;
+    if (form.measure(
+        size,
+        group ->
+            (packsAll || form.isPacked(before, group))
+                && !(hasErrors && errors.mayHoldRows(group)))) {
+      states.reset(size);
+    } else {
+      write(states);
+    }
+    form.write(states);
   }
 
   /** Turns into NULLs the states of groups whose rows have all been retracted. */

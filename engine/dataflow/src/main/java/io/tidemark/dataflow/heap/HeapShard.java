@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.heap;
 
+import io.tidemark.storage.ValueEditor;
+import java.util.function.Consumer;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -25,15 +27,26 @@ public final class HeapShard implements ShardWriter {
     NavigableMap<byte[], byte[]> rows = rowsOf(table);
     int before = values.used;
     for (int i = 0; i < keys.size; i++) {
-      byte[] value = rows.get(keys.bytes(i));
-      if (value == null) {
-        values.addNull();
-      } else {
-        values.add(value);
-      }
+      add(rows.get(keys.bytes(i)), values);
     }
     readKeys += keys.size;
     largestGetBytes = Math.max(largestGetBytes, values.used - before);
+  }
+
+  static void add(byte @Nullable [] value, BytesVector values) {
+    if (value == null) {
+      values.addNull();
+    } else {
+      values.add(value);
+    }
+  }
+
+  @Override
+  public boolean edit(TableId table, ValueEditor.Format format, Consumer<ValueEditor> work) {
+    try (CopyingEditor editor = new CopyingEditor(rowsOf(table), format)) {
+      work.accept(editor);
+    }
+    return true;
   }
 
   @Override

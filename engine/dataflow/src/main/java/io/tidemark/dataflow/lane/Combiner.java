@@ -20,7 +20,7 @@ final class Combiner implements BlockReceiver.Receiver {
   /** A probe costs about a tenth of what a record does on its way to the stored group. */
   private static final int MIN_PERCENT_SAVED = 10;
 
-  private static final int FILLS_BETWEEN_TRIALS = 15;
+  static final int FILLS_BETWEEN_TRIALS = 15;
 
   /** A record costs about three times what a row does in a block, and a probe as much again. */
   private static final int MIN_PERCENT_SAVED_OVER_BLOCKS = 70;

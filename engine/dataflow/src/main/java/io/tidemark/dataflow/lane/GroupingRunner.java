@@ -1,64 +1,114 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.aggregate.AggregateInput;
 import io.tidemark.dataflow.aggregate.GroupTable;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.storage.ShardWriter;
-import io.tidemark.types.Batch;
+import io.tidemark.storage.ValueEditor;
 import io.tidemark.types.BytesVector;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Updates an aggregate's table, with one get and one put for each group that an epoch touches. */
-final class GroupingRunner implements NodeRunner, BlockReceiver.Receiver {
+/**
+ * Updates an aggregate's table. Rows that come in blocks are added to their stored groups in place.
+ * Combined records, and whatever does not fit there, take one get and one put for each group.
+ */
+final class GroupingRunner implements NodeRunner {
   private final OperatorNode.Grouping node;
   private final GroupTable table;
   private final RowReader reader;
-  private final @Nullable OpenGroups open;
   private final BytesVector before = new BytesVector();
 
-  /**
-   * Makes a runner that publishes its groups as this reader decodes them.
-   *
-   * @param open null if it publishes every change
-   */
-  GroupingRunner(OperatorNode.Grouping node, RowReader reader, @Nullable OpenGroups open) {
-    this.open = open;
+  /** What has been changed in place, if anyone listens. */
+  private final ValueChanges edited =
+      new ValueChanges(new BytesVector(), new BytesVector(), new BytesVector());
+
+  private @Nullable Consumer<BlockReceiver.Receiver> blocks;
+
+  /** Whether the store allowed the last edit. If not, packing groups would only cost space. */
+  private boolean isEditable;
+
+  /** Where most rows do not fit, looking for their cells is wasted, and is only tried at times. */
+  private int runsToBypass;
+
+  /** Makes a runner that publishes its groups as this reader decodes them. */
+  GroupingRunner(OperatorNode.Grouping node, RowReader reader) {
     this.node = node;
     table = new GroupTable(node.spec());
     this.reader = reader;
   }
 
-  /** Adds rows to those of the next run. */
-  @Override
-  public void add(BytesVector keys, Batch rows, AggregateInput feed) {
-    table.add(keys, rows, feed);
+  /** Has the next run also take the rows that this hands over. */
+  void expect(Consumer<BlockReceiver.Receiver> rows) {
+    blocks = rows;
   }
 
   @Override
   public void run(Turn turn, List<Records> inputs, ActiveRoutes activeRoutes) {
+    ShardWriter state = turn.state();
+    Consumer<BlockReceiver.Receiver> rows = blocks;
+    blocks = null;
+    edited.clear();
+    if (rows != null && !addInPlace(rows, state, activeRoutes.isListening())) {
+      rows.accept(table::add);
+    }
+
     Records records = inputs.getFirst();
     table.merge(records.keys, records.values);
     if (node.runsWithoutInput(turn.shard())) {
       table.addEmptyKey();
     }
-    if (open != null) {
-      open.run(turn, fold(turn.state()), reader, activeRoutes);
-    } else if (table.size() > 0) {
-      fold(turn.state()).apply(turn.state(), node.table(), reader, activeRoutes);
+    if (table.size() == 0) {
+      edited.publish(reader, activeRoutes);
+      return;
     }
+
+    BytesVector after =
+        table.foldInto(state, node.table(), node.firstSidePart(), rows != null && isEditable, before);
+    state.put(node.table(), table.keys(), after);
+    joinEdited(after);
+    new ValueChanges(table.keys(), before, after).publish(reader, activeRoutes);
     table.clear();
   }
 
-  private ValueChanges fold(ShardWriter state) {
-    BytesVector keys = table.keys();
-    return new ValueChanges(
-        keys,
-        before,
-        keys.size == 0
-            ? before
-            : table.foldInto(state, node.table(), node.firstSidePart(), before));
+  /** Returns false if it has taken no rows. Otherwise the table has all that did not fit. */
+  private boolean addInPlace(
+      Consumer<BlockReceiver.Receiver> rows, ShardWriter state, boolean listsChanges) {
+    ValueEditor.Format format = table.packedFormat();
+    if (format == null) {
+      return false;
+    }
+    if (runsToBypass > 0) {
+      runsToBypass--;
+      return false;
+    }
+    isEditable =
+        state.edit(
+            node.table(),
+            format,
+            editor -> {
+              rows.accept(
+                  (keys, batch, feed) -> table.addInPlace(editor, keys, batch, feed));
+              if (listsChanges) {
+                editor.listOpened(edited.keys(), edited.before(), edited.after());
+              }
+            });
+    runsToBypass = table.mostRowsMisfit() ? Combiner.FILLS_BETWEEN_TRIALS : 0;
+    return isEditable;
+  }
+
+  /** Makes one change of a group's two, since its state between them may be one that never was. */
+  private void joinEdited(BytesVector after) {
+    for (int row = 0; row < edited.keys().size; row++) {
+      int group = table.numberOf(edited.keys(), row);
+      if (group < before.size) {
+        before.setFrom(group, edited.before(), row);
+      } else {
+        before.addFrom(edited.before(), row);
+        after.addFrom(edited.after(), row);
+      }
+    }
   }
 }

@@ -277,7 +277,8 @@ public final class LocalDataflow implements Dataflow {
     Records blocks = wiring.inbox.take(task.blockChannel());
     long rows = BlockDecoder.rowCount(blocks) + wiring.inbox.size(task.firstChannel());
     if (Passes.isOneEnough(rows) && !queued) {
-      wiring.unload(blocks, (GroupingRunner) wiring.runner(task, (int) rows));
+      ((GroupingRunner) wiring.runner(task, (int) rows))
+          .expect(receiver -> wiring.unload(blocks, receiver));
     } else {
       wiring.unload(blocks, wiring.directCombiner(task, 2 * BlockReceiver.BATCH_ROWS));
       wiring.drainDirectCombiner(task);

@@ -2,6 +2,7 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.budget.Priority;
+import io.tidemark.storage.ValueEditor;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Deadlines;
 import io.tidemark.dataflow.graph.Freeing;
@@ -127,6 +128,12 @@ final class StateSweep {
     public void put(TableId table, BytesVector keys, BytesVector values) {
       rows += tables.contains(table) ? keys.size : 0;
       state.put(table, keys, values);
+    }
+
+    @Override
+    public boolean edit(TableId table, ValueEditor.Format format, Consumer<ValueEditor> work) {
+      return state.edit(
+          table, format, work.andThen(editor -> rows += tables.contains(table) ? editor.size() : 0));
     }
 
     @Override

@@ -16,10 +16,28 @@ record ValueChanges(BytesVector keys, BytesVector before, BytesVector after) {
     }
     if (keys.size > 0) {
       state.put(table, keys, after);
-      if (activeRoutes.isListening()) {
-        activeRoutes.retract(reader, keys, before);
-        activeRoutes.publish(reader, keys, after);
-      }
+      send(reader, activeRoutes);
+    }
+  }
+
+  /** Does the same for values that are stored already. */
+  void publish(RowReader reader, ActiveRoutes activeRoutes) {
+    if (activeRoutes.isListening()) {
+      dropUnchanged();
+      send(reader, activeRoutes);
+    }
+  }
+
+  void clear() {
+    keys.clear();
+    before.clear();
+    after.clear();
+  }
+
+  private void send(RowReader reader, ActiveRoutes activeRoutes) {
+    if (keys.size > 0 && activeRoutes.isListening()) {
+      activeRoutes.retract(reader, keys, before);
+      activeRoutes.publish(reader, keys, after);
     }
   }
 

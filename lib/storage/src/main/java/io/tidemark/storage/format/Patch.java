@@ -29,13 +29,26 @@ public final class Patch {
     for (int offset = 0; offset != padded; offset += Long.BYTES) {
       long word = NativeWords.read(source, from + offset, length - offset);
       long difference = word ^ oldWord(value, oldLength, offset);
-      long changed = nonZeroBytes(difference);
       Native.putLong(value + offset, word);
-      data[mask++] = (byte) Long.compress(changed, LOW_BITS);
-      NativeWords.write(data, at, Long.compress(difference, changed * 0xff));
-      at += Long.bitCount(changed);
+      at = writeWord(data, mask++, at, difference);
     }
     return at;
+  }
+
+  /** Writes how two values of whole words differ, and returns the position after the patch. */
+  public static int writeWords(byte[] data, int mask, long old, long value, int length) {
+    int at = mask + length / Long.BYTES;
+    for (int offset = 0; offset != length; offset += Long.BYTES) {
+      at = writeWord(data, mask++, at, Native.getLong(old + offset) ^ Native.getLong(value + offset));
+    }
+    return at;
+  }
+
+  private static int writeWord(byte[] data, int mask, int at, long difference) {
+    long changed = nonZeroBytes(difference);
+    data[mask] = (byte) Long.compress(changed, LOW_BITS);
+    NativeWords.write(data, at, Long.compress(difference, changed * 0xff));
+    return at + Long.bitCount(changed);
   }
 
   /** Changes a value as {@link #write} did. */

@@ -1,5 +1,7 @@
 package io.tidemark.storage.shard;
 
+import io.tidemark.storage.ValueEditor;
+import java.util.function.Consumer;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.format.Frame;
@@ -92,7 +94,25 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
     }
   }
 
-  /** Returns the delta of all puts since the last call. */
+  @Override
+  public boolean edit(TableId id, ValueEditor.Format format, Consumer<ValueEditor> work) {
+    synchronized (tables) {
+      tables.requireOpen();
+      Table table = tables.findOrCreate(id);
+      if (table.isPartial) {
+        return false;
+      }
+      InPlaceEdit edit = new InPlaceEdit(tables, table, format);
+      try {
+        work.accept(edit);
+      } finally {
+        edit.finish(delta);
+      }
+      return true;
+    }
+  }
+
+  /** Returns the delta of all edits and puts since the last call. */
   byte[] takeDelta() {
     lastGets.clear();
     Frame.end(delta, 0);

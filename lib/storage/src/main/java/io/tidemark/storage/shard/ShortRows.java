@@ -147,7 +147,7 @@ final class ShortRows {
   }
 
   /** Copies a row to its entry in the undo log, and gives it its next header. */
-  private static void save(long row, int bytes, long entry, long header) {
+  static void save(long row, int bytes, long entry, long header) {
     Native.copyQuad(row, entry);
     if (bytes > Row.COMPACT_BYTES) {
       Native.copyQuad(row + bytes - Row.COMPACT_BYTES, entry + bytes - Row.COMPACT_BYTES);
@@ -155,7 +155,7 @@ final class ShortRows {
     Native.putLong(row, header);
   }
 
-  private static byte[] room(Output out, int rows) {
+  static byte[] room(Output out, int rows) {
     out.reserve(rows * MAX_ENTRY_BYTES);
     return out.array();
   }

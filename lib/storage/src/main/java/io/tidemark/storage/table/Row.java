@@ -122,7 +122,11 @@ public final class Row {
   }
 
   public static void setVersion(long row, long version) {
-    Native.putLong(row, version << VERSION_SHIFT | (header(row) & LENGTHS));
+    Native.putLong(row, withVersion(header(row), version));
+  }
+
+  public static long withVersion(long header, long version) {
+    return version << VERSION_SHIFT | (header & LENGTHS);
   }
 
   public static int keyLength(long row) {
@@ -250,7 +254,8 @@ public final class Row {
     return key(row) + NativeWords.padded(keyLength(row));
   }
 
-  private static void add(long address, int length, BytesVector vector) {
+  /** Appends a key or a value, given its address. */
+  public static void add(long address, int length, BytesVector vector) {
     vector.reserveBytes(length + NativeWords.LOAD_SLACK_BYTES);
     NativeWords.load(address, length, vector.data, vector.used);
     vector.take(vector.size++, length);

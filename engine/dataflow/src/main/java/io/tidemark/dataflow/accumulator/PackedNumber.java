@@ -1,0 +1,95 @@
+package io.tidemark.dataflow.accumulator;
+
+import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.types.DecimalVector;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.Vector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link NumberAccumulator}'s group as a field of signed digits above a tag. The tag is the scale
+ * plus one, and an empty group's field is zero.
+ */
+abstract class PackedNumber implements PackedAccumulator {
+  static final int INTEGER_TAG_BITS = 1;
+  static final int NUMERIC_TAG_BITS = 4;
+
+  final BitField field;
+  final int tagBits;
+  private final NumberAccumulator numbers;
+
+  PackedNumber(NumberAccumulator numbers, BitField field, int tagBits) {
+    this.numbers = numbers;
+    this.field = field;
+    this.tagBits = tagBits;
+  }
+
+  static long[] digitsOf(Vector argument) {
+    return argument instanceof DecimalVector decimals
+        ? decimals.unscaled
+        : ((LongVector) argument).values;
+  }
+
+  static byte @Nullable [] scalesOf(Vector argument) {
+    return argument instanceof DecimalVector decimals ? decimals.scales : null;
+  }
+
+  /** Returns a row's tag. That of a wide numeric fits no field. */
+  static long tagOf(byte @Nullable [] scales, int row) {
+    return scales == null ? 1 : Byte.toUnsignedLong(scales[row]) + 1;
+  }
+
+  final long tagIn(long code) {
+    return code & ~(-1L << tagBits);
+  }
+
+  /** Returns zero if a cell's field can hold these digits, and is empty or has the same tag. */
+  final long misfit(long digits, long tag, long oldTag, long cell) {
+    return (Varint.zigzag(digits) >>> (field.bits(cell) - tagBits))
+        | (tag >>> tagBits)
+        | (oldTag * (oldTag ^ tag));
+  }
+
+  @Override
+  public List<BitField> fields() {
+    return List.of(field);
+  }
+
+  @Override
+  public void merge(StateReader in) {
+    for (int i = 0; i < in.count; i++) {
+      merge(in, i, 1);
+    }
+  }
+
+  final void merge(StateReader in, int cursor, long rowCount) {
+    long spot = in.spot(cursor);
+    long code = field.signed(field.load(in.data, spot), spot);
+    // A sum whose rows have all been retracted in place still has their tag.
+    if (tagIn(code) != 0 && (code >> tagBits | rowCount) != 0) {
+      numbers.addNumber(in.groups[cursor], code >> tagBits, (int) tagIn(code) - 1, rowCount);
+    }
+  }
+
+  @Override
+  public void measure(int[] words, int groupCount) {
+    for (int group = 0; group < groupCount; group++) {
+      int tag = numbers.scaleOf(group) + 1;
+      if (tag >>> tagBits != 0) {
+        words[group] = PackedStates.UNFIT;
+      } else if (tag != 0) {
+        int bits = tagBits + PackedCount.bitsOf(Varint.zigzag(numbers.digitsOf(group)));
+        words[group] = field.wordsFor(bits, words[group]);
+      }
+    }
+  }
+
+  @Override
+  public void write(int group, byte[] data, long spot) {
+    int tag = numbers.scaleOf(group) + 1;
+    if (tag != 0) {
+      field.fill(data, spot, numbers.digitsOf(group) << tagBits | tag);
+    }
+  }
+}

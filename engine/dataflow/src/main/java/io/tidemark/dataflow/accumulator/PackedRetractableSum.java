@@ -1,0 +1,74 @@
+package io.tidemark.dataflow.accumulator;
+
+import io.tidemark.storage.ValueEditor;
+import io.tidemark.storage.memory.Native;
+import io.tidemark.types.Vector;
+import java.util.List;
+
+/** A sum with a second field, which counts its terms. */
+final class PackedRetractableSum extends PackedSum {
+  private final ExactSum sums;
+  private final BitField terms = BitField.atLeast(PackedCount.LEAST_BITS);
+
+  PackedRetractableSum(ExactSum sums, boolean scaled) {
+    super(sums, scaled);
+    this.sums = sums;
+  }
+
+  @Override
+  public List<BitField> fields() {
+    return List.of(field, terms);
+  }
+
+  @Override
+  public void addInPlace(long[] cells, Selection rows, Vector argument) {
+    long[] values = digitsOf(argument);
+    byte[] scales = scalesOf(argument);
+    int[] left = rows.room();
+    int leftCount = 0;
+    for (int i = 0; i < rows.count; i++) {
+      int row = rows.rows[i];
+      if (cells[row] == ValueEditor.NO_CELL
+          || !tryAdd(cells[row], values[row], tagOf(scales, row), rows.weights[row])) {
+        left[leftCount++] = row;
+      }
+    }
+    rows.narrowTo(leftCount);
+  }
+
+  private boolean tryAdd(long cell, long digits, long tag, long weight) {
+    long address = terms.address(cell);
+    long old = terms.unsigned(Native.getLong(address), cell);
+    long count = old + weight;
+    long product = digits * weight;
+    if (count >>> terms.bits(cell) != 0
+        || Math.multiplyHigh(digits, weight) != product >> (Long.SIZE - 1)
+        || !tryAdd(cell, product, tag)) {
+      return false;
+    }
+    // The sum may lie in the same eight bytes, so they are loaded again.
+    Native.putLong(address, Native.getLong(address) ^ terms.placed(old ^ count, cell));
+    return true;
+  }
+
+  @Override
+  public void merge(StateReader in) {
+    for (int i = 0; i < in.count; i++) {
+      merge(in, i, terms.unsigned(terms.load(in.data, in.spot(i)), in.spot(i)));
+    }
+  }
+
+  @Override
+  public void measure(int[] words, int groupCount) {
+    super.measure(words, groupCount);
+    for (int group = 0; group < groupCount; group++) {
+      words[group] = terms.wordsFor(PackedCount.bitsOf(sums.termsOf(group)), words[group]);
+    }
+  }
+
+  @Override
+  public void write(int group, byte[] data, long spot) {
+    super.write(group, data, spot);
+    terms.fill(data, spot, sums.termsOf(group));
+  }
+}
