@@ -3,7 +3,6 @@ package io.tidemark.dataflow.accumulator;
 import static io.tidemark.storage.ValueEditor.MAX_WORDS;
 
 import io.tidemark.dataflow.bytes.Words;
-import io.tidemark.storage.memory.Native;
 
 /**
  * Some bits of a packed state, whose place and width depend on how many words the state has.
@@ -92,6 +91,16 @@ final class BitField {
 
   long address(long cell) {
     return addressOf(cell) + byteFor(offsets, cell);
+  }
+
+  /** Returns what turns a cell of so many words into the field's {@link #address}. */
+  long offsetFromCell(int words) {
+    return address(words) - words;
+  }
+
+  /** Returns the number of its lowest bit in the eight bytes at its address. */
+  int shift(int words) {
+    return byteFor(shifts, words);
   }
 
   /** Returns the eight bytes that have the field. */

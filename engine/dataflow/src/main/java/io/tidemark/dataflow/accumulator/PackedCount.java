@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.accumulator;
 
-import io.tidemark.storage.ValueEditor;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.Vector;
 import java.util.List;
@@ -27,8 +26,10 @@ final class PackedCount implements PackedAccumulator {
 
   /** Leaves a row that would bring a count to zero, since its group may then have to go. */
   @Override
-  public void addInPlace(long[] cells, Selection rows, Vector argument) {
-    BitField field = this.field;
+  public void addInPlace(long[] cells, int words, Selection rows, Vector argument) {
+    long offset = field.offsetFromCell(words);
+    int shift = field.shift(words);
+    long most = field.unsigned(-1, words);
     int[] selected = rows.rows;
     int[] left = rows.room();
     long[] weights = rows.weights;
@@ -36,13 +37,11 @@ final class PackedCount implements PackedAccumulator {
     for (int i = 0, end = rows.count; i < end; i++) {
       int row = selected[i];
       long cell = cells[row];
-      if (cell != ValueEditor.NO_CELL) {
-        long address = field.address(cell);
-        long word = Native.getLong(address);
-        long old = field.unsigned(word, cell);
-        long count = old + weights[row];
-        if ((count | (count - 1)) >>> field.bits(cell) == 0) {
-          Native.putLong(address, word ^ field.placed(old ^ count, cell));
+      if (BitField.wordsOf(cell) == words) {
+        long word = Native.getLong(cell + offset);
+        long weight = weights[row];
+        if (Long.compareUnsigned((word >>> shift & most) + weight - 1, most) < 0) {
+          Native.putLong(cell + offset, word + (weight << shift));
           continue;
         }
       }

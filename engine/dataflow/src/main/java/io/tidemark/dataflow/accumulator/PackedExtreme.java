@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.accumulator;
 
-import io.tidemark.storage.ValueEditor;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
@@ -29,8 +28,11 @@ final class PackedExtreme extends PackedNumber {
   }
 
   @Override
-  public void addInPlace(long[] cells, Selection rows, Vector argument) {
-    BitField field = this.field;
+  public void addInPlace(long[] cells, int words, Selection rows, Vector argument) {
+    long offset = field.offsetFromCell(words);
+    int shift = field.shift(words);
+    int spareBits = Long.SIZE - field.bits(words);
+    long mask = field.placed(-1, words);
     long[] values = digitsOf(argument);
     byte[] scales = scalesOf(argument);
     int[] selected = rows.rows;
@@ -39,16 +41,14 @@ final class PackedExtreme extends PackedNumber {
     for (int i = 0, end = rows.count; i < end; i++) {
       int row = selected[i];
       long cell = cells[row];
-      if (cell != ValueEditor.NO_CELL) {
-        long address = field.address(cell);
-        long word = Native.getLong(address);
-        long old = field.signed(word, cell);
-        long value = values[row];
-        long tag = tagOf(scales, row);
-        if (misfit(value, tag, tagIn(old), cell) == 0) {
-          long code = value << tagBits | tag;
-          long ifWins = (((old ^ flip) - (code ^ flip)) | (tagIn(old) - 1)) >> (Long.SIZE - 1);
-          Native.putLong(address, word ^ field.placed((old ^ code) & ifWins, cell));
+      if (BitField.wordsOf(cell) == words) {
+        long word = Native.getLong(cell + offset);
+        long old = word >>> shift << spareBits >> spareBits;
+        long tag = scales == null ? 1 : tagOf(scales[row]);
+        long code = (values[row] << tagBits | tag) << spareBits >> spareBits;
+        if (code >> tagBits == values[row] && (scales == null || admits(tag, old))) {
+          long ifWins = (((old ^ flip) - (code ^ flip)) | ((old - 1) & ~old)) >> (Long.SIZE - 1);
+          Native.putLong(cell + offset, word ^ ((old ^ code) << shift & mask & ifWins));
           continue;
         }
       }

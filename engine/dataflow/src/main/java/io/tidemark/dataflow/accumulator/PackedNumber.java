@@ -35,20 +35,24 @@ abstract class PackedNumber implements PackedAccumulator {
     return argument instanceof DecimalVector decimals ? decimals.scales : null;
   }
 
-  /** Returns a row's tag. That of a wide numeric fits no field. */
-  static long tagOf(byte @Nullable [] scales, int row) {
-    return scales == null ? 1 : Byte.toUnsignedLong(scales[row]) + 1;
+  /** Returns a numeric's tag. That of a wide one fits no field. */
+  static long tagOf(byte scale) {
+    return Byte.toUnsignedLong(scale) + 1;
   }
 
   final long tagIn(long code) {
     return code & ~(-1L << tagBits);
   }
 
-  /** Returns zero if a cell's field can hold these digits, and is empty or has the same tag. */
-  final long misfit(long digits, long tag, long oldTag, long cell) {
-    return (Varint.zigzag(digits) >>> (field.bits(cell) - tagBits))
-        | (tag >>> tagBits)
-        | (oldTag * (oldTag ^ tag));
+  /** Returns the sign's bit there. With it inverted, the digits count up from the least. */
+  final long signBit(int words) {
+    return Long.highestOneBit(field.placed(-1, words));
+  }
+
+  /** Tells whether a numeric's tag fits, and the field is empty or has the same. */
+  static boolean admits(long tag, long oldCode) {
+    long oldTag = oldCode & ((1 << NUMERIC_TAG_BITS) - 1);
+    return ((tag >>> NUMERIC_TAG_BITS) | (oldTag * (oldTag ^ tag))) == 0;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.accumulator;
 
-import io.tidemark.storage.ValueEditor;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.Vector;
 import java.util.List;
@@ -21,34 +20,33 @@ final class PackedRetractableSum extends PackedSum {
   }
 
   @Override
-  public void addInPlace(long[] cells, Selection rows, Vector argument) {
+  public void addInPlace(long[] cells, int words, Selection rows, Vector argument) {
+    int shift = field.shift(words);
+    long sign = signBit(words);
+    long most = field.unsigned(-1, words) >>> tagBits;
     long[] values = digitsOf(argument);
     byte[] scales = scalesOf(argument);
     int[] left = rows.room();
     int leftCount = 0;
     for (int i = 0; i < rows.count; i++) {
       int row = rows.rows[i];
-      if (cells[row] == ValueEditor.NO_CELL
-          || !tryAdd(cells[row], values[row], tagOf(scales, row), rows.weights[row])) {
-        left[leftCount++] = row;
+      long cell = cells[row];
+      if (BitField.wordsOf(cell) == words) {
+        long weight = rows.weights[row];
+        long address = terms.address(cell);
+        long count = terms.unsigned(Native.getLong(address), words) + weight;
+        long product = values[row] * weight;
+        if (count >>> terms.bits(words) == 0
+            && Math.multiplyHigh(values[row], weight) == product >> (Long.SIZE - 1)
+            && tryAdd(field.address(cell), product, scales, row, shift, shift + tagBits, sign, most)) {
+          // The sum may lie in the same eight bytes, so they are loaded again.
+          Native.putLong(address, Native.getLong(address) + (weight << terms.shift(words)));
+          continue;
+        }
       }
+      left[leftCount++] = row;
     }
     rows.narrowTo(leftCount);
-  }
-
-  private boolean tryAdd(long cell, long digits, long tag, long weight) {
-    long address = terms.address(cell);
-    long old = terms.unsigned(Native.getLong(address), cell);
-    long count = old + weight;
-    long product = digits * weight;
-    if (count >>> terms.bits(cell) != 0
-        || Math.multiplyHigh(digits, weight) != product >> (Long.SIZE - 1)
-        || !tryAdd(cell, product, tag)) {
-      return false;
-    }
-    // The sum may lie in the same eight bytes, so they are loaded again.
-    Native.putLong(address, Native.getLong(address) ^ terms.placed(old ^ count, cell));
-    return true;
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.tidemark.dataflow.accumulator;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Varint;
 import io.tidemark.dataflow.bytes.Words;
-import io.tidemark.storage.ValueEditor;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
@@ -75,34 +74,40 @@ final class PackedSet implements PackedAccumulator {
   }
 
   @Override
-  public void addInPlace(long[] cells, Selection rows, Vector argument) {
+  public void addInPlace(long[] cells, int words, Selection rows, Vector argument) {
+    int[] selected = rows.rows;
     int[] left = rows.room();
     int leftCount = 0;
-    for (int i = 0; i < rows.count; i++) {
-      int row = rows.rows[i];
-      if (cells[row] == ValueEditor.NO_CELL || !tryAdd(cells[row], memberOf(argument, row))) {
+    for (int i = 0, end = rows.count; i < end; i++) {
+      int row = selected[i];
+      long cell = cells[row];
+      if (BitField.wordsOf(cell) != words || !tryAdd(cell, words, memberOf(argument, row))) {
         left[leftCount++] = row;
       }
     }
     rows.narrowTo(leftCount);
   }
 
-  private boolean tryAdd(long cell, long member) {
-    long sizeAddress = slotBytes.address(cell);
-    int oldSize = (int) slotBytes.unsigned(Native.getLong(sizeAddress), cell);
+  private boolean tryAdd(long cell, int words, long member) {
+    long sizeAddress = cell + slotBytes.offsetFromCell(words);
+    int oldSize = (int) slotBytes.unsigned(Native.getLong(sizeAddress), words);
     int size = oldSize | (bytesOf(member) & ((oldSize - 1) >> (Integer.SIZE - 1)));
-    if (bytesOf(member) > size || size == Long.BYTES) {
+    if (bytesOf(member) > size || size == Long.BYTES || !include(cell, words, member, size)) {
       return false;
     }
-    for (int at = slots.firstByte(cell); at + size <= endOfSlots(cell); at += size) {
-      int offset = BitField.loadOffset(cell, at);
+    Native.putLong(sizeAddress, Native.getLong(sizeAddress) | slotBytes.placed(size, words));
+    return true;
+  }
+
+  private boolean include(long cell, int words, long member, int size) {
+    for (int at = slots.firstByte(words); at + size <= endOfSlots(words); at += size) {
+      int offset = BitField.loadOffset(words, at);
       long address = BitField.addressOf(cell) + offset;
       long word = Native.getLong(address);
       long held = memberIn(word, at - offset, size);
       // One test for a free slot and for the member's own, since nobody can predict which it is.
       if ((-held & -(held ^ member)) >= 0) {
         Native.putLong(address, word | member << (Byte.SIZE * (at - offset)));
-        Native.putLong(sizeAddress, Native.getLong(sizeAddress) | slotBytes.placed(size, cell));
         return true;
       }
     }

@@ -1,13 +1,13 @@
 package io.tidemark.dataflow.accumulator;
 
-import io.tidemark.storage.ValueEditor;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.Vector;
 
 /** A sum of integers or numerics that are never retracted. */
 class PackedSum extends PackedNumber {
   private static final int LEAST_INTEGER_BITS = 12 + INTEGER_TAG_BITS;
-  private static final int LEAST_NUMERIC_BITS = 22 + NUMERIC_TAG_BITS;
+  private static final int LEAST_NUMERIC_BITS = 30 + NUMERIC_TAG_BITS;
 
   PackedSum(ExactSum sums, boolean scaled) {
     super(
@@ -17,7 +17,12 @@ class PackedSum extends PackedNumber {
   }
 
   @Override
-  public void addInPlace(long[] cells, Selection rows, Vector argument) {
+  public void addInPlace(long[] cells, int words, Selection rows, Vector argument) {
+    long offset = field.offsetFromCell(words);
+    int shift = field.shift(words);
+    int digitShift = shift + tagBits;
+    long sign = signBit(words);
+    long most = field.unsigned(-1, words) >>> tagBits;
     long[] values = digitsOf(argument);
     byte[] scales = scalesOf(argument);
     int[] selected = rows.rows;
@@ -25,7 +30,9 @@ class PackedSum extends PackedNumber {
     int leftCount = 0;
     for (int i = 0, end = rows.count; i < end; i++) {
       int row = selected[i];
-      if (cells[row] == ValueEditor.NO_CELL || !tryAdd(cells[row], values[row], tagOf(scales, row))) {
+      long cell = cells[row];
+      if (BitField.wordsOf(cell) != words
+          || !tryAdd(cell + offset, values[row], scales, row, shift, digitShift, sign, most)) {
         left[leftCount++] = row;
       }
     }
@@ -33,15 +40,15 @@ class PackedSum extends PackedNumber {
   }
 
   /** A field is too small for a sum to wrap around into its range, whatever is added. */
-  final boolean tryAdd(long cell, long digits, long tag) {
-    long address = field.address(cell);
-    long word = Native.getLong(address);
-    long old = field.signed(word, cell);
-    long sum = (old >> tagBits) + digits;
-    if (misfit(sum, tag, tagIn(old), cell) != 0) {
+  static boolean tryAdd(
+      long address, long digits, byte @Nullable [] scales, int row, int shift, int digitShift, long sign, long most) {
+    long word = Native.getLong(address) ^ sign;
+    long tag = scales == null ? 1 : tagOf(scales[row]);
+    if (Long.compareUnsigned((word >>> digitShift & most) + digits, most) > 0
+        || (scales != null && !admits(tag, word >>> shift))) {
       return false;
     }
-    Native.putLong(address, word ^ field.placed(old ^ (sum << tagBits | tag), cell));
+    Native.putLong(address, ((word + (digits << digitShift)) ^ sign) | tag << shift);
     return true;
   }
 }

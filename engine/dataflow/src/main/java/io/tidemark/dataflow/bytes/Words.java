@@ -1,10 +1,10 @@
 package io.tidemark.dataflow.bytes;
 
+import io.tidemark.storage.format.NativeWords;
 import io.tidemark.types.BytesVector;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /**
  * Works on byte strings eight bytes at a time. Keys and states are mostly shorter than 32 bytes,
@@ -21,21 +21,12 @@ public final class Words {
 
   /** Reads a little-endian word, with zeros for any bytes past the end of the array. */
   public static long load(byte[] data, int at) {
-    return at <= data.length - Long.BYTES ? (long) LONGS.get(data, at) : loadTail(data, at);
+    return NativeWords.read(data, at);
   }
 
   /** Reads a word that lies wholly in the array. */
   public static long loadWithin(byte[] data, int at) {
     return (long) LONGS.get(data, at);
-  }
-
-  private static long loadTail(byte[] data, int at) {
-    if (data.length < Long.BYTES) {
-      return load(Arrays.copyOf(data, Long.BYTES), at);
-    }
-    // With no loop or call here, the compiler can keep a caller's arrays in registers.
-    int past = Math.min(at - (data.length - Long.BYTES), Long.BYTES);
-    return loadWithin(data, data.length - Long.BYTES) >>> (4 * past) >>> (4 * past);
   }
 
   public static void store(byte[] data, int at, long word) {

@@ -19,6 +19,7 @@ final class GroupingRunner implements NodeRunner {
   private final OperatorNode.Grouping node;
   private final GroupTable table;
   private final RowReader reader;
+  private final @Nullable OpenGroups open;
   private final BytesVector before = new BytesVector();
 
   /** What has been changed in place, if anyone listens. */
@@ -33,8 +34,13 @@ final class GroupingRunner implements NodeRunner {
   /** Where most rows do not fit, looking for their cells is wasted, and is only tried at times. */
   private int runsToBypass;
 
-  /** Makes a runner that publishes its groups as this reader decodes them. */
-  GroupingRunner(OperatorNode.Grouping node, RowReader reader) {
+  /**
+   * Makes a runner that publishes its groups as this reader decodes them.
+   *
+   * @param open null if it publishes every change
+   */
+  GroupingRunner(OperatorNode.Grouping node, RowReader reader, @Nullable OpenGroups open) {
+    this.open = open;
     this.node = node;
     table = new GroupTable(node.spec());
     this.reader = reader;
@@ -51,7 +57,7 @@ final class GroupingRunner implements NodeRunner {
     Consumer<BlockReceiver.Receiver> rows = blocks;
     blocks = null;
     edited.clear();
-    if (rows != null && !addInPlace(rows, state, activeRoutes.isListening())) {
+    if (rows != null && !addInPlace(rows, state, open != null || activeRoutes.isListening())) {
       rows.accept(table::add);
     }
 
@@ -60,16 +66,12 @@ final class GroupingRunner implements NodeRunner {
     if (node.runsWithoutInput(turn.shard())) {
       table.addEmptyKey();
     }
-    if (table.size() == 0) {
-      edited.publish(reader, activeRoutes);
-      return;
+    ValueChanges changes = table.size() == 0 ? edited : fold(state, rows != null && isEditable);
+    if (open != null) {
+      open.run(turn, changes, reader, activeRoutes);
+    } else {
+      changes.publish(reader, activeRoutes);
     }
-
-    BytesVector after =
-        table.foldInto(state, node.table(), node.firstSidePart(), rows != null && isEditable, before);
-    state.put(node.table(), table.keys(), after);
-    joinEdited(after);
-    new ValueChanges(table.keys(), before, after).publish(reader, activeRoutes);
     table.clear();
   }
 
@@ -99,8 +101,13 @@ final class GroupingRunner implements NodeRunner {
     return isEditable;
   }
 
-  /** Makes one change of a group's two, since its state between them may be one that never was. */
-  private void joinEdited(BytesVector after) {
+  /**
+   * Stores the table's groups, and returns their changes with those made in place. A group that has
+   * both gets one, since its state between them may be one that no set of rows gives.
+   */
+  private ValueChanges fold(ShardWriter state, boolean packs) {
+    BytesVector after = table.foldInto(state, node.table(), node.firstSidePart(), packs, before);
+    state.put(node.table(), table.keys(), after);
     for (int row = 0; row < edited.keys().size; row++) {
       int group = table.numberOf(edited.keys(), row);
       if (group < before.size) {
@@ -110,5 +117,6 @@ final class GroupingRunner implements NodeRunner {
         after.addFrom(edited.after(), row);
       }
     }
+    return new ValueChanges(table.keys(), before, after);
   }
 }

@@ -40,7 +40,7 @@ final class OpenGroups {
     queues = new ClosingQueues(view, ViewGraph.openKeysTable(table), keys, format, budget, lag);
   }
 
-  /** Stores the changes of some groups, and then closes those that are due. */
+  /** Notes the stored changes of some groups, and then closes those that are due. */
   void run(
       NodeRunner.Turn turn, ValueChanges changes, RowReader reader, ActiveRoutes activeRoutes) {
     ShardWriter state = turn.state();
@@ -50,9 +50,6 @@ final class OpenGroups {
         arrivals.keys.addFrom(changes.keys(), group);
         Counts.append(arrivals.values, changes.before().isNull(group) ? 1 : -1);
       }
-    }
-    if (changes.keys().size > 0) {
-      state.put(table, changes.keys(), changes.after());
     }
     queues.run(
         turn,

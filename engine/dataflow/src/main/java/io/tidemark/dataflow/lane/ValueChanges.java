@@ -10,13 +10,9 @@ import io.tidemark.types.BytesVector;
 record ValueChanges(BytesVector keys, BytesVector before, BytesVector after) {
   /** Stores and publishes the values that differ. The vectors may keep only those. */
   void apply(ShardWriter state, TableId table, RowReader reader, ActiveRoutes activeRoutes) {
-    // The store skips equal values too, and at less cost.
-    if (activeRoutes.isListening()) {
-      dropUnchanged();
-    }
     if (keys.size > 0) {
       state.put(table, keys, after);
-      send(reader, activeRoutes);
+      publish(reader, activeRoutes);
     }
   }
 
@@ -24,7 +20,10 @@ record ValueChanges(BytesVector keys, BytesVector before, BytesVector after) {
   void publish(RowReader reader, ActiveRoutes activeRoutes) {
     if (activeRoutes.isListening()) {
       dropUnchanged();
-      send(reader, activeRoutes);
+      if (keys.size > 0) {
+        activeRoutes.retract(reader, keys, before);
+        activeRoutes.publish(reader, keys, after);
+      }
     }
   }
 
@@ -32,13 +31,6 @@ record ValueChanges(BytesVector keys, BytesVector before, BytesVector after) {
     keys.clear();
     before.clear();
     after.clear();
-  }
-
-  private void send(RowReader reader, ActiveRoutes activeRoutes) {
-    if (keys.size > 0 && activeRoutes.isListening()) {
-      activeRoutes.retract(reader, keys, before);
-      activeRoutes.publish(reader, keys, after);
-    }
   }
 
   private void dropUnchanged() {

@@ -72,12 +72,31 @@ public final class Input {
   public void pointAtStrings(BytesVector strings, int count) {
     strings.reset(count);
     strings.data = data;
-    for (int i = 0; i < count; i++) {
-      int length = smallNumber();
+    for (int i = pointAtShort(strings, 0); i < count; i = pointAtShort(strings, i + 1)) {
+      strings.lengths[i] = smallNumber();
       strings.starts[i] = at;
-      strings.lengths[i] = length;
-      at += length;
+      at += strings.lengths[i];
     }
+  }
+
+  /** Goes up to the first string whose length takes more than a byte, and returns its row. */
+  private int pointAtShort(BytesVector strings, int from) {
+    byte[] data = this.data;
+    int[] starts = strings.starts;
+    int[] lengths = strings.lengths;
+    int next = at;
+    int i = from;
+    for (int count = strings.size; i < count; i++) {
+      int length = Varints.readSmall(data, next);
+      if (length > MAX_ONE_BYTE) {
+        break;
+      }
+      starts[i] = next + 1;
+      lengths[i] = length;
+      next += 1 + length;
+    }
+    at = next;
+    return i;
   }
 
   public byte[] bytes() {

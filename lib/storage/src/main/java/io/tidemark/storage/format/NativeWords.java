@@ -1,5 +1,6 @@
 package io.tidemark.storage.format;
 
+import java.util.Objects;
 import io.tidemark.storage.memory.Native;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -27,7 +28,17 @@ public final class NativeWords {
 
   /** Returns the word at the position, padded with zeros where the array ends. */
   public static long read(byte[] data, int at) {
-    return at <= data.length - Long.BYTES ? (long) LONGS.get(data, at) : readTail(data, at);
+    if (at < 0) {
+      throw new IndexOutOfBoundsException(at);
+    }
+    // The compiler does not inline a rare call, and one would drive a loop's values from registers.
+    int last = data.length - Long.BYTES;
+    int halfShift = 0;
+    if (at > last) {
+      halfShift = 4 * Math.min(at - last, Long.BYTES);
+      at = last;
+    }
+    return Native.getLong(data, at) >>> halfShift >>> halfShift;
   }
 
   public static void write(byte[] data, int at, long word) {
@@ -43,16 +54,22 @@ public final class NativeWords {
 
   /** Copies bytes onto the heap, and may overwrite {@link #LOAD_SLACK_BYTES} more after them. */
   public static void load(long address, int length, byte[] data, int at) {
+    if (length <= LOAD_SLACK_BYTES) {
+      loadShort(address, length, data, at);
+    } else {
+      Native.load(address, data, at, length);
+    }
+  }
+
+  /** As {@link #load}, for at most four words. The array must have room for four. */
+  public static void loadShort(long address, int length, byte[] data, int at) {
+    Objects.checkIndex(at, data.length - (LOAD_SLACK_BYTES - 1));
     // A word past the end is not read, since it could be a cache miss.
-    write(data, at, Native.getLong(address));
-    write(data, at + 8, Native.getLong(address + (Long.BYTES & ifTwo(length))));
+    Native.putLong(data, at, Native.getLong(address));
+    Native.putLong(data, at + 8, Native.getLong(address + (Long.BYTES & ifTwo(length))));
     if (length > 16) {
-      write(data, at + 16, Native.getLong(address + 16));
-      write(data, at + 24, Native.getLong(address + 16 + (Long.BYTES & ifTwo(length - 16))));
-      if (length > LOAD_SLACK_BYTES) {
-        Native.load(
-            address + LOAD_SLACK_BYTES, data, at + LOAD_SLACK_BYTES, length - LOAD_SLACK_BYTES);
-      }
+      Native.putLong(data, at + 16, Native.getLong(address + 16));
+      Native.putLong(data, at + 24, Native.getLong(address + ((length - 1) & 24)));
     }
   }
 
@@ -84,12 +101,4 @@ public final class NativeWords {
     return true;
   }
 
-  private static long readTail(byte[] data, int at) {
-    if (data.length < Long.BYTES) {
-      return read(Arrays.copyOf(data, Long.BYTES), at);
-    }
-    // With no loop or call here, the compiler can keep a caller's arrays in registers.
-    int past = Math.min(at - (data.length - Long.BYTES), Long.BYTES);
-    return (long) LONGS.get(data, data.length - Long.BYTES) >>> (4 * past) >>> (4 * past);
-  }
 }

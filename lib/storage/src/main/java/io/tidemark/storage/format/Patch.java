@@ -37,10 +37,13 @@ public final class Patch {
 
   /** Writes how two values of whole words differ, and returns the position after the patch. */
   public static int writeWords(byte[] data, int mask, long old, long value, int length) {
-    int at = mask + length / Long.BYTES;
-    for (int offset = 0; offset != length; offset += Long.BYTES) {
-      at = writeWord(data, mask++, at, Native.getLong(old + offset) ^ Native.getLong(value + offset));
-    }
+    int at = mask + (length >>> 3);
+    long end = value + length;
+    do {
+      at = writeWord(data, mask++, at, Native.getLong(old) ^ Native.getLong(value));
+      old += Long.BYTES;
+      value += Long.BYTES;
+    } while (value != end);
     return at;
   }
 
@@ -82,28 +85,18 @@ public final class Patch {
     return at + Long.bitCount(secondChanged);
   }
 
-  /**
-   * Changes a value that has one or two words before and after, and returns the position after its
-   * patch.
-   *
-   * @param second the address of its second word. If it can have none, it may be that of the first.
-   */
-  public static int applyShort(
-      byte[] data, int at, long value, long second, int oldLength, int length) {
-    long masks = NativeWords.read(data, at);
-    long hasTwo = NativeWords.ifTwo(length);
-    long firstChanged = Long.expand(masks, LOW_BITS);
-    long secondChanged = Long.expand(masks >>> Byte.SIZE, LOW_BITS) & hasTwo;
-    at += 1 - (int) hasTwo;
-    long first =
-        Native.getLong(value) ^ Long.expand(NativeWords.read(data, at), firstChanged * 0xff);
-    at += Long.bitCount(firstChanged);
-    Native.putLong(
-        second,
-        (Native.getLong(second) & NativeWords.ifTwo(oldLength))
-            ^ Long.expand(NativeWords.read(data, at), secondChanged * 0xff));
-    Native.putLong(value, first);
-    return at + Long.bitCount(secondChanged);
+  /** As {@link #apply}, for a value that keeps its number of words, which is at least one. */
+  public static int applyWords(byte[] data, int mask, long value, int paddedLength) {
+    int at = mask + (paddedLength >>> 3);
+    long end = value + paddedLength;
+    do {
+      long changed = Long.expand(data[mask++], LOW_BITS);
+      long difference = Long.expand(NativeWords.read(data, at), changed * 0xff);
+      Native.putLong(value, Native.getLong(value) ^ difference);
+      at += Long.bitCount(changed);
+      value += Long.BYTES;
+    } while (value != end);
+    return at;
   }
 
   public static void skip(Input in, int length) {

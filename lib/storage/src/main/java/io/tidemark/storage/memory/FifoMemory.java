@@ -58,8 +58,17 @@ public final class FifoMemory {
   }
 
   public long address(long position) {
-    int block = (int) ((position >>> OFFSET_BITS) - firstBlock);
-    return addresses[block] + (position & (MAX_BLOCK_BYTES - 1));
+    return address(addresses, position - (firstBlock << OFFSET_BITS));
+  }
+
+  /** Does the same for a position that counts from the first of the {@link #blocks}. */
+  public static long address(long[] blocks, long position) {
+    return blocks[(int) (position >>> OFFSET_BITS)] + (position & (MAX_BLOCK_BYTES - 1));
+  }
+
+  /** Returns the addresses of the blocks, for a loop during which it does not change. */
+  public long[] blocks() {
+    return addresses;
   }
 
   /** Returns a position after all records so far, and not after any later one. */

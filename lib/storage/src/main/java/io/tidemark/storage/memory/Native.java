@@ -13,10 +13,16 @@ public final class Native {
   private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
   // With a memory segment's checks, fewer cache misses overlap, and a change costs a sixth more.
-  private static final MethodHandle GET_LONG = unchecked("getLong", long.class);
-  private static final MethodHandle PUT_LONG = unchecked("putLong", void.class, long.class);
-  private static final MethodHandle GET_INT = unchecked("getInt", int.class);
-  private static final MethodHandle PUT_INT = unchecked("putInt", void.class, int.class);
+  private static final MethodHandle GET_LONG = unchecked("getLong", long.class, long.class);
+  private static final MethodHandle PUT_LONG =
+      unchecked("putLong", void.class, long.class, long.class);
+  private static final MethodHandle GET_INT = unchecked("getInt", int.class, long.class);
+  private static final MethodHandle PUT_INT = unchecked("putInt", void.class, long.class, int.class);
+  private static final MethodHandle GET_IN_ARRAY =
+      unchecked("getLong", long.class, Object.class, long.class);
+  private static final MethodHandle PUT_IN_ARRAY =
+      unchecked("putLong", void.class, Object.class, long.class, long.class);
+  private static final long ARRAY_HEADER_BYTES = arrayHeaderBytes();
 
   private static final int QUAD_BYTES = 4 * Long.BYTES;
 
@@ -25,6 +31,23 @@ public final class Native {
   public static long getLong(long address) {
     try {
       return (long) GET_LONG.invokeExact(address);
+    } catch (Throwable e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  /** Reads a word of an array. One that starts up to eight bytes early has some of its header. */
+  public static long getLong(byte[] data, int at) {
+    try {
+      return (long) GET_IN_ARRAY.invokeExact((Object) data, ARRAY_HEADER_BYTES + at);
+    } catch (Throwable e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  public static void putLong(byte[] data, int at, long value) {
+    try {
+      PUT_IN_ARRAY.invokeExact((Object) data, ARRAY_HEADER_BYTES + at, value);
     } catch (Throwable e) {
       throw new AssertionError(e);
     }
@@ -82,8 +105,16 @@ public final class Native {
     ALL.asSlice(address, bytes).fill(value);
   }
 
+  private static int arrayHeaderBytes() {
+    try {
+      return (int) unchecked("arrayBaseOffset", int.class, Class.class).invokeExact(byte[].class);
+    } catch (Throwable e) {
+      throw new AssertionError(e);
+    }
+  }
+
   /** Finds a method of {@code sun.misc.Unsafe}, which cannot be named without a warning. */
-  private static MethodHandle unchecked(String name, Class<?> result, Class<?>... value) {
+  private static MethodHandle unchecked(String name, Class<?> result, Class<?>... parameters) {
     if (ByteOrder.nativeOrder() != ByteOrder.LITTLE_ENDIAN) {
       throw new IllegalStateException("Tidemark needs a little-endian processor");
     }
@@ -92,7 +123,7 @@ public final class Native {
       Field instance = unsafe.getDeclaredField("theUnsafe");
       instance.setAccessible(true);
       return MethodHandles.publicLookup()
-          .findVirtual(unsafe, name, MethodType.methodType(result, long.class, value))
+          .findVirtual(unsafe, name, MethodType.methodType(result, parameters))
           .bindTo(instance.get(null));
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("this JDK has no unchecked access to memory", e);

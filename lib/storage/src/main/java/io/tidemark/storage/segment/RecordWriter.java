@@ -87,31 +87,37 @@ public final class RecordWriter {
       int first = i;
       end = Math.min(page.size(), i + SHORT_ROWS_AT_ONCE);
       out.reserve(SHORT_ROWS_AT_ONCE * (2 + Row.MAX_SHORT_KEY + Row.MAX_SHORT_VALUE));
-      byte[] data = out.array();
-      int at = out.size();
-      for (; i < end; i++) {
-        long row = page.row(i);
-        long header = Row.header(row);
-        long version = Row.versionIn(header);
-        int keyLength = Row.keyLengthIn(header);
-        int length = Row.valueLengthIn(header);
-        if (!Row.isShort(keyLength, length) || version < firstVersion || version >= mark) {
-          break;
-        }
-        data[at] = Varints.small(keyLength);
-        NativeWords.load(row + Row.HEADER_BYTES, keyLength, data, at + 1);
-        at += 1 + keyLength;
-        data[at] = Varints.small(length);
-        NativeWords.load(Row.shortValue(row, keyLength), length, data, at + 1);
-        at += 1 + length;
-      }
+      i = copyShort(page.rows(), first, end, firstVersion, mark);
       if (i > first) {
-        keys += i - first;
-        dataBytes += at - out.size() - 2L * (i - first);
-        out.rewind(at);
         afterRecord.run();
       }
     }
+    return i;
+  }
+
+  private int copyShort(long[] rows, int from, int to, long firstVersion, long mark) {
+    byte[] data = out.array();
+    int at = out.size();
+    int i = from;
+    for (; i < to; i++) {
+      long row = rows[i];
+      long header = Row.header(row);
+      long version = Row.versionIn(header);
+      int keyLength = Row.keyLengthIn(header);
+      int length = Row.valueLengthIn(header);
+      if (!Row.isShort(keyLength, length) || version < firstVersion || version >= mark) {
+        break;
+      }
+      data[at] = Varints.small(keyLength);
+      NativeWords.loadShort(row + Row.HEADER_BYTES, keyLength, data, at + 1);
+      at += 1 + keyLength;
+      data[at] = Varints.small(length);
+      NativeWords.loadShort(Row.shortValue(row, keyLength), length, data, at + 1);
+      at += 1 + length;
+    }
+    keys += i - from;
+    dataBytes += at - out.size() - 2L * (i - from);
+    out.rewind(at);
     return i;
   }
 

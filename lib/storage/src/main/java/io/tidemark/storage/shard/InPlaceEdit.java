@@ -23,7 +23,7 @@ final class InPlaceEdit implements ValueEditor {
   private static final int MAX_VALUE_BYTES = MAX_WORDS * Long.BYTES;
 
   /** A length, and a mask and eight bytes for each word. */
-  private static final int MAX_CHANGE_BYTES = Varints.MAX_BYTES + MAX_WORDS + MAX_VALUE_BYTES;
+  private static final int MAX_CHANGE_BYTES = 1 + MAX_WORDS + MAX_VALUE_BYTES;
 
   /** The old value of a new row. */
   private static final long ZEROS = Arena.global().allocate(MAX_VALUE_BYTES).address();
@@ -78,40 +78,37 @@ final class InPlaceEdit implements ValueEditor {
     UndoLog undo = tables.undo;
     long[] hints = probes.hints();
     long[] opened = this.opened;
-    byte[] keyData = probes.keys().data;
-    int[] keyStarts = probes.keys().starts;
-    int[] keyLengths = probes.keys().lengths;
-    long limit = undo.limitFor(table);
-    long version = undo.end();
+    long[] keyWords = probes.keyWords();
+    Format format = this.format;
     long shift = undo.addressShift();
+    long entry = undo.end() + shift;
+    long limit = undo.limitFor(table) + shift;
     int next = end;
     int i = from;
     for (; i < to; i++) {
       long row = hints[i];
       long header = Row.header(row);
-      int keyLength = keyLengths[i];
       int length = Row.valueLengthIn(header);
-      int bytes = Row.shortBytes(keyLength, length);
-      long value = Row.shortValue(row, keyLength);
-      if (!Row.isShort(keyLength, length)
-          || version + bytes > limit
-          || !Row.hasShortKey(row, header, keyData, keyStarts[i], keyLength)
-          || !format.matches(Native.getLong(value), length)) {
+      if (((length - 1) & -Row.MAX_SHORT_VALUE) != 0 || !Probes.holds(row, header, keyWords, i)) {
+        break;
+      }
+      long value = Row.shortValue(row, Row.keyLengthIn(header));
+      int bytes = Math.max(Row.COMPACT_BYTES, (int) (value - row) + length);
+      if (entry + bytes > limit || !format.matches(Native.getLong(value), length)) {
         break;
       }
 
-      long ifFirst = (Row.versionIn(header) - firstVersion) >> (Long.SIZE - 1);
-      long entry = version + shift;
-      ShortRows.save(
-          row, bytes, entry, header ^ ((header ^ Row.withVersion(header, version)) & ifFirst));
+      hints[i] = value + (length >>> 3);
       opened[next] = row;
       opened[next + 1] = entry + value - row;
+      long ifFirst = (Row.versionIn(header) - firstVersion) >> (Long.SIZE - 1);
       next += 2 & (int) ifFirst;
-      version += bytes & ifFirst;
-      hints[i] = value + (length >>> 3);
+      long change = (header ^ Row.withVersion(header, entry - shift)) & ifFirst;
+      ShortRows.save(row, bytes, entry, header ^ change);
+      entry += bytes & ifFirst;
     }
     end = next;
-    undo.addSaved(version);
+    undo.addSaved(entry - shift);
     return i;
   }
 
@@ -164,63 +161,56 @@ final class InPlaceEdit implements ValueEditor {
   void finish(Output delta) {
     tables.changes += size();
     DeltaRun run = DeltaRun.begin();
-    for (int i = writeCompact(0, run); i < end; i = writeCompact(i + 2, run)) {
-      writeAny(opened[i], opened[i + 1], run);
+    int changed = writeChanges(run.changes);
+    for (int i = writeKeys(0, changed, run.keys); i < changed; i = writeKeys(i + 1, changed, run.keys)) {
+      run.keys.bytes(Row.key(opened[i]), Row.keyLength(opened[i]));
     }
+    run.count = changed;
     run.drainTo(delta, table.id);
   }
 
-  /** Writes rows up to the first that is not compact or has not changed, and returns its place. */
-  private int writeCompact(int from, DeltaRun run) {
+  /** Returns how many rows have changed, and lists only those in {@link #opened}. */
+  private int writeChanges(Output out) {
+    out.reserve(size() * MAX_CHANGE_BYTES);
     long[] opened = this.opened;
-    byte[] keysOut = ShortRows.room(run.keys, (end - from) / 2);
-    byte[] changesOut = ShortRows.room(run.changes, (end - from) / 2);
-    int keyAt = run.keys.size();
-    int changeAt = run.changes.size();
-    int i = from;
-    for (int last = end; i < last; i += 2) {
+    byte[] data = out.array();
+    int at = out.size();
+    int changed = 0;
+    for (int i = 0, last = end; i < last; i += 2) {
       long row = opened[i];
       long header = Row.header(row);
       int keyLength = Row.keyLengthIn(header);
       int length = Row.valueLengthIn(header);
-      if (keyLength + length > Row.COMPACT_BYTES - Row.HEADER_BYTES) {
-        break;
+      long value = keyLength <= Row.MAX_SHORT_KEY ? Row.shortValue(row, keyLength) : Row.value(row);
+      opened[changed] = row;
+      data[at] = Varints.small(length);
+      int endIfEqual = at + 1 + (length >>> 3);
+      int patchEnd = Patch.writeWords(data, at + 1, opened[i + 1], value, length);
+      if (patchEnd != endIfEqual) {
+        at = patchEnd;
+        changed++;
       }
-      long old = opened[i + 1];
-      long value = Row.shortValue(row, keyLength);
-      int lastWord = length - Long.BYTES;
-      long first = Native.getLong(value) ^ Native.getLong(old);
-      long second =
-          (Native.getLong(value + lastWord) ^ Native.getLong(old + lastWord))
-              & NativeWords.ifTwo(length);
-      if ((first | second) == 0) {
-        break;
-      }
-
-      changesOut[changeAt] = Varints.small(length);
-      changeAt = Patch.writeShort(changesOut, changeAt + 1, length, first, second);
-      keysOut[keyAt] = Varints.small(keyLength);
-      NativeWords.write(keysOut, keyAt + 1, Native.getLong(row + Row.HEADER_BYTES));
-      NativeWords.write(
-          keysOut, keyAt + 1 + Long.BYTES, Native.getLong(row + Row.HEADER_BYTES + Long.BYTES));
-      keyAt += 1 + keyLength;
     }
-    run.keys.rewind(keyAt);
-    run.changes.rewind(changeAt);
-    run.count += (i - from) / 2;
-    return i;
+    out.rewind(at);
+    return changed;
   }
 
-  private static void writeAny(long row, long old, DeltaRun run) {
-    int length = Row.valueLength(row);
-    Output changes = run.changes;
-    changes.reserve(MAX_CHANGE_BYTES);
-    int masks = Varints.write(changes.array(), changes.size(), length);
-    int patchEnd = Patch.writeWords(changes.array(), masks, old, Row.value(row), length);
-    if (patchEnd > masks + length / Long.BYTES) {
-      changes.rewind(patchEnd);
-      run.keys.bytes(Row.key(row), Row.keyLength(row));
-      run.count++;
+  /** Writes keys up to the first that is not short, and returns its index. */
+  private int writeKeys(int from, int to, Output out) {
+    long[] rows = opened;
+    byte[] data = ShortRows.room(out, to - from);
+    int at = out.size();
+    int i = from;
+    for (; i < to; i++) {
+      int length = Row.keyLengthIn(Row.header(rows[i]));
+      if (length > Row.MAX_SHORT_KEY) {
+        break;
+      }
+      data[at] = Varints.small(length);
+      NativeWords.loadShort(rows[i] + Row.HEADER_BYTES, length, data, at + 1);
+      at += 1 + length;
     }
+    out.rewind(at);
+    return i;
   }
 }

@@ -76,10 +76,11 @@ final class Scan {
       earlier = new long[size];
     }
     int[] doubtful = this.doubtful;
+    long[] rows = newest.rows();
     long lastSeen = epoch.mark - 1;
     int count = 0;
     for (int i = 0; i < size; i++) {
-      long header = Row.header(newest.row(i));
+      long header = Row.header(rows[i]);
       doubtful[count] = i;
       count +=
           (int)

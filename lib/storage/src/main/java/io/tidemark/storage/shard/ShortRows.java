@@ -12,8 +12,8 @@ import io.tidemark.types.codec.Varints;
 
 /**
  * The loops for the commonest change, that of a short {@link Row} which keeps its cell. They do
- * what {@link Table#change} and a {@link Patch} do, for a compact row with no loop or unpredictable
- * branch. Each stops at the first key that needs more, and returns its index.
+ * what {@link Table#change} and a {@link Patch} do, without a call that the compiler would
+ * leave in. Each stops at the first key that needs more, and returns its index.
  */
 final class ShortRows {
   /** A length, and a mask and eight bytes for each word. */
@@ -25,38 +25,39 @@ final class ShortRows {
   /** Applies a delta's changes to prepared keys. */
   static int apply(Table table, UndoLog undo, Probes probes, int from, int to, Input in) {
     long[] hints = probes.hints();
-    int[] keyStarts = probes.keys().starts;
-    int[] keyLengths = probes.keys().lengths;
+    long[] keyWords = probes.keyWords();
     byte[] data = in.array();
     int at = in.position();
-    long limit = undo.limitFor(table);
-    long version = undo.end();
     long shift = undo.addressShift();
+    long entry = undo.end() + shift;
+    long limit = undo.limitFor(table) + shift;
     int growth = 0;
+
     int i = from;
     for (; i < to; i++) {
       long row = hints[i];
       long header = Row.header(row);
-      int keyLength = keyLengths[i];
       int oldLength = Row.valueLengthIn(header);
       int length = Varints.readSmall(data, at);
-      int bytes = Row.shortBytes(keyLength, length);
-      if (!keepsCell(keyLength, oldLength, length)
-          || version + bytes > limit
-          || !Row.hasShortKey(row, header, data, keyStarts[i], keyLength)) {
+      if (!keepsWords(oldLength, length) || !Probes.holds(row, header, keyWords, i)) {
         break;
       }
-      long value = Row.shortValue(row, keyLength);
-      save(row, bytes, version + shift, Row.header(version, keyLength, length));
-      at =
-          bytes == Row.COMPACT_BYTES
-              ? Patch.applyShort(data, at + 1, value, Row.lastCompactWord(row), oldLength, length)
-              : Patch.apply(data, at + 1, value, oldLength, length);
-      version += bytes;
+      int keyLength = Row.keyLengthIn(header);
+      int bytes = Row.shortBytes(keyLength, length);
+      if (entry + bytes > limit) {
+        break;
+      }
+
       growth += length - oldLength;
+      save(row, bytes, entry, Row.header(entry - shift, keyLength, length));
+      entry += bytes;
+      at =
+          Patch.applyWords(
+              data, at + 1, Row.shortValue(row, keyLength), NativeWords.padded(length));
     }
+
     in.seek(at);
-    undo.addSaved(version);
+    undo.addSaved(entry - shift);
     table.liveBytes += growth;
     return i;
   }
@@ -126,7 +127,7 @@ final class ShortRows {
         continue;
       }
       keysOut[keyAt] = Varints.small(keyLength);
-      NativeWords.load(row + Row.HEADER_BYTES, keyLength, keysOut, keyAt + 1);
+      NativeWords.loadShort(row + Row.HEADER_BYTES, keyLength, keysOut, keyAt + 1);
       keyAt += 1 + keyLength;
       version += bytes;
       growth += length - oldLength;
@@ -140,6 +141,12 @@ final class ShortRows {
     return i;
   }
 
+  /** Tells whether two values are short, and have as many words. */
+  private static boolean keepsWords(int oldLength, int length) {
+    return ((((oldLength - 1) ^ (length - 1)) & -Long.BYTES) | ((length - 1) & -Row.MAX_SHORT_VALUE))
+        == 0;
+  }
+
   private static boolean keepsCell(int keyLength, int oldLength, int length) {
     return Row.isShort(keyLength, oldLength)
         && Row.isShort(keyLength, length)
@@ -149,8 +156,8 @@ final class ShortRows {
   /** Copies a row to its entry in the undo log, and gives it its next header. */
   static void save(long row, int bytes, long entry, long header) {
     Native.copyQuad(row, entry);
-    if (bytes > Row.COMPACT_BYTES) {
-      Native.copyQuad(row + bytes - Row.COMPACT_BYTES, entry + bytes - Row.COMPACT_BYTES);
+    for (long done = Row.COMPACT_BYTES; done != bytes; done += Long.BYTES) {
+      Native.putLong(entry + done, Native.getLong(row + done));
     }
     Native.putLong(row, header);
   }

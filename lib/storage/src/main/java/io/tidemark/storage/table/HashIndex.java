@@ -82,11 +82,17 @@ final class HashIndex {
 
   /** Returns the first slot that could hold the hash. */
   int seek(int hash) {
-    int home = home(hash);
+    return (int) ((seekFrom(addressOf(home(hash)), hash) - address) >>> 3);
+  }
+
+  /** As {@link #seek}, from the address of the hash's home to that of the slot. */
+  static long seekFrom(long home, int hash) {
     // Most entries are this close to home, and counting has no branch to mispredict.
-    int slot = home + isBelow(home, hash) + isBelow(home + 1, hash) + isBelow(home + 2, hash);
-    while (hashOf(get(slot)) < hash) {
-      slot++;
+    long slot =
+        home
+            + Long.BYTES * (isBelow(home, hash) + isBelow(home + 8, hash) + isBelow(home + 16, hash));
+    while (hashOf(Native.getLong(slot)) < hash) {
+      slot += Long.BYTES;
     }
     return slot;
   }
@@ -140,8 +146,8 @@ final class HashIndex {
     memory.free(address, bytes());
   }
 
-  private int isBelow(int slot, int hash) {
-    return (int) ((hashOf(get(slot)) - hash) >>> (Long.SIZE - 1));
+  private static long isBelow(long slot, int hash) {
+    return (hashOf(Native.getLong(slot)) - hash) >>> (Long.SIZE - 1);
   }
 
   private boolean copyTo(HashIndex larger) {

@@ -38,28 +38,44 @@ public final class Key {
 
   /** Returns 31 bits. They order scans on every replica, so they must never change. */
   static int hash(long seed, byte[] data, int at, int length) {
-    long state = seed + length * FINISH;
+    long state = begin(seed, length);
     if (length > 0) {
-      state = fold(state ^ NativeWords.read(data, at, length), STEP);
+      state = mix(state, NativeWords.read(data, at, length));
     }
     // Most keys are one word, and even a loop that is not entered costs them time.
     if (length > Long.BYTES) {
       for (int done = Long.BYTES; done < length; done += Long.BYTES) {
-        state = fold(state ^ NativeWords.read(data, at + done, length - done), STEP);
+        state = mix(state, NativeWords.read(data, at + done, length - done));
       }
     }
+    return finish(state);
+  }
+
+  static long begin(long seed, int length) {
+    return seed + length * FINISH;
+  }
+
+  static long mix(long state, long word) {
+    return fold(state ^ word, STEP);
+  }
+
+  static int finish(long state) {
     return (int) ((state * FINISH) >>> 33);
   }
 
-  @SuppressWarnings("ReferenceEquality")
   public Key set(byte[] data, int offset, int length) {
+    return set(data, offset, length, hash(seed, data, offset, length));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  Key set(byte[] data, int offset, int length, int hash) {
     // Storing a reference costs a barrier, and a batch's keys all lie in one array.
     if (this.data != data) {
       this.data = data;
     }
     this.offset = offset;
     this.length = length;
-    this.hash = hash(seed, data, offset, length);
+    this.hash = hash;
     return this;
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.storage.table;
 
+import io.tidemark.storage.memory.Native;
 import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.types.BytesVector;
@@ -14,6 +15,11 @@ public final class Probes {
   /** Small enough for the rows to stay in the first-level cache, and for readers not to notice. */
   public static final int MAX_KEYS = 128;
 
+  /** A short key's length and its three words. */
+  private static final int WORDS_PER_KEY = 1 + Row.MAX_SHORT_KEY / Long.BYTES;
+
+  private static final long NOT_SHORT = -1;
+
   private final RowMap map;
   private final BytesVector keys;
   private final Key key;
@@ -21,7 +27,11 @@ public final class Probes {
   /** For each key a cell, or on the way there its home in the index. */
   private final long[] hints;
 
+  // Of the keys that were last searched for, each at its index modulo MAX_KEYS.
   private final int[] hashes;
+  private final long[] keyWords;
+
+  private int firstHashed;
   private int[] hintedStarts = {};
   private int hinted;
   private int searchedSlot;
@@ -32,6 +42,7 @@ public final class Probes {
     this.key = map.newKey();
     this.hints = new long[keys.size];
     this.hashes = new int[Math.min(keys.size, MAX_KEYS)];
+    this.keyWords = new long[WORDS_PER_KEY * hashes.length];
   }
 
   /** Prepares as many keys as fit from this one on, and returns the index after the last. */
@@ -39,9 +50,13 @@ public final class Probes {
     int end = Math.min(keys.size, first + MAX_KEYS);
     if (end > hinted) {
       Arrays.fill(hints, hinted, Math.max(hinted, first), Row.VACANT);
+      if (!hashShort(first, end)) {
+        hashOthers(first, end);
+      }
       findHomes(first, end);
       Prefetch.each(hints, first, end, HashIndex.USUAL_PROBE_BYTES);
       findCells(first, end);
+      firstHashed = first;
       hinted = end;
     }
     if (end - first > 1) {
@@ -93,7 +108,7 @@ public final class Probes {
           || !Row.hasShortKey(row, header, keys.data, keys.starts[i], keyLength)) {
         break;
       }
-      NativeWords.load(Row.shortValue(row, keyLength), length, values.data, at);
+      NativeWords.loadShort(Row.shortValue(row, keyLength), length, values.data, at);
       values.starts[shift + i] = at;
       values.lengths[shift + i] = length;
       at += length;
@@ -108,13 +123,37 @@ public final class Probes {
     return hints;
   }
 
+  /** Returns what {@link #holds} needs, for probes that have not been reused. */
+  public long[] keyWords() {
+    return keyWords;
+  }
+
+  /** Tells whether one of the last prepared keys is short, and a cell holds it. */
+  public static boolean holds(long cell, long header, long[] keyWords, int index) {
+    int at = placeOf(index) * WORDS_PER_KEY;
+    long length = keyWords[at];
+    long key = cell + Row.HEADER_BYTES;
+    long difference = (Row.keyLengthIn(header) ^ length) | (Native.getLong(key) ^ keyWords[at + 1]);
+    if (length > Long.BYTES) {
+      difference |= Native.getLong(key + 8) ^ keyWords[at + 2];
+      difference |= (Native.getLong(key + 16) ^ keyWords[at + 3]) & ((16 - length) >> 63);
+    }
+    return difference == 0;
+  }
+
+  private static int placeOf(int index) {
+    return index & (MAX_KEYS - 1);
+  }
+
   public BytesVector keys() {
     return keys;
   }
 
   /** Returns one of the keys, which is good until the next call. */
   public Key keyAt(int index) {
-    return key.set(keys, index);
+    return index >= firstHashed && index < hinted
+        ? key.set(keys.data, keys.starts[index], keys.lengths[index], hashes[placeOf(index)])
+        : key.set(keys, index);
   }
 
   public boolean isFor(RowMap other) {
@@ -134,6 +173,7 @@ public final class Probes {
     if (map != other || keys != otherKeys) {
       return false;
     }
+    firstHashed = hinted;
     int kept = 0;
     for (int i = 0; i < hintedStarts.length && kept < keys.size; i++) {
       hints[kept] = hints[i];
@@ -147,21 +187,69 @@ public final class Probes {
     return searchedSlot < 0 ? Row.NONE : map.row(searchedSlot);
   }
 
+  /** Takes the words and hashes of the short keys, and returns whether all are. */
+  private boolean hashShort(int first, int end) {
+    byte[] data = keys.data;
+    int[] starts = keys.starts;
+    int[] lengths = keys.lengths;
+    long[] words = keyWords;
+    int[] hashes = this.hashes;
+    long seed = map.seed;
+    boolean allShort = true;
+    for (int i = first; i < end; i++) {
+      int length = lengths[i];
+      int at = placeOf(i) * WORDS_PER_KEY;
+      if (length == 0 || length > Row.MAX_SHORT_KEY) {
+        words[at] = NOT_SHORT;
+        allShort = false;
+        continue;
+      }
+      words[at] = length;
+      long state = Key.begin(seed, length);
+      int start = starts[i];
+      long word = NativeWords.read(data, start, length);
+      words[at + 1] = word;
+      if (length > 8) {
+        state = Key.mix(state, word);
+        word = NativeWords.read(data, start + 8, length - 8);
+        words[at + 2] = word;
+        if (length > 16) {
+          state = Key.mix(state, word);
+          word = NativeWords.read(data, start + 16, length - 16);
+          words[at + 3] = word;
+        }
+      }
+      hashes[placeOf(i)] = Key.finish(Key.mix(state, word));
+    }
+    return allShort;
+  }
+
+  private void hashOthers(int first, int end) {
+    for (int i = first; i < end; i++) {
+      if (keyWords[placeOf(i) * WORDS_PER_KEY] == NOT_SHORT) {
+        hashes[placeOf(i)] = Key.hash(map.seed, keys.data, keys.starts[i], keys.lengths[i]);
+      }
+    }
+  }
+
   private void findHomes(int first, int end) {
     HashIndex index = map.index;
+    long[] hints = this.hints;
+    int[] hashes = this.hashes;
     for (int i = first; i < end; i++) {
-      int hash = Key.hash(map.seed, keys.data, keys.starts[i], keys.lengths[i]);
-      hashes[i - first] = hash;
-      hints[i] = index.addressOf(index.home(hash));
+      hints[i] = index.addressOf(index.home(hashes[placeOf(i)]));
     }
   }
 
   private void findCells(int first, int end) {
-    HashIndex index = map.index;
+    long[] hints = this.hints;
+    int[] hashes = this.hashes;
+    RowHeap heap = map.heap;
     for (int i = first; i < end; i++) {
-      int hash = hashes[i - first];
-      long entry = index.get(index.seek(hash));
-      hints[i] = HashIndex.hashOf(entry) == hash ? map.heap.address((int) entry) : Row.VACANT;
+      int hash = hashes[placeOf(i)];
+      long entry = Native.getLong(HashIndex.seekFrom(hints[i], hash));
+      hints[i] = HashIndex.hashOf(entry) == hash ? entry : HashIndex.EMPTY;
     }
+    heap.resolve(hints, first, end);
   }
 }

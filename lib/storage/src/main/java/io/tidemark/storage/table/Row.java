@@ -43,6 +43,10 @@ public final class Row {
   private static final int LONG_VALUE = (LENGTHS >>> KEY_BITS) - 1;
   private static final int MAX_HEADER_VALUE = LONG_VALUE & -Long.BYTES;
 
+
+  /** A key and a value whose lengths fit the header take less than this. */
+  static final int MAX_BYTES_IN_HEADER = LONG_KEY + MAX_HEADER_VALUE;
+
   public static final long MAX_VERSION = -1L >>> VERSION_SHIFT;
 
   /** A cell that never holds a key. */
@@ -220,6 +224,17 @@ public final class Row {
       sum += Native.getLong(cells[i] + Math.min(payload, USUAL_BYTES));
     }
     Prefetch.consume(sum);
+  }
+
+  /** Tells whether no length has a word of its own. Only such a one's field carries if 1 is added. */
+  static boolean haveLengthsInHeaders(long[] rows, int count) {
+    long ones = 1 | 1 << KEY_BITS;
+    long carries = 0;
+    for (int i = 0; i < count; i++) {
+      long header = header(rows[i]);
+      carries |= (header + ones) ^ header ^ ones;
+    }
+    return (carries & (1 << KEY_BITS | 1 << VERSION_SHIFT)) == 0;
   }
 
   /** Makes a cell hold no key. Only its first two words are taken. */

@@ -33,6 +33,18 @@ final class RowHeap {
     return tape.address(Integer.toUnsignedLong(reference) * Long.BYTES);
   }
 
+  /** Turns entries of a hash index into their rows, and empty ones into {@link Row#VACANT}. */
+  void resolve(long[] entries, int from, int to) {
+    long[] blocks = tape.blocks();
+    for (int i = from; i < to; i++) {
+      long entry = entries[i];
+      entries[i] =
+          entry == HashIndex.EMPTY
+              ? Row.VACANT
+              : FifoMemory.address(blocks, Integer.toUnsignedLong((int) entry) * Long.BYTES);
+    }
+  }
+
   int allocate(int bytes) {
     usedBytes += bytes;
     int words = bytes / Long.BYTES;

@@ -1,5 +1,6 @@
 package io.tidemark.storage.table;
 
+import io.tidemark.storage.memory.Native;
 import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.types.BytesVector;
@@ -28,6 +29,11 @@ public final class RowPage {
 
   public long row(int index) {
     return rows[index];
+  }
+
+  /** Returns the rows for a loop, which reads only the first {@link #size}. */
+  public long[] rows() {
+    return rows;
   }
 
   /** Tells whether the scan ends with this page. */
@@ -66,16 +72,21 @@ public final class RowPage {
     if (rows.length < limit) {
       resize(limit);
     }
+    long[] rows = this.rows;
+    long first = index.addressOf(0);
     int count = 0;
-    for (; count < limit && slot < index.capacity; slot++) {
-      long entry = index.get(slot);
-      rows[count] = entry;
-      count += (int) (~entry >>> (Long.SIZE - 1));
+    while (count < limit && slot < index.capacity) {
+      for (int end = slot + Math.min(limit - count, index.capacity - slot); slot < end; slot++) {
+        long entry = Native.getLong(first + (long) slot * Long.BYTES);
+        rows[count] = entry;
+        count += (int) (~entry >>> (Long.SIZE - 1));
+      }
     }
+    int[] hashes = this.hashes;
     for (int i = 0; i < count; i++) {
       hashes[i] = (int) HashIndex.hashOf(rows[i]);
-      rows[i] = heap.address((int) rows[i]);
     }
+    heap.resolve(rows, 0, count);
     size = count;
     last = slot == index.capacity;
   }
@@ -96,6 +107,9 @@ public final class RowPage {
 
   /** Ends the page with the row that takes it to {@link #MAX_BYTES}. */
   public void limitBytes() {
+    if (size <= MAX_BYTES / Row.MAX_BYTES_IN_HEADER && Row.haveLengthsInHeaders(rows, size)) {
+      return;
+    }
     long bytes = 0;
     for (int i = 0; i < size - 1; i++) {
       bytes += Row.keyLength(rows[i]) + (long) Row.valueLength(rows[i]);
@@ -137,8 +151,15 @@ public final class RowPage {
     int valueAt = values.used;
     int keyShift = keys.size - from;
     int valueShift = values.size - from;
+    long[] rows = this.rows;
+    byte[] keyData = keys.data;
+    byte[] valueData = values.data;
+    int[] keyStarts = keys.starts;
+    int[] keyLengths = keys.lengths;
+    int[] valueStarts = values.starts;
+    int[] valueLengths = values.lengths;
     int i = from;
-    for (; i < size; i++) {
+    for (int end = size; i < end; i++) {
       long row = rows[i];
       long header = Row.header(row);
       int keyLength = Row.keyLengthIn(header);
@@ -146,13 +167,13 @@ public final class RowPage {
       if (!Row.isShort(keyLength, length)) {
         break;
       }
-      NativeWords.load(row + Row.HEADER_BYTES, keyLength, keys.data, keyAt);
-      keys.starts[keyShift + i] = keyAt;
-      keys.lengths[keyShift + i] = keyLength;
+      NativeWords.loadShort(row + Row.HEADER_BYTES, keyLength, keyData, keyAt);
+      keyStarts[keyShift + i] = keyAt;
+      keyLengths[keyShift + i] = keyLength;
       keyAt += keyLength;
-      NativeWords.load(Row.shortValue(row, keyLength), length, values.data, valueAt);
-      values.starts[valueShift + i] = valueAt;
-      values.lengths[valueShift + i] = length;
+      NativeWords.loadShort(Row.shortValue(row, keyLength), length, valueData, valueAt);
+      valueStarts[valueShift + i] = valueAt;
+      valueLengths[valueShift + i] = length;
       valueAt += length;
     }
     keys.used = keyAt;
