@@ -26,7 +26,10 @@ public interface ValueEditor {
     }
   }
 
-  /** Returns each key's cell, after giving new values to those without. Keys may repeat. */
+  /**
+   * Returns each key's cell, after giving new values to those without. Keys may repeat. The array
+   * lasts until the next call.
+   */
   long[] open(BytesVector keys);
 
   /** Returns how many keys have got a cell. */

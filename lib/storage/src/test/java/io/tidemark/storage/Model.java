@@ -1,5 +1,7 @@
 package io.tidemark.storage;
 
+import io.tidemark.storage.format.NativeWords;
+import io.tidemark.storage.memory.Native;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.types.BytesVector;
@@ -74,6 +76,61 @@ final class Model {
       writer.get(table, keys, new BytesVector());
     }
     writer.put(table, keys, values);
+  }
+
+  /** Makes the same random changes in place, if the writer can. */
+  void edit(ShardWriter writer, RandomGenerator random, int keyCount) {
+    TableId table = TABLES.get(random.nextInt(TABLES.size()));
+    TreeMap<byte[], byte[]> rows = tables.get(table);
+    ValueEditor.Format format = new ValueEditor.Format(1, 1, random.nextInt(1, 8));
+    writer.edit(
+        table,
+        format,
+        editor -> {
+          Map<byte[], byte[]> opened = new TreeMap<>(Arrays::compareUnsigned);
+          for (int batches = random.nextInt(3); batches > 0; batches--) {
+            BytesVector keys = new BytesVector();
+            random.ints(random.nextInt(keyCount), 0, keyCount).forEach(n -> keys.add(key(n)));
+            long[] cells = editor.open(keys);
+            for (int i = 0; i < keys.size; i++) {
+              byte[] old = rows.get(keys.bytes(i));
+              if (cells[i] != ValueEditor.NO_CELL && !opened.containsKey(keys.bytes(i))) {
+                opened.put(keys.bytes(i), old);
+              }
+              rows.put(keys.bytes(i), edited(old, cells[i], format, random));
+            }
+          }
+          checkOpened(editor, opened, rows);
+        });
+  }
+
+  private static byte[] edited(
+      byte[] old, long cell, ValueEditor.Format format, RandomGenerator random) {
+    byte[] value = old == null ? Arrays.copyOf(new byte[] {1}, 8 * format.newWords()) : old.clone();
+    int words = value.length / 8;
+    if (value.length % 8 != 0 || words == 0 || words > 7 || value[0] % 2 == 0) {
+      assertThat(cell).isEqualTo(ValueEditor.NO_CELL);
+      return value;
+    }
+    assertThat(cell % 8).isEqualTo(words);
+    int at = 8 * random.nextInt(words);
+    long change = 2L * random.nextInt(3) << random.nextInt(Long.SIZE);
+    NativeWords.write(value, at, NativeWords.read(value, at) + change);
+    Native.putLong(cell - words + at, Native.getLong(cell - words + at) + change);
+    return value;
+  }
+
+  private static void checkOpened(
+      ValueEditor editor, Map<byte[], byte[]> opened, Map<byte[], byte[]> rows) {
+    BytesVector keys = new BytesVector();
+    BytesVector before = new BytesVector();
+    BytesVector after = new BytesVector();
+    editor.listOpened(keys, before, after);
+    assertThat(keys.size).isEqualTo(opened.size());
+    for (int i = 0; i < keys.size; i++) {
+      assertThat(before.isNull(i) ? null : before.bytes(i)).isEqualTo(opened.get(keys.bytes(i)));
+      assertThat(after.bytes(i)).isEqualTo(rows.get(keys.bytes(i)));
+    }
   }
 
   void check(ShardReader reader, RandomGenerator random, int keyCount) {

@@ -37,6 +37,7 @@ final class RandomHistory {
   private long generation = 1;
   private long committed;
   private long floor;
+  private boolean edits;
 
   /** With tight budgets, nodes keep anything from none to all of their rows in memory. */
   RandomHistory(long seed, boolean isTight) {
@@ -54,6 +55,11 @@ final class RandomHistory {
       nodes.add(node);
     }
     inService.addAll(nodes);
+  }
+
+  RandomHistory editingInPlace() {
+    edits = true;
+    return this;
   }
 
   void run(int steps) {
@@ -104,6 +110,9 @@ final class RandomHistory {
     for (int shard = 0; shard < SHARDS; shard++) {
       ShardWriter writer = leader.store.shard(shard).writer();
       for (int batches = random.nextInt(4); batches > 0; batches--) {
+        if (edits) {
+          next.get(shard).edit(writer, random, keyCount);
+        }
         next.get(shard).change(writer, random, keyCount);
       }
       if (random.nextInt(20) == 0) {

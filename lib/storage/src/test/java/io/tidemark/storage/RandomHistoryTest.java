@@ -26,4 +26,10 @@ class RandomHistoryTest {
   void andSoItDoesWhenRowsAreEvicted(long seed) {
     new RandomHistory(seed, true).run(300);
   }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("halfOfTheSeeds")
+  void andWhenValuesAreEditedInPlace(long seed) {
+    new RandomHistory(seed, seed % 4 == 0).editingInPlace().run(200);
+  }
 }

@@ -27,6 +27,15 @@ public final class Prefetch {
     consume(sum);
   }
 
+  /** Fetches the cache lines of some bytes. */
+  public static void range(long address, int bytes) {
+    long sum = 0;
+    for (int done = 0; done < bytes; done += Memory.CACHE_LINE_BYTES) {
+      sum += Native.getLong(address + done);
+    }
+    consume(sum);
+  }
+
   /** Takes the sum of a loop's loads, so that they are not dropped. */
   public static void consume(long sum) {
     if (sum == UNLIKELY) {

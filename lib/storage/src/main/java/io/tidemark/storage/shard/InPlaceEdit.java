@@ -56,7 +56,7 @@ final class InPlaceEdit implements ValueEditor {
       opened = Arrays.copyOf(opened, 2 * (end + keys.size));
       OPENED_OF_THREAD.set(opened);
     }
-    Probes probes = new Probes(table.rows, keys);
+    Probes probes = Probes.borrow(table.rows, keys);
     long[] cells = probes.hints();
     tables.change(
         table.rows,

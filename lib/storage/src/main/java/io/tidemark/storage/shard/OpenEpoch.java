@@ -131,7 +131,7 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
         residency.fetch(table, table.awaitsLoad ? keys : patchedKeys(in, keys));
       }
       tables.changes += keys.size;
-      Probes probes = new Probes(table.rows, keys);
+      Probes probes = Probes.borrow(table.rows, keys);
       tables.change(
           table.rows,
           probes,

@@ -1,5 +1,6 @@
 package io.tidemark.storage.shard;
 
+import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.memory.FifoMemory;
 import io.tidemark.storage.memory.Memory;
@@ -58,6 +59,11 @@ final class UndoLog {
   long limitFor(Table table) {
     UndoRun run = lastRun;
     return run != null && run.table == table && run.end == tape.end() ? run.end + tape.room() : 0;
+  }
+
+  /** Fetches the room for so many compact rows, since a store that misses holds up all others. */
+  void prefetch(int rows) {
+    Prefetch.range(tape.addressOfLast(tape.end()), Math.min(tape.room(), rows * Row.COMPACT_BYTES));
   }
 
   /** Returns what turns a position in that room into an address. */

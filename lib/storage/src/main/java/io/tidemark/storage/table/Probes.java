@@ -20,6 +20,17 @@ public final class Probes {
 
   private static final long NOT_SHORT = -1;
 
+  private static final int MAX_BORROWED_KEYS = 32 * MAX_KEYS;
+  private static final ThreadLocal<Room> ROOM_OF_THREAD =
+      ThreadLocal.withInitial(() -> new Room(MAX_BORROWED_KEYS));
+
+  private record Room(long[] hints, int[] hashes, long[] keyWords) {
+    Room(int keyCount) {
+      int batch = Math.min(keyCount, MAX_KEYS);
+      this(new long[keyCount], new int[batch], new long[WORDS_PER_KEY * batch]);
+    }
+  }
+
   private final RowMap map;
   private final BytesVector keys;
   private final Key key;
@@ -37,12 +48,24 @@ public final class Probes {
   private int searchedSlot;
 
   public Probes(RowMap map, BytesVector keys) {
+    this(map, keys, new Room(keys.size));
+  }
+
+  private Probes(RowMap map, BytesVector keys, Room room) {
     this.map = map;
     this.keys = keys;
     this.key = map.newKey();
-    this.hints = new long[keys.size];
-    this.hashes = new int[Math.min(keys.size, MAX_KEYS)];
-    this.keyWords = new long[WORDS_PER_KEY * hashes.length];
+    this.hints = room.hints;
+    this.hashes = room.hashes;
+    this.keyWords = room.keyWords;
+  }
+
+  /** Returns probes that last until this thread's next call, and whose arrays are in its cache. */
+  public static Probes borrow(RowMap map, BytesVector keys) {
+    if (keys.size > MAX_BORROWED_KEYS) {
+      return new Probes(map, keys);
+    }
+    return new Probes(map, keys, ROOM_OF_THREAD.get());
   }
 
   /** Prepares as many keys as fit from this one on, and returns the index after the last. */
