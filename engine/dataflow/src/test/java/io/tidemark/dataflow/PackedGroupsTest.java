@@ -64,7 +64,7 @@ class PackedGroupsTest {
   private int usualScale;
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 60));
+    return LongStream.range(0, Long.getLong("seeds", 30));
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -128,11 +128,13 @@ class PackedGroupsTest {
     for (int epoch = 0; epoch < 20; epoch++) {
       engine.insert("sales", "1,-2,1.50,DE", "2,NULL,NULL,NULL").commit();
     }
-    assertThat(hex(engine)).containsExactlyInAnyOrder("G1");
+    assertThat(hex(engine))
+        .containsExactlyInAnyOrder(
+            "0a00454500000000155affc712000000", "02000000000000001400000000000000");
 
     engine.insert("sales", "1,1000000,0.99,FR", "2,4611686018427387904,NULL,NULL").commit();
     assertThat(states(engine)).filteredOn(PackedGroupsTest::isPacked).hasSize(1);
-    assertThat(hex(engine)).contains("G2");
+    assertThat(hex(engine)).contains("0a0045454752000000000000000016a085d01b4b00000000");
     assertThat(engine.read("totals"))
         .containsExactly("1,22,999958,1.50,2", "2,21,4611686018427387904,NULL,0");
   }

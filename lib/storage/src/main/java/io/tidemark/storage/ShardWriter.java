@@ -1,7 +1,7 @@
 package io.tidemark.storage;
 
-import java.util.function.Consumer;
 import io.tidemark.types.BytesVector;
+import java.util.function.Consumer;
 
 /** Changes one shard in its open epoch. Reads see those changes. */
 public interface ShardWriter extends ShardReader {

@@ -1,9 +1,9 @@
 package io.tidemark.storage;
 
-import io.tidemark.storage.format.NativeWords;
-import io.tidemark.storage.memory.Native;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.storage.format.NativeWords;
+import io.tidemark.storage.memory.Native;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
@@ -114,7 +114,7 @@ final class Model {
     }
     assertThat(cell % 8).isEqualTo(words);
     int at = 8 * random.nextInt(words);
-    long change = 2L * random.nextInt(3) << random.nextInt(Long.SIZE);
+    long change = (2L * random.nextInt(3)) << random.nextInt(Long.SIZE);
     NativeWords.write(value, at, NativeWords.read(value, at) + change);
     Native.putLong(cell - words + at, Native.getLong(cell - words + at) + change);
     return value;

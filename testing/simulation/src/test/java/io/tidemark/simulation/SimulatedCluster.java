@@ -11,6 +11,8 @@ import io.tidemark.server.node.NodeConfig;
 import io.tidemark.server.node.NodeLifecycle;
 import io.tidemark.server.node.Roles;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +23,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Nodes of production code in a simulation. The first three coordinate, and all work and serve. */
@@ -188,5 +192,20 @@ final class SimulatedCluster {
   Session anySession() {
     return sessionOn(
         simulation.nodes().get(simulation.random().nextInt(simulation.nodes().size())));
+  }
+
+  /** Repeats an operation for as long as it fails with the code that says to try again. */
+  <T> T eventually(Function<Session, CompletableFuture<T>> operation) {
+    for (int attempt = 1; ; attempt++) {
+      CompletableFuture<T> result = operation.apply(anySession());
+      simulation.await("a statement", Duration.ofSeconds(60), result::isDone);
+      if (attempt == 60
+          || !(result.isCompletedExceptionally()
+              && result.exceptionNow() instanceof SqlException e
+              && e.state() == SqlState.CANNOT_CONNECT_NOW)) {
+        return result.join();
+      }
+      simulation.runFor(Duration.ofMillis(500));
+    }
   }
 }

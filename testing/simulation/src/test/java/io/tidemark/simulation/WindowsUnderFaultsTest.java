@@ -6,12 +6,10 @@ import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.plan.RelationState;
 import io.tidemark.router.Snapshot;
-import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -58,10 +56,10 @@ class WindowsUnderFaultsTest {
     define("CREATE MATERIALIZED VIEW recent AS " + RECENT);
     define("CREATE MATERIALIZED VIEW standings AS " + STANDINGS);
     load(3);
-    RestoreTest.restoreWithRows(simulation, eventually(Session::latest));
+    RestoreTest.restoreWithRows(simulation, cluster.eventually(Session::latest));
     load(1);
     Snapshot pinned =
-        eventually(
+        cluster.eventually(
             session -> session.latest().thenCompose(at -> session.pin(at).thenApply(_ -> at)));
 
     Nemesis nemesis = new Nemesis(simulation, cluster, bank);
@@ -75,20 +73,21 @@ class WindowsUnderFaultsTest {
     load(20);
     nemesis.heal();
     simulation.runFor(Duration.ofSeconds(40));
-    if (!isRevised(eventually(Session::latest))) {
+    if (!isRevised(cluster.eventually(Session::latest))) {
       define(replacement);
     }
     load(2);
     simulation.runFor(Duration.ofSeconds(5));
 
-    long all = eventually(session -> session.latest().thenCompose(at -> check(session, at)));
+    long all =
+        cluster.eventually(session -> session.latest().thenCompose(at -> check(session, at)));
     assertThat(all)
         .isEqualTo(
             IntStream.range(0, log.partitionCount())
                 .mapToLong(partition -> events(partition, Long.MAX_VALUE).count())
                 .sum());
     long atPin =
-        eventually(session ->
+        cluster.eventually(session ->
             session.cluster().pinned(pinned.epoch()).thenCompose(at -> check(session, at)));
     assertThat(atPin).isStrictlyBetween(0L, all);
     assertThat(checks).isGreaterThan(20);
@@ -105,18 +104,19 @@ class WindowsUnderFaultsTest {
         """);
     for (long part = 1; part <= 8; part++) {
       long n = part;
-      eventually(session ->
+      cluster.eventually(session ->
           session.write(
               "INSERT INTO t SELECT $1 * 1000 + i, repeat('p', 2000) FROM generate_series(1, 500) i",
               n));
     }
-    eventually(session -> session.write("INSERT INTO t VALUES ($1, '')", 0));
-    assertThat(eventually(Session::latest).errors())
+    cluster.eventually(session -> session.write("INSERT INTO t VALUES ($1, '')", 0));
+    assertThat(cluster.eventually(Session::latest).errors())
         .anyMatch(error -> error.kind() == RelationState.BURSTING);
     simulation.nodes().forEach(SimulatedNode::crash);
     simulation.nodes().forEach(SimulatedNode::start);
     List<String> rows =
-        eventually(session -> session.latest().thenCompose(at -> session.query("TABLE v", at)));
+        cluster.eventually(
+            session -> session.latest().thenCompose(at -> session.query("TABLE v", at)));
     assertThat(rows).containsExactly("4001 8006001");
   }
 
@@ -128,7 +128,7 @@ class WindowsUnderFaultsTest {
   }
 
   private void define(String sql) {
-    eventually(session -> session.define(sql));
+    cluster.eventually(session -> session.define(sql));
   }
 
   private void load(int seconds) {
@@ -185,20 +185,5 @@ class WindowsUnderFaultsTest {
 
   private static boolean isRevised(Snapshot epoch) {
     return epoch.catalog().find("recent").orElseThrow().columns().getLast().name().equals("so_far");
-  }
-
-  /** Repeats an operation for as long as it fails with the code that says to try again. */
-  private <T> T eventually(Function<Session, CompletableFuture<T>> operation) {
-    for (int attempt = 1; ; attempt++) {
-      CompletableFuture<T> result = operation.apply(cluster.anySession());
-      simulation.await("a statement", Duration.ofSeconds(60), result::isDone);
-      if (attempt == 60
-          || !(result.isCompletedExceptionally()
-              && result.exceptionNow() instanceof SqlException e
-              && e.state() == SqlState.CANNOT_CONNECT_NOW)) {
-        return result.join();
-      }
-      simulation.runFor(Duration.ofMillis(500));
-    }
   }
 }

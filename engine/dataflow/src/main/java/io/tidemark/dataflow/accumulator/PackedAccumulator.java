@@ -8,8 +8,8 @@ interface PackedAccumulator {
   List<BitField> fields();
 
   /**
-   * Adds the selected rows to their cells of one length, so that the loop's shifts are constant.
-   * It leaves the other rows selected, and those that do not fit, which have changed nothing. Only
+   * Adds the selected rows to their cells of one length, so that the loop's shifts are constant. It
+   * leaves the other rows selected, and those that do not fit, which have changed nothing. Only
    * rows that can be retracted have weights.
    */
   void addInPlace(long[] cells, int words, Selection rows, Vector argument);

@@ -38,7 +38,8 @@ final class PackedRetractableSum extends PackedSum {
         long product = values[row] * weight;
         if (count >>> terms.bits(words) == 0
             && Math.multiplyHigh(values[row], weight) == product >> (Long.SIZE - 1)
-            && tryAdd(field.address(cell), product, scales, row, shift, shift + tagBits, sign, most)) {
+            && tryAdd(
+                field.address(cell), product, scales, row, shift, shift + tagBits, sign, most)) {
           // The sum may lie in the same eight bytes, so they are loaded again.
           Native.putLong(address, Native.getLong(address) + (weight << terms.shift(words)));
           continue;

@@ -56,7 +56,8 @@ public final class PackedStates {
     List<PackedAccumulator> parts = new ArrayList<>();
     List<BitField> fields = new ArrayList<>();
     for (int state = 0; state < accumulators.length; state++) {
-      PackedAccumulator part = partOf(accumulators[state], calls.get(state), inputTypes, retractable);
+      PackedAccumulator part =
+          partOf(accumulators[state], calls.get(state), inputTypes, retractable);
       if (part == null) {
         return null;
       }

@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.accumulator;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.Vector;
+import org.jspecify.annotations.Nullable;
 
 /** A sum of integers or numerics that are never retracted. */
 class PackedSum extends PackedNumber {
@@ -41,7 +41,14 @@ class PackedSum extends PackedNumber {
 
   /** A field is too small for a sum to wrap around into its range, whatever is added. */
   static boolean tryAdd(
-      long address, long digits, byte @Nullable [] scales, int row, int shift, int digitShift, long sign, long most) {
+      long address,
+      long digits,
+      byte @Nullable [] scales,
+      int row,
+      int shift,
+      int digitShift,
+      long sign,
+      long most) {
     long word = Native.getLong(address) ^ sign;
     long tag = scales == null ? 1 : tagOf(scales[row]);
     if (Long.compareUnsigned((word >>> digitShift & most) + digits, most) > 0

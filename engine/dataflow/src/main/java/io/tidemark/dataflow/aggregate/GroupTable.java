@@ -1,18 +1,18 @@
 package io.tidemark.dataflow.aggregate;
 
-import io.tidemark.storage.ValueEditor;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.dataflow.accumulator.PackedStates;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.ValueEditor;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Groups in memory, found by their keys. It belongs to one thread. */
 public final class GroupTable {

@@ -1,11 +1,10 @@
 package io.tidemark.dataflow.aggregate;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.dataflow.accumulator.PackedStates;
 import io.tidemark.dataflow.accumulator.Accumulator;
 import io.tidemark.dataflow.accumulator.Accumulators;
 import io.tidemark.dataflow.accumulator.Count;
 import io.tidemark.dataflow.accumulator.EventErrors;
+import io.tidemark.dataflow.accumulator.PackedStates;
 import io.tidemark.dataflow.accumulator.Selection;
 import io.tidemark.dataflow.accumulator.StateReader;
 import io.tidemark.dataflow.accumulator.StateWriter;
@@ -22,6 +21,7 @@ import io.tidemark.types.Vector;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The accumulators of one aggregate, for groups that are numbered from 0. A group's state is theirs

@@ -1,10 +1,9 @@
 package io.tidemark.dataflow.heap;
 
-import io.tidemark.storage.ValueEditor;
-import java.util.function.Consumer;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.ValueEditor;
 import io.tidemark.storage.table.ScanOrder;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Tables that live on the heap and have no versions. It belongs to one thread. */

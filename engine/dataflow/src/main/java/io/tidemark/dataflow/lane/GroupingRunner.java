@@ -91,8 +91,7 @@ final class GroupingRunner implements NodeRunner {
             node.table(),
             format,
             editor -> {
-              rows.accept(
-                  (keys, batch, feed) -> table.addInPlace(editor, keys, batch, feed));
+              rows.accept((keys, batch, feed) -> table.addInPlace(editor, keys, batch, feed));
               if (listsChanges) {
                 editor.listOpened(edited.keys(), edited.before(), edited.after());
               }

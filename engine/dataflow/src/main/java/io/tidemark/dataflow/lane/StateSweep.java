@@ -2,7 +2,6 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.budget.Priority;
-import io.tidemark.storage.ValueEditor;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Deadlines;
 import io.tidemark.dataflow.graph.Freeing;
@@ -11,6 +10,7 @@ import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.ValueEditor;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
@@ -133,7 +133,9 @@ final class StateSweep {
     @Override
     public boolean edit(TableId table, ValueEditor.Format format, Consumer<ValueEditor> work) {
       return state.edit(
-          table, format, work.andThen(editor -> rows += tables.contains(table) ? editor.size() : 0));
+          table,
+          format,
+          work.andThen(editor -> rows += tables.contains(table) ? editor.size() : 0));
     }
 
     @Override

@@ -1,11 +1,10 @@
 package io.tidemark.storage.format;
 
-import java.util.Objects;
 import io.tidemark.storage.memory.Native;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
+import java.util.Objects;
 
 /** Bytes, eight at a time. The first byte is the lowest of its word. */
 public final class NativeWords {
@@ -100,5 +99,4 @@ public final class NativeWords {
     }
     return true;
   }
-
 }

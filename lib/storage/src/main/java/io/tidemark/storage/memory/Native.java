@@ -17,7 +17,8 @@ public final class Native {
   private static final MethodHandle PUT_LONG =
       unchecked("putLong", void.class, long.class, long.class);
   private static final MethodHandle GET_INT = unchecked("getInt", int.class, long.class);
-  private static final MethodHandle PUT_INT = unchecked("putInt", void.class, long.class, int.class);
+  private static final MethodHandle PUT_INT =
+      unchecked("putInt", void.class, long.class, int.class);
   private static final MethodHandle GET_IN_ARRAY =
       unchecked("getLong", long.class, Object.class, long.class);
   private static final MethodHandle PUT_IN_ARRAY =

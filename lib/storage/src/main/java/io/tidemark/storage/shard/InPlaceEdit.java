@@ -72,7 +72,8 @@ final class InPlaceEdit implements ValueEditor {
 
   /**
    * Turns hints into cells up to the first that is not its key's short row, and returns its index.
-   * Whether a row is open already is hard to predict, so each is copied, and only a first copy kept.
+   * Whether a row is open already is hard to predict, so each is copied, and only a first copy
+   * kept.
    */
   private int openShort(Probes probes, int from, int to) {
     UndoLog undo = tables.undo;
@@ -162,7 +163,9 @@ final class InPlaceEdit implements ValueEditor {
     tables.changes += size();
     DeltaRun run = DeltaRun.begin();
     int changed = writeChanges(run.changes);
-    for (int i = writeKeys(0, changed, run.keys); i < changed; i = writeKeys(i + 1, changed, run.keys)) {
+    for (int i = writeKeys(0, changed, run.keys);
+        i < changed;
+        i = writeKeys(i + 1, changed, run.keys)) {
       run.keys.bytes(Row.key(opened[i]), Row.keyLength(opened[i]));
     }
     run.count = changed;

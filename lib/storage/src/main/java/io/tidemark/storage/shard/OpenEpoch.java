@@ -1,9 +1,8 @@
 package io.tidemark.storage.shard;
 
-import io.tidemark.storage.ValueEditor;
-import java.util.function.Consumer;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.ValueEditor;
 import io.tidemark.storage.format.Frame;
 import io.tidemark.storage.format.Input;
 import io.tidemark.storage.format.NativeWords;
@@ -17,6 +16,7 @@ import io.tidemark.types.Stamp;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Changes the tables, as a leader by keys and values or as a replica by a delta. A delta is a frame

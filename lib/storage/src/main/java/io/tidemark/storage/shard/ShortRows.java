@@ -12,8 +12,8 @@ import io.tidemark.types.codec.Varints;
 
 /**
  * The loops for the commonest change, that of a short {@link Row} which keeps its cell. They do
- * what {@link Table#change} and a {@link Patch} do, without a call that the compiler would
- * leave in. Each stops at the first key that needs more, and returns its index.
+ * what {@link Table#change} and a {@link Patch} do, without a call that the compiler would leave
+ * in. Each stops at the first key that needs more, and returns its index.
  */
 final class ShortRows {
   /** A length, and a mask and eight bytes for each word. */
@@ -143,7 +143,8 @@ final class ShortRows {
 
   /** Tells whether two values are short, and have as many words. */
   private static boolean keepsWords(int oldLength, int length) {
-    return ((((oldLength - 1) ^ (length - 1)) & -Long.BYTES) | ((length - 1) & -Row.MAX_SHORT_VALUE))
+    return ((((oldLength - 1) ^ (length - 1)) & -Long.BYTES)
+            | ((length - 1) & -Row.MAX_SHORT_VALUE))
         == 0;
   }
 

@@ -90,7 +90,8 @@ final class HashIndex {
     // Most entries are this close to home, and counting has no branch to mispredict.
     long slot =
         home
-            + Long.BYTES * (isBelow(home, hash) + isBelow(home + 8, hash) + isBelow(home + 16, hash));
+            + Long.BYTES
+                * (isBelow(home, hash) + isBelow(home + 8, hash) + isBelow(home + 16, hash));
     while (hashOf(Native.getLong(slot)) < hash) {
       slot += Long.BYTES;
     }

@@ -1,7 +1,7 @@
 package io.tidemark.storage.table;
 
-import io.tidemark.storage.memory.Native;
 import io.tidemark.storage.format.NativeWords;
+import io.tidemark.storage.memory.Native;
 import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.types.BytesVector;
 import java.util.Arrays;

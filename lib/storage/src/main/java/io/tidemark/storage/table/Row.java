@@ -43,7 +43,6 @@ public final class Row {
   private static final int LONG_VALUE = (LENGTHS >>> KEY_BITS) - 1;
   private static final int MAX_HEADER_VALUE = LONG_VALUE & -Long.BYTES;
 
-
   /** A key and a value whose lengths fit the header take less than this. */
   static final int MAX_BYTES_IN_HEADER = LONG_KEY + MAX_HEADER_VALUE;
 
@@ -226,7 +225,9 @@ public final class Row {
     Prefetch.consume(sum);
   }
 
-  /** Tells whether no length has a word of its own. Only such a one's field carries if 1 is added. */
+  /**
+   * Tells whether no length has a word of its own. Only such a one's field carries if 1 is added.
+   */
   static boolean haveLengthsInHeaders(long[] rows, int count) {
     long ones = 1 | 1 << KEY_BITS;
     long carries = 0;
