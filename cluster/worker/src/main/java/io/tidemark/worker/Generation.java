@@ -123,9 +123,9 @@ final class Generation {
       return;
     }
     switch (message) {
-      case DataMessage.Exchanged exchanged -> {
+      case DataMessage.Rows rows -> {
         if (pipeline != null) {
-          pipeline.receive(sender, exchanged);
+          pipeline.receive(sender, rows);
         }
       }
       case DataMessage.Deltas deltas -> {

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import io.tidemark.dataflow.schedule.StageReach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.budget.EpochScheduler;
@@ -371,14 +372,12 @@ final class Engine {
     writes.forEach(Runnable::run);
     writes.clear();
     Dataflow.EpochContext context = context();
-    for (int stage = 1; stage <= plan.lastStage(); stage++) {
-      lanes.forEach(this::flush);
-      for (int shard = 0; shard < shards.size(); shard++) {
-        anyLane().runStage(stage, shard, takeParcels(stage, shard), shards.get(shard), context);
-      }
-    }
+    List<StageReach> reaches = plan.reaches();
     lanes.forEach(this::flush);
-    assertThat(parcels).isEmpty();
+    for (int stage = 1; stage <= plan.lastStage(); stage++) {
+      runStage(stage, reaches.get(stage), context);
+    }
+assertThat(parcels).isEmpty();
     count(reported, catalog);
     reported.clear();
     catalog.views().map(Relation::id).filter(this::isLoaded).forEach(finished::add);
@@ -435,6 +434,19 @@ final class Engine {
       return Dataflow.Phase.LIVE;
     }
     return epoch < load ? Dataflow.Phase.WAITING : Dataflow.Phase.CONTINUING;
+  }
+
+  /** Runs a stage in all shards, and checks that its rows stay within its reach. */
+  private void runStage(int stage, StageReach reach, Dataflow.EpochContext context) {
+    for (int shard = 0; shard < shards.size(); shard++) {
+      Dataflow lane = anyLane();
+      long pendingBytes = lane.pendingBytes();
+      lane.runStage(stage, shard, takeParcels(stage, shard), shards.get(shard), context);
+      assertThat(reach.working().get(shard) || lane.pendingBytes() == pendingBytes).isTrue();
+    }
+    int earlier = parcels.size();
+    lanes.forEach(this::flush);
+    assertThat(parcels.stream().skip(earlier)).allMatch(parcel -> reach.fed().get(parcel.shard()));
   }
 
   private Dataflow anyLane() {

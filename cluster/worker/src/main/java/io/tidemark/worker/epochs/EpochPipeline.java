@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.worker.exchange.Routes;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -37,8 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's part in the epochs of one generation. Sources run ahead by a few epochs; shards go
- * through one epoch at a time, stage by stage, each stage once every member's barrier for the one
- * before is in. At any barrier the worker can gain or lose shards, and become or cease to be a
+ * through one epoch at a time, stage by stage, each stage once the barriers of all members that can feed it are in. At any barrier the worker can gain or lose shards, and become or cease to be a
  * member. It belongs to the control loop.
  */
 public final class EpochPipeline {
@@ -115,7 +115,7 @@ public final class EpochPipeline {
     }
   }
 
-  public void receive(NodeId sender, DataMessage.Exchanged message) {
+  public void receive(NodeId sender, DataMessage.Rows message) {
     long number = message.stamp().epoch();
     if (number > opened) {
       // Only the epoch's barrier says where its rows go.
@@ -245,12 +245,14 @@ public final class EpochPipeline {
     }
     MemberDuties duties =
         assignment == null ? requireNonNull(closing).duties : MemberDuties.of(assignment, member);
-    WorkerEpoch epoch =
-        new WorkerEpoch(
-            plan,
-            program(plan),
+    CompiledCatalog program = program(plan);
+    Routes routes =
+        assignment == null && requireNonNull(closing).program.equals(program)
+            ? closing.exchange.routes()
+            : new Routes(duties.assignment(), context.self(), program.plan().reaches());
+    WorkerEpoch epoch = new WorkerEpoch(plan, program,
             duties,
-            new Exchange(context.network(), duties.hops(), plan.stamp()),
+            new Exchange(context.network(), routes, plan.stamp()),
             pumps.size());
     if (assignment != null) {
       epoch.inherited =
@@ -328,12 +330,10 @@ public final class EpochPipeline {
             if (made == null) {
               return;
             }
-            scope.onControlLoop(() -> {
-              epoch.changedBytes += made.deltas().stream().mapToLong(Delta::changedBytes).sum();
+            scope.onControlLoop(scope.contained(() -> { epoch.changedBytes += made.deltas().stream().mapToLong(Delta::changedBytes).sum();
               made.storedRejections().forEach(epoch::addStoredRejections);
               replicas.sealed(made.deltas());
-              finishLane(epoch, Math.max(1, made.shards()), made.output());
-            });
+              finishLane(epoch, Math.max(1, made.shards()), made.output()); }));
           }));
     }
   }
@@ -359,8 +359,10 @@ public final class EpochPipeline {
     if (epoch.partsLeft > 0) {
       return;
     }
+    epoch.exchange.finish(epoch.stage);
+    epoch.stage = epoch.exchange.routes().lastStageWith(epoch.stage);
     if (epoch.stage < epoch.program.plan().lastStage()) {
-      epoch.exchange.finish(epoch.stage);
+      advance();
       return;
     }
     epoch.program.plan().scheduler().endEpoch(epoch.changedBytes);

@@ -16,9 +16,9 @@ import java.util.stream.IntStream;
  * @param shards those that it leads, in order
  */
 record MemberDuties(
-    int member, int members, int[] shards, List<Routes.Hop> hops, Timings timings, ShardHeat heat) {
+    int member, int members, int[] shards, Assignment assignment, Timings timings, ShardHeat heat) {
   static MemberDuties of(Assignment assignment, int member) {
-    NodeId self = assignment.members().get(member).node();
+    
     int[] shards =
         IntStream.range(0, assignment.leaders().length)
             .filter(shard -> assignment.leaders()[shard] == member)
@@ -27,7 +27,7 @@ record MemberDuties(
         member,
         assignment.members().size(),
         shards,
-        Routes.of(assignment, self),
+        assignment,
         assignment.grid().timings(),
         new ShardHeat(shards));
   }

@@ -1,5 +1,6 @@
 package io.tidemark.worker.exchange;
 
+import io.tidemark.types.InvariantViolation;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.runtime.Network;
@@ -15,76 +16,102 @@ import java.util.stream.IntStream;
 /**
  * One member's traffic in one epoch. A hop ends only when every message that was sent over it has
  * arrived, so a lost one stalls the epoch and never commits it short. Relaying does not wait for
- * this member's own progress, and is over by the time that its own input is complete.
+ * this member's own progress, and a stage is complete here only once that is over.
  */
 public final class Exchange {
   private final Network network;
-  private final List<Routes.Hop> hops;
+  private final Routes routes;
   private final Stamp stamp;
-  private final Map<Integer, List<Passage>> passagesByStage = new HashMap<>();
+  private final Map<Integer, Traffic> trafficByStage = new HashMap<>();
   private final Map<Integer, Map<Integer, List<byte[]>>> parcelsByStage = new HashMap<>();
 
   /** One stage's output on one hop. */
-  private record Passage(StageSender out, BarrierCollector tally, StageReceiver in) {}
+  private record Passage(StageSender out, StageReceiver in) {}
 
-  public Exchange(Network network, List<Routes.Hop> hops, Stamp stamp) {
+  /** One stage's output on all its ways. */
+  private record Traffic(List<Dataflow.Parcel> unsent, List<Passage> passages, Bypass bypass) {}
+
+  public Exchange(Network network, Routes routes, Stamp stamp) {
     this.network = network;
-    this.hops = hops;
+    this.routes = routes;
     this.stamp = stamp;
+  }
+
+  public Routes routes() {
+    return routes;
   }
 
   /** Takes output of a stage of this member. */
   public void add(int stage, List<Dataflow.Parcel> parcels) {
-    StageSender out = passages(stage).getFirst().out;
-    parcels.forEach(parcel -> out.add(parcel.stage(), parcel.shard(), parcel.rows()));
+    for (Dataflow.Parcel parcel : parcels) {
+      if (!routes.leadsTo(stage, parcel.shard())) {
+        throw new InvariantViolation(
+            "stage %d has made rows for stage %d of shard %d, which does not wait for them"
+                .formatted(stage, parcel.stage(), parcel.shard()));
+      }
+    }
+    traffic(stage).unsent.addAll(parcels);
   }
 
   /** Sends what has been added. */
   public void flush(int stage) {
-    passages(stage).getFirst().out.flush();
+    loadFirstHop(traffic(stage)).flush();
   }
 
   /** Sends what has been added, and the barrier. */
   public void finish(int stage) {
-    passages(stage).getFirst().out.finish();
+    loadFirstHop(traffic(stage)).finish();
   }
 
-  public void receive(NodeId sender, DataMessage.Exchanged message) {
-    List<Passage> passages = passages(message.leg().stage());
-    int hop = message.leg().hop();
-    Passage passage = passages.get(hop);
-    StageSender onward = hop + 1 < passages.size() ? passages.get(hop + 1).out : null;
-    switch (message) {
-      case DataMessage.Rows rows -> {
-        rows.parcels().forEach(onward == null ? this::keep : onward::add);
-        passage.in.arrived(sender);
-        if (rows.total() > 0) {
-          passage.in.expect(sender, rows.total());
+  public void receive(NodeId sender, DataMessage.Rows rows) {
+    Traffic traffic = traffic(rows.leg().stage());
+    int hop = rows.leg().hop();
+    if (hop == Bypass.HOP) {
+      rows.parcels().forEach(this::keep);
+      traffic.bypass.arrived(sender);
+      return;
+    }
+    List<Passage> passages = traffic.passages;
+    if (hop + 1 < passages.size()) {
+      rows.parcels().forEach(passages.get(hop + 1).out::add);
+    } else {
+      rows.parcels().forEach((stage, shard, bytes) -> {
+        if (Bypass.isNotice(stage)) {
+          traffic.bypass.noticed(stage);
+        } else {
+          keep(stage, shard, bytes);
         }
-      }
-      case DataMessage.Sent sent -> passage.tally.add(sender, sent);
-      case DataMessage.Due due -> passage.in.expect(sender, due.messages());
+      });
+    }
+    passages.get(hop).in.arrived(sender);
+    if (rows.total() > 0) {
+      passages.get(hop).in.expect(sender, rows.total());
     }
     relayIfComplete(passages);
   }
 
-  /** Returns whether all members' output of a stage has arrived. */
+  /** Returns whether all output of a stage that is for this member, or passes it, has arrived. */
   public boolean isComplete(int stage) {
-    return passages(stage).getLast().in.isComplete();
+    Traffic traffic = traffic(stage);
+    for (Passage passage : traffic.passages) {
+      if (!passage.in.isComplete()) {
+        return false;
+      }
+    }
+    return traffic.bypass.missing().isEmpty();
   }
 
   /** Returns the first thing that the output of a stage waits for here. */
   public Wait awaited(int stage) {
-    int step = 2 * hops.size() * stage;
-    for (Passage passage : passages(stage)) {
-      for (List<NodeId> missing : List.of(passage.tally.missing(), passage.in.missing())) {
-        if (!missing.isEmpty()) {
-          return new Wait(step, missing);
-        }
-        step++;
+    Traffic traffic = traffic(stage);
+    int step = (traffic.passages.size() + 1) * stage;
+    for (Passage passage : traffic.passages) {
+      if (!passage.in.isComplete()) {
+        return new Wait(step, passage.in.missing());
       }
+      step++;
     }
-    return Wait.NONE;
+    return new Wait(step, traffic.bypass.missing());
   }
 
   /** Removes and returns a stage's input, by shard. */
@@ -99,6 +126,15 @@ public final class Exchange {
         .add(rows);
   }
 
+  private static StageSender loadFirstHop(Traffic traffic) {
+    StageSender out = traffic.passages.getFirst().out;
+    for (Dataflow.Parcel parcel : traffic.bypass.divert(traffic.unsent)) {
+      out.add(parcel.stage(), parcel.shard(), parcel.rows());
+    }
+    traffic.unsent.clear();
+    return out;
+  }
+
   private static void relayIfComplete(List<Passage> passages) {
     for (int hop = 1; hop < passages.size(); hop++) {
       if (!passages.get(hop).out.isFinished() && passages.get(hop - 1).in.isComplete()) {
@@ -107,22 +143,17 @@ public final class Exchange {
     }
   }
 
-  private List<Passage> passages(int stage) {
-    List<Passage> passages = passagesByStage.get(stage);
-    if (passages == null) {
-      passages = IntStream.range(0, hops.size()).mapToObj(hop -> open(stage, hop)).toList();
-      passagesByStage.put(stage, passages);
-      // A member that relays for nobody has all that it will get.
-      relayIfComplete(passages);
-    }
-    return passages;
+  private Traffic traffic(int stage) {
+    return trafficByStage.computeIfAbsent(stage, this::open);
   }
 
-  private Passage open(int stage, int number) {
-    Routes.Hop hop = hops.get(number);
-    return new Passage(
-        new StageSender(network, hop, new DataMessage.Leg(stamp, stage, number)),
-        new BarrierCollector(network, hop.own()),
-        new StageReceiver(hop.heard()));
+  private Traffic open(int stage) {
+    List<Passage> passages = new ArrayList<>();
+    for (Routes.Hop hop : routes.hops(stage)) {
+      DataMessage.Leg leg = new DataMessage.Leg(stamp, stage, passages.size());
+      passages.add(new Passage(new StageSender(network, hop, leg), new StageReceiver(hop.senders())));
+    }
+    return new Traffic(new ArrayList<>(), passages,
+        new Bypass(network, routes.assignment(), new DataMessage.Leg(stamp, stage, Bypass.HOP)));
   }
 }

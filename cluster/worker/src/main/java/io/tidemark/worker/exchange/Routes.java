@@ -2,117 +2,133 @@ package io.tidemark.worker.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.dataflow.schedule.StageReach;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.types.NodeId;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * One member's ways to the shards' leaders, under one assignment. In a small cluster that is one
- * hop. In a cluster with groups, rows go along the sender's column to the leader's group, and then
- * within that group.
+ * One member's part in moving each stage's output, under one assignment and one catalog. A stage
+ * involves only the leaders of the shards that it works in or feeds. In a small cluster they are
+ * one hop apart. With groups there are three: to the relay of the sender's group, to that of the
+ * receiver's, and to the receiver.
  */
 public final class Routes {
-  /** Fewer relays send fewer messages within their group, but each carries more rows. */
-  private static final int SEATS_PER_RELAY = 4;
+  static final int NOBODY = -1;
 
-  private Routes() {}
+  private final Assignment assignment;
+  private final NodeId self;
+  private final Map<NodeId, NodeId> relays = new HashMap<>();
+  private final List<StageRoute> stages;
 
   /**
-   * This member's part in one hop.
+   * This member's part in one hop. Either list may be empty.
    *
-   * @param own where it sends
-   * @param heard where it receives
-   * @param receiverByShard positions among the receivers of its own hop
+   * @param senders those that it hears from
+   * @param receivers those that it sends to
+   * @param receiverByShard positions among the receivers, or {@link #NOBODY}
    */
-  public record Hop(HopPeers own, List<HopPeers> heard, int[] receiverByShard) {}
+  record Hop(List<NodeId> senders, List<NodeId> receivers, int[] receiverByShard) {}
 
-  public static List<Hop> of(Assignment assignment, NodeId self) {
-    if (assignment.grid().isDirect()) {
-      HopPeers all = new HopPeers(assignment.memberNodes(), assignment.memberNodes(), null);
-      return List.of(lastHop(assignment, all));
-    }
+  private record StageRoute(boolean works, BitSet fed, List<Hop> hops) {}
+
+  public Routes(Assignment assignment, NodeId self, List<StageReach> reaches) {
+    this.assignment = assignment;
+    this.self = self;
     Set<NodeId> members = new HashSet<>(assignment.memberNodes());
-    List<Group> groups =
-        assignment.grid().groups().stream()
-            .map(seats -> new Group(seats, seats.stream().filter(members::contains).toList()))
-            .filter(group -> !group.present.isEmpty())
-            .toList();
-    List<NodeId> own =
-        groups.stream().map(Group::present).filter(g -> g.contains(self)).findFirst().orElseThrow();
+    for (List<NodeId> seats : assignment.grid().groups()) {
+      // The first of a group usually relays the coordinators' messages.
+      List<NodeId> present = seats.stream().filter(members::contains).toList();
+      present.forEach(node -> relays.put(node, present.getLast()));
+    }
+    Map<StageReach, StageRoute> found = new HashMap<>();
+    stages = reaches.stream().map(reach -> found.computeIfAbsent(reach, this::route)).toList();
+  }
+
+  /**
+   * Returns the last stage that this member can run in one go with a given one, because it neither
+   * waits for anybody in between, nor has anything more to send.
+   */
+  public int lastStageWith(int first) {
+    int stage = first;
+    while (stage + 1 < stages.size()
+        && !stages.get(stage + 1).works
+        && hops(stage).stream().allMatch(hop -> hop.senders.isEmpty())) {
+      stage++;
+    }
+    return stage;
+  }
+
+  List<Hop> hops(int stage) {
+    return stages.get(stage).hops;
+  }
+
+  /** Returns whether a shard's leader waits for this member's output of a stage. */
+  boolean leadsTo(int stage, int shard) {
+    return stages.get(stage).works && stages.get(stage).fed.get(shard);
+  }
+
+  Assignment assignment() {
+    return assignment;
+  }
+
+  private StageRoute route(StageReach reach) {
+    List<NodeId> senders = leadersOf(reach.working());
+    List<NodeId> receivers = leadersOf(reach.fed());
+    return new StageRoute(
+        senders.contains(self),
+        reach.fed(),
+        relays.isEmpty() || senders.isEmpty() || receivers.isEmpty()
+            ? List.of(hop(senders, receivers, leader -> leader))
+            : relayed(senders, receivers));
+  }
+
+  private List<Hop> relayed(List<NodeId> senders, List<NodeId> receivers) {
+    NodeId relay = relayOf(self);
     return List.of(
-        columnHop(assignment, groups, members, self),
-        lastHop(assignment, new HopPeers(own, own, own.getLast())));
+        hop(behind(relay, senders), List.of(relay), _ -> relay),
+        hop(relaysOf(senders), relaysOf(receivers), this::relayOf),
+        hop(List.of(relay), behind(relay, receivers), leader -> leader));
   }
 
-  private record Group(List<NodeId> seats, List<NodeId> present) {
-    /** Returns who takes in a column's rows: the holder of its seat, or else a stand-in. */
-    NodeId relay(int column, Set<NodeId> members) {
-      // Neighbours share a machine, so relays sit apart.
-      for (int seat = column * SEATS_PER_RELAY + 1; ; seat++) {
-        NodeId node = seats.get(seat % seats.size());
-        if (members.contains(node)) {
-          return node;
-        }
-      }
+  /** Returns this member's part in a hop on which each of some senders has each receiver. */
+  private Hop hop(List<NodeId> senders, List<NodeId> receivers, UnaryOperator<NodeId> towards) {
+    List<NodeId> heard = receivers.contains(self) ? senders : List.of();
+    if (!senders.contains(self)) {
+      return new Hop(heard, List.of(), new int[0]);
     }
-  }
-
-  private static Hop columnHop(
-      Assignment assignment, List<Group> groups, Set<NodeId> members, NodeId self) {
-    int smallest = groups.stream().mapToInt(group -> group.seats.size()).min().orElseThrow();
-    int width = Math.max(2, smallest / SEATS_PER_RELAY);
-    List<HopPeers> columns = new ArrayList<>();
-    for (int i = 0; i < width; i++) {
-      int column = i;
-      List<NodeId> senders =
-          groups.stream()
-              .flatMap(group ->
-                  IntStream.iterate(column, seat -> seat < group.seats.size(), seat -> seat + width)
-                      .mapToObj(group.seats::get))
-              .filter(members::contains)
-              .toList();
-      if (!senders.isEmpty()) {
-        columns.add(
-            new HopPeers(
-                senders,
-                groups.stream().map(group -> group.relay(column, members)).toList(),
-                senders.get(column * senders.size() / width)));
-      }
-    }
-    Map<NodeId, Integer> groupOf = new HashMap<>();
-    for (int i = 0; i < groups.size(); i++) {
-      for (NodeId node : groups.get(i).present) {
-        groupOf.put(node, i);
-      }
-    }
-    return new Hop(
-        columns.stream()
-            .filter(hopPeers -> hopPeers.senders().contains(self))
-            .findAny()
-            .orElseThrow(),
-        columns.stream().filter(hopPeers -> hopPeers.receivers().contains(self)).toList(),
-        byShard(assignment, leader -> requireNonNull(groupOf.get(leader))));
-  }
-
-  private static Hop lastHop(Assignment assignment, HopPeers hopPeers) {
     Map<NodeId, Integer> positions = new HashMap<>();
-    hopPeers.receivers().forEach(node -> positions.put(node, positions.size()));
+    receivers.forEach(node -> positions.put(node, positions.size()));
     return new Hop(
-        hopPeers,
-        List.of(hopPeers),
-        byShard(assignment, leader -> positions.getOrDefault(leader, -1)));
+        heard,
+        receivers,
+        IntStream.range(0, assignment.leaders().length)
+            .map(shard -> positions.getOrDefault(towards.apply(assignment.leader(shard)), NOBODY))
+            .toArray());
   }
 
-  private static int[] byShard(Assignment assignment, Function<NodeId, Integer> byLeader) {
-    return IntStream.range(0, assignment.leaders().length)
-        .map(shard -> byLeader.apply(assignment.leader(shard)))
-        .toArray();
+  private List<NodeId> leadersOf(BitSet shards) {
+    return shards.cardinality() == assignment.leaders().length
+        ? assignment.memberNodes()
+        : shards.stream().mapToObj(assignment::leader).distinct().toList();
+  }
+
+  private NodeId relayOf(NodeId member) {
+    return requireNonNull(relays.get(member));
+  }
+
+  private List<NodeId> relaysOf(List<NodeId> members) {
+    return members.stream().map(this::relayOf).distinct().toList();
+  }
+
+  private List<NodeId> behind(NodeId relay, List<NodeId> members) {
+    return members.stream().filter(member -> relayOf(member).equals(relay)).toList();
   }
 }

@@ -19,7 +19,7 @@ final class StageSender {
     this.network = network;
     this.hop = hop;
     this.leg = leg;
-    sent = new int[hop.own().receivers().size()];
+    sent = new int[hop.receivers().size()];
     waiting = new Parcels.Builder[sent.length];
     Arrays.setAll(waiting, _ -> new Parcels.Builder());
   }
@@ -34,19 +34,15 @@ final class StageSender {
 
   void finish() {
     finished = true;
-    NodeId collector = hop.own().collector();
-    send(collector == null);
-    if (collector != null) {
-      network.send(collector, Channel.DATA, new DataMessage.Sent(leg, sent));
-    }
-  }
+    send(true);
+}
 
-  boolean isFinished() {
+boolean isFinished() {
     return finished;
   }
 
   private void send(boolean withBarriers) {
-    List<NodeId> receivers = hop.own().receivers();
+    List<NodeId> receivers = hop.receivers();
     // Each sender starts behind itself, so that not all of them turn to one receiver at once.
     int first = receivers.indexOf(network.self()) + 1;
     for (int turn = 0; turn < sent.length; turn++) {

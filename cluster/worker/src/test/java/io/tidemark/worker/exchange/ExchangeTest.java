@@ -1,5 +1,9 @@
 package io.tidemark.worker.exchange;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.dataflow.schedule.StageReach;
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.Dataflow;
@@ -25,7 +29,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Grids of random sizes with empty seats, whose messages arrive in random order. */
+/** Grids of random sizes with empty seats, and stages of random reach, whose messages arrive in random order. */
 class ExchangeTest {
   private static final int SEEDS = 300;
 
@@ -49,22 +53,72 @@ class ExchangeTest {
     }
   }
 
+  @Test
+  void aStageWithGroupsTakesAboutThreeMessagesForEachMember() {
+    Members members = new Members(new Random(1), 196, 0, true, 1, 1, 0);
+    members.run(-1);
+    assertThat(members.messages).isEqualTo(3 * 196);
+  }
+
+  @Test
+  void aGatherOrABroadcastTakesOneMessageForEachMember() {
+    for (int senders = 0; senders <= 1; senders++) {
+      Members members = new Members(new Random(1), 16, 0, false, senders, 1 - senders, 0);
+      members.run(-1);
+      assertThat(members.messages).isEqualTo(16);
+      assertThat(members.complete).hasSize(16);
+    }
+  }
+
+  @Test
+  void largeRowsTakeOneHop() {
+    Members members = new Members(new Random(1), 196, 0, true, 1, 1, 1);
+    members.run(-1);
+    assertThat(members.largeParcelsSent)
+        .isEqualTo(members.parcelsByShard.values().stream().mapToInt(count -> count).sum());
+  }
+
+  @Test
+  void rowsThatNobodyWaitsForAreRefused() {
+    Members members = new Members(new Random(1), 4, 0, false, 0, 0, 0);
+    for (int shard = 0; shard <= 1; shard++) {
+      Exchange exchange = members.exchanges.get(members.nodes.get(1 - shard));
+      List<Dataflow.Parcel> stray = List.of(new Dataflow.Parcel(1, shard, new byte[1]));
+      assertThatThrownBy(() -> exchange.add(0, stray)).isInstanceOf(InvariantViolation.class);
+    }
+  }
+
   private static final class Members {
+    private static final byte[] LARGE = new byte[9 << 20];
+
+
     final List<NodeId> nodes;
     final List<NodeId> complete = new ArrayList<>();
     int messages;
+int largeParcelsSent;
+private final StageReach reach;
     private final Random random;
     private final Map<NodeId, Exchange> exchanges = new HashMap<>();
     private final Map<Integer, Integer> parcelsByShard = new HashMap<>();
     private final List<Runnable> due = new ArrayList<>();
-    private int lost;
+    private final double large;
+private int lost;
 
     Members(int seed) {
-      random = new Random(seed);
-      List<NodeId> seated =
-          IntStream.range(0, random.nextInt(2, 200)).mapToObj(i -> new NodeId("n" + i)).toList();
-      double absent = random.nextDouble() * random.nextDouble();
-      nodes =
+      this(new Random(seed), 2 + seed * 37 % 198);
+    }
+
+    private Members(Random random, int seats) {
+      this(random, seats, random.nextDouble() * random.nextDouble(), seats >= 30 || random.nextBoolean(),
+          3 * random.nextDouble() - 0.5, 3 * random.nextDouble() - 0.5, random.nextDouble());
+    }
+
+    /** Takes shares: of empty seats, of working and fed shards beside the first, and of large parcels. */
+    Members(Random random, int seats, double absent, boolean grouped, double working, double fed, double large) {
+      this.random = random;
+      this.large = large;
+      List<NodeId> seated = IntStream.range(0, seats).mapToObj(i -> new NodeId("n" + i)).toList();
+nodes =
           seated.stream()
               .filter(node -> node.equals(seated.getFirst()) || random.nextDouble() > absent)
               .toList();
@@ -79,26 +133,34 @@ class ExchangeTest {
               Redundancy.NONE,
               nodes.stream().map(node -> new ShardPlacement(node, List.of(), List.of())).toList(),
               WorkerGroups.DIRECT.next(
-                  seated, seated.size() < 30 && random.nextBoolean() ? 30 : 1));
+                  seated, grouped ? 1 : Integer.MAX_VALUE));
+reach = new StageReach(someShards(working), someShards(fed));
       for (NodeId node : nodes) {
         exchanges.put(
             node,
             new Exchange(
-                new Wire(node), Routes.of(Assignment.of(placement), node), new Stamp(1, 1)));
+                new Wire(node), new Routes(Assignment.of(placement), node, List.of(reach)), new Stamp(1, 1)));
       }
+    }
+
+    private BitSet someShards(double share) {
+      BitSet shards = new BitSet();
+      IntStream.range(0, nodes.size()).filter(shard -> shard == 0 || random.nextDouble() < share).forEach(shards::set);
+      return shards;
     }
 
     void run(int lostMessage) {
       lost = lostMessage;
       for (NodeId node : nodes) {
         Exchange exchange = exchanges.get(node);
-        List<Dataflow.Parcel> early = parcels();
-        List<Dataflow.Parcel> late = parcels();
+        List<Dataflow.Parcel> early = parcels(node);
+        List<Dataflow.Parcel> late = parcels(node);
         due.add(() -> {
           exchange.add(0, early);
           exchange.flush(0);
           exchange.add(0, late);
           exchange.finish(0);
+check(node);
         });
       }
       while (!due.isEmpty()) {
@@ -107,21 +169,24 @@ class ExchangeTest {
       }
     }
 
-    private List<Dataflow.Parcel> parcels() {
-      return random
-          .ints(random.nextInt(4), 0, nodes.size())
-          .peek(shard -> parcelsByShard.merge(shard, 1, Integer::sum))
-          .mapToObj(shard -> new Dataflow.Parcel(1, shard, new byte[1]))
-          .toList();
+    private List<Dataflow.Parcel> parcels(NodeId sender) {
+      int[] fed = reach.fed().stream().toArray();
+      return random.ints(reach.working().get(nodes.indexOf(sender)) ? random.nextInt(4) : 0, 0, fed.length).map(i -> fed[i]).peek(shard -> parcelsByShard.merge(shard, 1, Integer::sum))
+          .mapToObj(shard -> new Dataflow.Parcel(1, shard, random.nextDouble() < large ? LARGE : new byte[1])).toList();
     }
 
     /** A member forgets an epoch once it is complete, so nothing may come after that. */
-    private void deliver(NodeId from, NodeId to, DataMessage.Exchanged message) {
+    private void deliver(NodeId from, NodeId to, DataMessage.Rows message) {
       assertThat(complete).doesNotContain(to);
+      message.parcels().forEach((_, _, rows) -> largeParcelsSent += rows.length / LARGE.length);
+      exchanges.get(to).receive(from, message);
+      check(to);
+    }
+
+    private void check(NodeId to) {
       Exchange exchange = exchanges.get(to);
-      exchange.receive(from, message);
-      if (exchange.isComplete(0)) {
-        complete.add(to);
+      if (exchange.isComplete(0) && !complete.contains(to)) {
+complete.add(to);
         int shard = nodes.indexOf(to);
         Map<Integer, List<byte[]>> input = exchange.take(1);
         assertThat(input.keySet()).isSubsetOf(shard);
@@ -145,7 +210,7 @@ class ExchangeTest {
       @Override
       public void send(NodeId to, Channel channel, Object message) {
         if (messages++ != lost) {
-          due.add(() -> deliver(self, to, (DataMessage.Exchanged) message));
+          due.add(() -> deliver(self, to, (DataMessage.Rows) message));
         }
       }
 

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.List;
+import io.tidemark.dataflow.schedule.StageReach;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.schedule.StageSchedule;
@@ -72,6 +74,11 @@ public final class DataflowPlan {
   /** Returns the number of the last stage, which is at least 1. */
   public int lastStage() {
     return schedule.lastStage();
+  }
+
+  /** Returns the shards that each stage involves, from stage 0 on. */
+  public List<StageReach> reaches() {
+    return StageReach.of(schedule, shardCount);
   }
 
   /** Returns what shares each epoch among the work that can wait. */
