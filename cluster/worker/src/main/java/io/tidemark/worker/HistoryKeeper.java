@@ -27,10 +27,10 @@ import org.slf4j.LoggerFactory;
  */
 final class HistoryKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryKeeper.class);
-  private static final int FORMAT = 1;
+  
 
   private final Platform platform;
-  private final NoteFile<Saved> file;
+  private final HistoryFiles files;
   private final NodeId self;
   private final Supplier<CoordinatorList> roster;
   private final Loop control;
@@ -48,8 +48,12 @@ final class HistoryKeeper {
   @Stored("generation-file")
   record Saved(
       int format, long generation, long id, @Nullable Stamp committed, @Nullable Long originEpoch) {
+    Saved committing(Stamp stamp) {
+      return committed != null && committed.epoch() >= stamp.epoch() ? this : new Saved(format, generation, id, stamp, originEpoch);
+    }
+
     KnownHistory known() {
-      KnownHistory entered = new KnownHistory(generation, id, Stamp.ORIGIN, 0, originEpoch);
+KnownHistory entered = new KnownHistory(generation, id, Stamp.ORIGIN, 0, originEpoch);
       return committed == null ? entered : entered.committing(committed).keeping(committed.epoch());
     }
   }
@@ -62,8 +66,8 @@ final class HistoryKeeper {
     this.control = control;
     this.onKept = onKept;
     aside = platform.newLoop("history");
-    file = new NoteFile<>(platform.disk(), "generation", Saved.class, FORMAT);
-    known = file.load().map(Saved::known).orElse(KnownHistory.NONE);
+    files = new HistoryFiles(platform.disk());
+    known = files.load().map(Saved::known).orElse(KnownHistory.NONE);
     placed = platform.knowsItsCluster() || known.generationId() != Lineage.NO_ID;
   }
 
@@ -155,14 +159,13 @@ final class HistoryKeeper {
   private void save() {
     Saved saved =
         new Saved(
-            FORMAT,
-            known.generation(),
+            HistoryFiles.FORMAT, known.generation(),
             known.generationId(),
             known.committed(),
             known.originEpoch());
     aside.execute(() -> {
       try {
-        file.write(saved);
+        files.write(saved);
         isFailing = false;
       } catch (UncheckedIOException e) {
         if (!isFailing) {

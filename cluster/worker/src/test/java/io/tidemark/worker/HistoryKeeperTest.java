@@ -1,5 +1,6 @@
 package io.tidemark.worker;
 
+import io.tidemark.fakes.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNode;
@@ -15,6 +16,36 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class HistoryKeeperTest {
+  @Test
+  void aPowerCutLosesNoNoteThatWasWritten() {
+    for (int last = 1; last < 500; last += 7) {
+      SimulatedDisk disk = new SimulatedDisk(last);
+      HistoryFiles files = new HistoryFiles(disk.root());
+      for (int epoch = 1; epoch <= last; epoch++) {
+        files.write(saved(1 + epoch / 300, epoch));
+      }
+      disk.losePower();
+      assertThat(new HistoryFiles(disk.root()).load()).contains(saved(1 + last / 300, last));
+    }
+  }
+
+  @Test
+  void commitsAreAppendedAndCountOnlyInTheirOwnHistory() {
+    SimulatedDisk disk = new SimulatedDisk(1);
+    HistoryFiles files = new HistoryFiles(disk.root());
+    files.write(saved(1, 5));
+    byte[] whole = disk.root().readAll("generation");
+    files.write(saved(1, 6));
+    assertThat(disk.root().readAll("generation")).isEqualTo(whole);
+
+    new HistoryFiles(disk.root()).write(saved(2, 3));
+    assertThat(new HistoryFiles(disk.root()).load()).contains(saved(2, 3));
+  }
+
+  private static HistoryKeeper.Saved saved(long generation, long epoch) {
+    return new HistoryKeeper.Saved(HistoryFiles.FORMAT, generation, 77 * generation, new Stamp(generation, epoch), 0L);
+  }
+
   @Test
   void aNoteCountsOnlyOnceItIsOnTheDisk() {
     Simulation simulation = new Simulation(1);
