@@ -104,7 +104,7 @@ public final class Coordinator {
     this.connectors = connectors;
     this.formation = formation;
     this.migration = migration;
-    loop = platform.newLoop("coordinator");
+    loop = platform.newLoop("coordinator", Channel.COORDINATOR);
     ticker = new Ticker(loop, platform.clock(), this::tick);
     workers = new WorkerHeartbeats(platform.clock(), network);
     gateways = new GatewayLeases(platform.clock());
@@ -282,7 +282,7 @@ public final class Coordinator {
     switch (message) {
       case WorkerStatus status -> {
         accept(from, status, true);
-        step();
+actOnStatuses();
       }
       case ToCoordinator.Gathered(Packed statuses) -> {
         for (ToCoordinator.Signed signed : statuses.unpack(ToCoordinator.Signed[].class)) {
@@ -290,9 +290,7 @@ public final class Coordinator {
             accept(signed.worker(), status, false);
           } else {
             receive(signed.worker(), signed.status());
-          }
-        }
-        step();
+          } } actOnStatuses();
       }
       case ToCoordinator.StorageStatus status -> reporter.accept(from, status);
       case ToCoordinator.ViewFailed report -> {
@@ -340,6 +338,13 @@ public final class Coordinator {
     }
   }
 
+  private void actOnStatuses() {
+    if (historyCheck.isVouchedFor() && log().isCaughtUp()) {
+      announcer.reconsider();
+    }
+    step();
+  }
+
   private void accept(NodeId worker, WorkerStatus status, boolean direct) {
     workers.accept(worker, status, direct);
     digestCheck.heard(worker);
@@ -358,8 +363,6 @@ public final class Coordinator {
     }
     if (!historyCheck.isVouchedFor()) {
       announce();
-    } else if (log().isCaughtUp()) {
-      announcer.reconsider();
     }
     if (leader == null || historyCheck.hasNews(state, worker) || status.anonymous()) {
       reviewLead();

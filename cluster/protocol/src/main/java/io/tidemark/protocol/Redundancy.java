@@ -1,5 +1,7 @@
 package io.tidemark.protocol;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.tidemark.types.NodeId;
 import java.util.Collection;
 import java.util.Collections;
@@ -44,12 +46,12 @@ public record Redundancy(int replicas, int machines, SortedMap<NodeId, String> m
   }
 
   private boolean spans(Collection<NodeId> workers, int count) {
-    return workers.stream()
-            .map(machineOf::get)
-            .filter(Objects::nonNull)
-            .distinct()
-            .limit(count)
-            .count()
-        == count;
-  }
-}
+    Set<String> found = new HashSet<>();
+    for (NodeId worker : workers) {
+      String machine = found.size() < count ? machineOf.get(worker) : null;
+      if (machine != null) {
+        found.add(machine);
+      }
+    }
+    return found.size() == count;
+}}

@@ -25,9 +25,28 @@ public sealed interface ToWorker {
   /**
    * A worker's status, for its relay to pass on.
    *
-   * @param news whether a commit may be waiting for it
+   * @param news whether something may be waiting for it, other than for its progress
    */
-  record Report(ToCoordinator status, boolean news) implements ToWorker {}
+  record Report(ToCoordinator status, boolean news, Progress progress) implements ToWorker {}
+
+  /**
+   * How far a worker is with the two steps that each commit waits for.
+   *
+   * @param storedEpoch the newest that it has sealed and has on disk, or all if it is no member
+   * @param keptEpoch as in {@link KnownHistory}
+   */
+  record Progress(long storedEpoch, long keptEpoch) {
+    public static final Progress NONE = new Progress(0, 0);
+
+    public Progress least(Progress other) {
+      return new Progress(Math.min(storedEpoch, other.storedEpoch), Math.min(keptEpoch, other.keptEpoch));
+    }
+
+    /** Returns whether it is further in either step. */
+    public boolean passes(Progress other) {
+      return storedEpoch > other.storedEpoch || keptEpoch > other.keptEpoch;
+    }
+  }
 
   /** Asks a worker whose reports are late for one, without a relay. */
   record Probe() implements ToWorker {}

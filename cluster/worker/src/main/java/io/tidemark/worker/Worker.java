@@ -99,6 +99,7 @@ public final class Worker {
   private long incarnation;
   private boolean resting;
   private boolean spare;
+private boolean member;
 
   private @Nullable PipelineWarmUp rehearsal;
   private boolean warm;
@@ -110,7 +111,7 @@ public final class Worker {
     requests = Requests.create(QueryMemory.of(platform.memory()));
     warm = settings.warmedUp();
     feeds = new Feeds(platform);
-    control = platform.newLoop("worker");
+    control = platform.newLoop("worker", Channel.WORKER);
     ticker = new Ticker(control, platform.clock(), this::tick);
     transferLoop = platform.newBulkLoop("copy");
 
@@ -270,7 +271,8 @@ public final class Worker {
       case ToWorker.Assign(var changes) -> place(PlacementChange.apply(placement, changes));
       case ToWorker.WarmUpPipelines(EpochPlan plan, boolean early) -> warmUp(plan, early);
       case ToWorker.Barrier barrier -> {
-        setResting(barrier.resting());
+        uplink.heardBarrierFrom(from);
+setResting(barrier.resting());
         warm = true;
         if (rehearsal != null) {
           rehearsal.stop();
@@ -343,7 +345,8 @@ public final class Worker {
     next.addressesSince(placement).forEach(network::introduce);
     placement = next;
     spare = next.shards().stream().noneMatch(shard -> shard.holders().contains(network.self()));
-    setResting(false);
+    member = next.memberNodes().contains(network.self());
+setResting(false);
     if (!newGeneration) {
       inGeneration(current -> current.place(next));
       return;
@@ -423,8 +426,7 @@ public final class Worker {
         keeper.fault(),
         !warm,
         placement,
-        spare,
-        history.known(),
+        spare, member, history.known(),
         !history.belongs(),
         history.belongs() || keeper.store() == null ? List.of() : digests,
         durable,

@@ -1,5 +1,6 @@
 package io.tidemark.runtime;
 
+import java.util.Collection;
 import io.tidemark.types.NodeId;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -25,6 +26,11 @@ public interface Network {
    * @param message of the type that the receiver {@linkplain #listen listens} for
    */
   void send(NodeId to, Channel channel, Object message);
+
+  /** Sends one message to several nodes, which needs it to be encoded only once. */
+  default void sendToAll(Collection<NodeId> nodes, Channel channel, Object message) {
+    nodes.forEach(to -> send(to, channel, message));
+  }
 
   /** Returns whether the latest attempt to connect to the node failed. This is only a hint. */
   boolean isUnreachable(NodeId node, Channel channel);

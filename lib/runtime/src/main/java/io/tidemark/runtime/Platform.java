@@ -24,6 +24,11 @@ public interface Platform {
   /** Starts a loop, which is one thread in production. */
   Loop newLoop(String name);
 
+  /** Starts the loop of the role that listens on a channel. It may also read the channel's sockets. */
+  default Loop newLoop(String name, Channel listenedOn) {
+    return newLoop(name);
+  }
+
   /** Starts a loop for steady, heavy work, whose thread lets those of {@link #newLoop} go first. */
   default Loop newLaneLoop(String name) {
     return newLoop(name);

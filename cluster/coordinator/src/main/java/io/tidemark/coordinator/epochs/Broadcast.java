@@ -66,7 +66,7 @@ public final class Broadcast {
         }
       }
     }
-    left.forEach(node -> network.send(node, Channel.WORKER, message));
+    network.sendToAll(left, Channel.WORKER, message);
   }
 
   /** A relay keeps its job for as long as it seems fit for it. */

@@ -22,49 +22,60 @@ import org.jspecify.annotations.Nullable;
  * control loop.
  */
 public final class CoordinatorLink {
-  private static final long LEASE_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final Duration GATHER_NEWS = Duration.ofMillis(20);
-  private static final Duration GATHER_HEARTBEATS = Duration.ofMillis(100);
-
-  private final Network network;
+  static final long LEASE_NANOS = Duration.ofSeconds(1).toNanos();
+  
+private final Network network;
   private final Clock clock;
-  private final Loop control;
+  
   private final Supplier<List<NodeId>> coordinators;
-  private final Map<Subject, ToCoordinator.Signed> gathered = new LinkedHashMap<>();
-  private @Nullable NodeId relay;
+  private final GroupReports gathered;
+private @Nullable NodeId relay;
   private long relayedNanos;
   private long probedNanos;
-  private boolean hasNews;
-  private long batch;
+  private @Nullable NodeId leader;
 
-  /** A later report on the same subject replaces an earlier one. */
-  private record Subject(NodeId worker, Class<?> kind) {}
-
-  public CoordinatorLink(Platform platform, Loop control, Supplier<List<NodeId>> coordinators) {
+public CoordinatorLink(Platform platform, Loop control, Supplier<List<NodeId>> coordinators) {
     this.network = platform.network();
     this.clock = platform.clock();
-    this.control = control;
+    
     this.coordinators = coordinators;
-    probedNanos = clock.nanos() - LEASE_NANOS;
+    gathered = new GroupReports(clock, control, this::tellCoordinators);
+probedNanos = clock.nanos() - LEASE_NANOS;
   }
 
   /** Sends a report of this worker's. Unless it is news, it may wait for others. */
-  void send(ToCoordinator report, boolean news) {
-    long now = clock.nanos();
-    if (relay != null && now - relayedNanos < LEASE_NANOS && now - probedNanos >= LEASE_NANOS) {
-      network.send(relay, Channel.WORKER, new ToWorker.Report(report, news));
+  void send(ToWorker.Report report) {
+    NodeId through = currentRelay();
+    if (through == null) {
+      tellCoordinators(report.status());
     } else {
-      tellCoordinators(report);
+      network.send(through, Channel.WORKER, report);
     }
   }
 
-  /** Hands a message of the leader's on to a group. */
-  public void relay(ToWorker.Relay request) {
-    ToWorker relayed = new ToWorker.Relayed(request.message());
-    request.workers().forEach(worker -> network.send(worker, Channel.WORKER, relayed));
+  /** Sends a report that only tells the leader how long a step took. It is not worth relaying. */
+  void sendInterim(ToCoordinator report) {
+    if (leader != null && currentRelay() == null) {
+      network.send(leader, Channel.COORDINATOR, report);
+    }
   }
 
-  /** Opens a message of the leader's that a relay has handed on. */
+  /** Notes who has sent a barrier. */
+  public void heardBarrierFrom(NodeId sender) {
+    leader = coordinators.get().contains(sender) ? sender : null;
+  }
+
+  private @Nullable NodeId currentRelay() {
+    long now = clock.nanos();
+    return now - relayedNanos < LEASE_NANOS && now - probedNanos >= LEASE_NANOS ? relay : null;
+  }
+
+/** Hands a message of the leader's on to a group. */
+  public void relay(ToWorker.Relay request) {
+    network.sendToAll(request.workers(), Channel.WORKER, new ToWorker.Relayed(request.message()));
+}
+
+/** Opens a message of the leader's that a relay has handed on. */
   public ToWorker open(NodeId from, ToWorker.Relayed relayed) {
     relay = from;
     relayedNanos = clock.nanos();
@@ -78,29 +89,11 @@ public final class CoordinatorLink {
 
   /** Takes a report to pass on. */
   public void gather(NodeId worker, ToWorker.Report report) {
-    if (report.news() ? !hasNews : gathered.isEmpty()) {
-      long current = batch;
-      control.schedule(report.news() ? GATHER_NEWS : GATHER_HEARTBEATS, () -> passOn(current));
-    }
-    hasNews |= report.news();
-    gathered.put(
-        new Subject(worker, report.status().getClass()),
-        new ToCoordinator.Signed(worker, report.status()));
-  }
+    gathered.add(worker, report);
+}
 
-  private void passOn(long due) {
-    if (due == batch) {
-      batch++;
-      hasNews = false;
-      tellCoordinators(
-          new ToCoordinator.Gathered(
-              Packed.of(gathered.values().toArray(ToCoordinator.Signed[]::new))));
-      gathered.clear();
-    }
-  }
-
-  /** Sends a message past any relay. */
+/** Sends a message past any relay. */
   public void tellCoordinators(ToCoordinator message) {
-    coordinators.get().forEach(node -> network.send(node, Channel.COORDINATOR, message));
+    network.sendToAll(coordinators.get(), Channel.COORDINATOR, message);
   }
 }

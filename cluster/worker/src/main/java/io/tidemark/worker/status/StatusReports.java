@@ -1,5 +1,8 @@
 package io.tidemark.worker.status;
 
+import java.util.Objects;
+import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.ToWorker;
 import io.tidemark.protocol.KnownHistory;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ReplicaDigest;
@@ -44,7 +47,9 @@ public final class StatusReports {
   private Duration storagePause = Duration.ofSeconds(2);
   private List<Long> storageTotals = List.of();
   private ToCoordinator.@Nullable StorageStatus storage;
-  private long sequence;
+  private ToWorker.Progress progress = ToWorker.Progress.NONE;
+private long sealedEpoch;
+private long sequence;
   private long sentNanos;
 
   /**
@@ -59,6 +64,7 @@ public final class StatusReports {
       boolean cold,
       Placement placement,
       boolean isSpare,
+boolean isMember,
       @Nullable KnownHistory history,
       boolean anonymous,
       List<ReplicaDigest> digests,
@@ -101,8 +107,17 @@ public final class StatusReports {
   }
 
   private void send(boolean news) {
-    sentNanos = clock.nanos();
     Standing now = standing.get();
+    long sealedBefore = sealedEpoch;
+    ToWorker.Progress before = progress;
+    noteProgress(now);
+    boolean hasAdvanced = progress.passes(before);
+    if (news && !hasAdvanced && sealedEpoch > Math.max(sealedBefore, progress.storedEpoch())) {
+      // The commit also needs the sync, whose report says this again.
+      uplink.sendInterim(status(now));
+      return;
+    }
+    sentNanos = clock.nanos();
     Placement placement = now.placement();
     Timings timings = placement.grid().timings();
     storagePause = timings.heartbeat().multipliedBy(HEARTBEATS_PER_STORAGE_REPORT);
@@ -113,8 +128,23 @@ public final class StatusReports {
                 .heartbeat()
                 .plus(now.work().resting() ? timings.restingPause() : Duration.ZERO);
     beats.within(heartbeat);
-    uplink.send(
-        new ToCoordinator.WorkerStatus(
+    uplink.send(new ToWorker.Report(status(now), news && !hasAdvanced, progress));
+  }
+
+  private void noteProgress(Standing now) {
+    List<EpochResult> results = now.work().results();
+    long storedEpoch = 0;
+    for (ToCoordinator.Holding holding : now.durable()) {
+      storedEpoch = Math.max(storedEpoch, holding.head().epoch());
+    }
+    sealedEpoch = results.isEmpty() ? Math.min(sealedEpoch, storedEpoch) : results.getLast().epoch();
+    progress = new ToWorker.Progress(
+        now.isMember() ? Math.min(sealedEpoch, storedEpoch) : Long.MAX_VALUE,
+        Objects.requireNonNullElse(now.history(), KnownHistory.NONE).keptEpoch());
+  }
+
+  private ToCoordinator status(Standing now) {
+    return new ToCoordinator.WorkerStatus(
             now.incarnation(),
             ++sequence,
             settings.address(),
@@ -124,15 +154,14 @@ public final class StatusReports {
             strain(now.isSpare() ? null : now.store()),
             now.cold(),
             now.store() == null && now.fault() == null,
-            placement.version(),
+            now.placement().version(),
             now.history(),
             now.anonymous(),
             now.digests(),
             now.durable(),
             now.silentPeers(),
             now.work(),
-            clock.wallMillis()),
-        news);
+            clock.wallMillis());
   }
 
   private ToCoordinator.Strain strain(@Nullable Store store) {
@@ -153,7 +182,7 @@ public final class StatusReports {
       control.execute(() -> {
         int rows = report == null ? 0 : report.bytes().size();
         if (report != null) {
-          uplink.send(report, false);
+          uplink.send(new ToWorker.Report(report, false, progress));
         }
         control.schedule(
             storagePause.multipliedBy(

@@ -10,19 +10,30 @@ import java.util.List;
  * part behind its length. The last part's length is complemented.
  */
 final class MessageFrame {
-  private final List<byte[]> parts = new ArrayList<>(2);
+  private final List<byte[]> parts;
   private final long sizeBytes;
   private int part;
   private int offset = -1;
 
   MessageFrame(Object message) {
-    byte[] body = MessageCodec.encode(message, parts);
+    parts = new ArrayList<>(2);
+byte[] body = MessageCodec.encode(message, parts);
     parts.add(body);
     long size = 0;
     for (byte[] bytes : parts) {
       size += Integer.BYTES + bytes.length;
     }
     sizeBytes = size;
+  }
+
+  private MessageFrame(List<byte[]> parts, long sizeBytes) {
+    this.parts = parts;
+    this.sizeBytes = sizeBytes;
+  }
+
+  /** Returns a frame with the same bytes, for another connection. */
+  MessageFrame forAnother() {
+    return new MessageFrame(parts, sizeBytes);
   }
 
   long sizeBytes() {

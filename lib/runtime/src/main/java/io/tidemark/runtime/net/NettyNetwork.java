@@ -1,5 +1,8 @@
 package io.tidemark.runtime.net;
 
+import io.tidemark.runtime.Loop;
+import java.util.function.Consumer;
+import java.util.Collection;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
@@ -108,6 +111,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     sockets.readOn(channel, loop);
   }
 
+  /** Returns a loop on the thread that reads a channel. A task that throws ends it. */
+  public Loop loopReading(Channel channel, Consumer<Throwable> onFailure) {
+    return new ReadingLoop(sockets.readerOf(channel), onFailure);
+  }
+
   @Override
   public NodeId self() {
     return self;
@@ -120,17 +128,24 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   @Override
   public void send(NodeId to, Channel channel, Object message) {
-    if (to.equals(self)) {
-      receivers.deliver(self, channel, message);
-      return;
-    }
-    Peer peer = peers.get(to);
-    if (peer != null) {
-      peer.link(channel).send(new MessageFrame(message));
-    }
+    sendToAll(List.of(to), channel, message);
   }
 
   @Override
+  public void sendToAll(Collection<NodeId> nodes, Channel channel, Object message) {
+    MessageFrame frame = null;
+    for (NodeId to : nodes) {
+      Peer peer = peers.get(to);
+      if (to.equals(self)) {
+        receivers.deliver(self, channel, message);
+      } else if (peer != null) {
+        frame = frame == null ? new MessageFrame(message) : frame.forAnother();
+        peer.link(channel).send(frame);
+      }
+    }
+  }
+
+@Override
   public boolean isUnreachable(NodeId node, Channel channel) {
     Peer peer = peers.get(node);
     return peer != null && !node.equals(self) && peer.link(channel).isUnreachable();

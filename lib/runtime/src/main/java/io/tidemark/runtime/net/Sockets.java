@@ -1,5 +1,7 @@
 package io.tidemark.runtime.net;
 
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.Bootstrap;
@@ -40,31 +42,41 @@ final class Sockets implements AutoCloseable {
   private final boolean epoll = Epoll.isAvailable();
   private final Map<Traffic, EventLoopGroup> groups = new EnumMap<>(Traffic.class);
 
-  private final Map<Channel, EventLoop> readers = new ConcurrentHashMap<>();
+  private final List<EventLoopGroup> allGroups = new ArrayList<>();
+private final Map<Channel, EventLoop> readers = new ConcurrentHashMap<>();
   private final @Nullable PeerTls tls;
 
   Sockets(@Nullable PeerTls tls) {
     this.tls = tls;
     for (Traffic traffic : Traffic.values()) {
       String name = "net-" + traffic.name().toLowerCase(Locale.ROOT);
-      ThreadFactory threads =
-          task -> {
-            Runnable body = traffic == Traffic.BULK ? task : Linux.prompt(task);
-            var thread =
-                new FastThreadLocalThread(null, Affinity.unconfined(body), name, Codec.STACK_BYTES);
-            thread.setDaemon(true);
-            return thread;
-          };
-      groups.put(
-          traffic,
-          new MultiThreadIoEventLoopGroup(
-              traffic.threads,
-              threads,
-              epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()));
+      groups.put(traffic, newGroup(name, traffic.threads, traffic != Traffic.BULK));
+    }
+    // Connections can come before their role starts, so its thread is chosen here.
+    EventLoop coordinator = newGroup("coordinator", 1, true).next();
+    readOn(Channel.COORDINATOR, coordinator);
+    readOn(Channel.RAFT, coordinator);
+    EventLoop worker = newGroup("worker", 1, true).next();
+    readOn(Channel.WORKER, worker);
+    if (Traffic.BULK.threads == 1) {
+      readOn(Channel.DATA, worker);
     }
   }
 
-  /** Returns what encrypts every connection, or null if they are plain. */
+  /** Each thread starts with its first task. */
+  private EventLoopGroup newGroup(String name, int size, boolean prompt) {
+    ThreadFactory threads =
+        task -> {
+          Runnable body = prompt ? Linux.prompt(task) : task;
+          var thread = new FastThreadLocalThread(null, Affinity.unconfined(body), name, Codec.STACK_BYTES);
+          thread.setDaemon(true);
+          return thread;
+        };
+    allGroups.add(new MultiThreadIoEventLoopGroup(size, threads, epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()));
+    return allGroups.getLast();
+  }
+
+/** Returns what encrypts every connection, or null if they are plain. */
   @Nullable PeerTls tls() {
     return tls;
   }
@@ -115,7 +127,7 @@ final class Sockets implements AutoCloseable {
 
   @Override
   public void close() {
-    groups.values().stream()
+    allGroups.stream()
         .map(group -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS))
         .toList()
         .forEach(done -> done.awaitUninterruptibly(2, TimeUnit.SECONDS));

@@ -1,5 +1,6 @@
 package io.tidemark.runtime.system;
 
+import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Linux;
@@ -203,6 +204,11 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   @Override
   public Loop newLoop(String name) {
     return newLoop(name, 0);
+  }
+
+  @Override
+  public Loop newLoop(String name, Channel listenedOn) {
+    return network.loopReading(listenedOn, this::halt);
   }
 
   /**
