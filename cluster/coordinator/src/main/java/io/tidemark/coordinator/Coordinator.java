@@ -282,7 +282,7 @@ public final class Coordinator {
     switch (message) {
       case WorkerStatus status -> {
         accept(from, status, true);
-actOnStatuses();
+        actOnStatuses();
       }
       case ToCoordinator.Gathered(Packed statuses) -> {
         for (ToCoordinator.Signed signed : statuses.unpack(ToCoordinator.Signed[].class)) {
@@ -290,7 +290,9 @@ actOnStatuses();
             accept(signed.worker(), status, false);
           } else {
             receive(signed.worker(), signed.status());
-          } } actOnStatuses();
+          }
+        }
+        actOnStatuses();
       }
       case ToCoordinator.StorageStatus status -> reporter.accept(from, status);
       case ToCoordinator.ViewFailed report -> {

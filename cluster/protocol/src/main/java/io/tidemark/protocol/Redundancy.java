@@ -1,12 +1,11 @@
 package io.tidemark.protocol;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.tidemark.types.NodeId;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 
 /**
@@ -54,4 +53,5 @@ public record Redundancy(int replicas, int machines, SortedMap<NodeId, String> m
       }
     }
     return found.size() == count;
-}}
+  }
+}

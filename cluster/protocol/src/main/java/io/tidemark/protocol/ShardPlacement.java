@@ -19,7 +19,9 @@ public record ShardPlacement(
 
   /** Returns the nodes that get the shard's deltas, those in sync first. */
   public List<NodeId> holders() {
-    return inSync.containsAll(assigned) ? inSync : Stream.concat(inSync.stream(), assigned.stream()).distinct().toList();
+    return inSync.containsAll(assigned)
+        ? inSync
+        : Stream.concat(inSync.stream(), assigned.stream()).distinct().toList();
   }
 
   public ShardPlacement withLeader(NodeId node) {

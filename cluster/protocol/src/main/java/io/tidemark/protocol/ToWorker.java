@@ -39,7 +39,8 @@ public sealed interface ToWorker {
     public static final Progress NONE = new Progress(0, 0);
 
     public Progress least(Progress other) {
-      return new Progress(Math.min(storedEpoch, other.storedEpoch), Math.min(keptEpoch, other.keptEpoch));
+      return new Progress(
+          Math.min(storedEpoch, other.storedEpoch), Math.min(keptEpoch, other.keptEpoch));
     }
 
     /** Returns whether it is further in either step. */

@@ -48,7 +48,9 @@ final class HistoryFiles {
   /** Makes a record durable, or throws {@link UncheckedIOException}. */
   void write(Saved saved) {
     Stamp committed = saved.committed();
-    if (committed != null && base != null && notes < MAX_NOTES
+    if (committed != null
+        && base != null
+        && notes < MAX_NOTES
         && saved.equals(base.committing(committed))) {
       try {
         append(note(saved.id(), committed));
@@ -98,7 +100,8 @@ final class HistoryFiles {
   }
 
   private static ByteBuffer note(long generationId, Stamp stamp) {
-    ByteBuffer note = ByteBuffer.allocate(NOTE_BYTES).putLong(stamp.generation()).putLong(stamp.epoch());
+    ByteBuffer note =
+        ByteBuffer.allocate(NOTE_BYTES).putLong(stamp.generation()).putLong(stamp.epoch());
     CRC32C checksum = new CRC32C();
     checksum.update(note.array(), 0, note.position());
     checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(generationId).flip());

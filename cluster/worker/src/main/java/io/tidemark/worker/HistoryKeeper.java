@@ -7,7 +7,6 @@ import io.tidemark.protocol.KnownHistory;
 import io.tidemark.protocol.Lineage;
 import io.tidemark.protocol.Placement;
 import io.tidemark.runtime.Loop;
-import io.tidemark.runtime.NoteFile;
 import io.tidemark.runtime.Platform;
 import io.tidemark.runtime.codec.Stored;
 import io.tidemark.storage.Shard;
@@ -27,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 final class HistoryKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryKeeper.class);
-  
 
   private final Platform platform;
   private final HistoryFiles files;
@@ -49,11 +47,13 @@ final class HistoryKeeper {
   record Saved(
       int format, long generation, long id, @Nullable Stamp committed, @Nullable Long originEpoch) {
     Saved committing(Stamp stamp) {
-      return committed != null && committed.epoch() >= stamp.epoch() ? this : new Saved(format, generation, id, stamp, originEpoch);
+      return committed != null && committed.epoch() >= stamp.epoch()
+          ? this
+          : new Saved(format, generation, id, stamp, originEpoch);
     }
 
     KnownHistory known() {
-KnownHistory entered = new KnownHistory(generation, id, Stamp.ORIGIN, 0, originEpoch);
+      KnownHistory entered = new KnownHistory(generation, id, Stamp.ORIGIN, 0, originEpoch);
       return committed == null ? entered : entered.committing(committed).keeping(committed.epoch());
     }
   }
@@ -159,7 +159,8 @@ KnownHistory entered = new KnownHistory(generation, id, Stamp.ORIGIN, 0, originE
   private void save() {
     Saved saved =
         new Saved(
-            HistoryFiles.FORMAT, known.generation(),
+            HistoryFiles.FORMAT,
+            known.generation(),
             known.generationId(),
             known.committed(),
             known.originEpoch());

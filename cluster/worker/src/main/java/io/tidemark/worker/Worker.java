@@ -99,7 +99,7 @@ public final class Worker {
   private long incarnation;
   private boolean resting;
   private boolean spare;
-private boolean member;
+  private boolean member;
 
   private @Nullable PipelineWarmUp rehearsal;
   private boolean warm;
@@ -272,7 +272,7 @@ private boolean member;
       case ToWorker.WarmUpPipelines(EpochPlan plan, boolean early) -> warmUp(plan, early);
       case ToWorker.Barrier barrier -> {
         uplink.heardBarrierFrom(from);
-setResting(barrier.resting());
+        setResting(barrier.resting());
         warm = true;
         if (rehearsal != null) {
           rehearsal.stop();
@@ -346,7 +346,7 @@ setResting(barrier.resting());
     placement = next;
     spare = next.shards().stream().noneMatch(shard -> shard.holders().contains(network.self()));
     member = next.memberNodes().contains(network.self());
-setResting(false);
+    setResting(false);
     if (!newGeneration) {
       inGeneration(current -> current.place(next));
       return;
@@ -426,7 +426,9 @@ setResting(false);
         keeper.fault(),
         !warm,
         placement,
-        spare, member, history.known(),
+        spare,
+        member,
+        history.known(),
         !history.belongs(),
         history.belongs() || keeper.store() == null ? List.of() : digests,
         durable,

@@ -1,8 +1,8 @@
 package io.tidemark.worker;
 
-import io.tidemark.fakes.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.protocol.CoordinatorList;
@@ -43,7 +43,8 @@ class HistoryKeeperTest {
   }
 
   private static HistoryKeeper.Saved saved(long generation, long epoch) {
-    return new HistoryKeeper.Saved(HistoryFiles.FORMAT, generation, 77 * generation, new Stamp(generation, epoch), 0L);
+    return new HistoryKeeper.Saved(
+        HistoryFiles.FORMAT, generation, 77 * generation, new Stamp(generation, epoch), 0L);
   }
 
   @Test

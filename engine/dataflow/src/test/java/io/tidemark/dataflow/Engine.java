@@ -1,6 +1,5 @@
 package io.tidemark.dataflow;
 
-import io.tidemark.dataflow.schedule.StageReach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.budget.EpochScheduler;
@@ -13,6 +12,7 @@ import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.reuse.StateReuse;
+import io.tidemark.dataflow.schedule.StageReach;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.ScratchBudget;
 import io.tidemark.plan.Build;
@@ -377,7 +377,7 @@ final class Engine {
     for (int stage = 1; stage <= plan.lastStage(); stage++) {
       runStage(stage, reaches.get(stage), context);
     }
-assertThat(parcels).isEmpty();
+    assertThat(parcels).isEmpty();
     count(reported, catalog);
     reported.clear();
     catalog.views().map(Relation::id).filter(this::isLoaded).forEach(finished::add);

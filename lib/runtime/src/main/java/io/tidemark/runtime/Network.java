@@ -1,7 +1,7 @@
 package io.tidemark.runtime;
 
-import java.util.Collection;
 import io.tidemark.types.NodeId;
+import java.util.Collection;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 

@@ -15,7 +15,6 @@ public record Packed(byte[] bytes, boolean compressed) {
   /** Setting up a compressor takes longer than sending this much. */
   private static final int PLAIN_BYTES = 4 << 10;
 
-
   public static Packed of(Object value) {
     byte[] encoded = MessageCodec.encode(value);
     if (encoded.length <= PLAIN_BYTES) {
@@ -33,9 +32,9 @@ public record Packed(byte[] bytes, boolean compressed) {
 
   public <T> T unpack(Class<T> type) {
     if (!compressed) {
-return MessageCodec.decode(bytes, List.of(), type);
-}
-try (var in = new InflaterInputStream(new ByteArrayInputStream(bytes))) {
+      return MessageCodec.decode(bytes, List.of(), type);
+    }
+    try (var in = new InflaterInputStream(new ByteArrayInputStream(bytes))) {
       return MessageCodec.decode(in.readAllBytes(), List.of(), type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -24,7 +24,9 @@ public interface Platform {
   /** Starts a loop, which is one thread in production. */
   Loop newLoop(String name);
 
-  /** Starts the loop of the role that listens on a channel. It may also read the channel's sockets. */
+  /**
+   * Starts the loop of the role that listens on a channel. It may also read the channel's sockets.
+   */
   default Loop newLoop(String name, Channel listenedOn) {
     return newLoop(name);
   }

@@ -1,6 +1,5 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.worker.exchange.Routes;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -21,6 +20,7 @@ import io.tidemark.worker.context.GenerationScope;
 import io.tidemark.worker.context.WorkerContext;
 import io.tidemark.worker.exchange.DataMessage;
 import io.tidemark.worker.exchange.Exchange;
+import io.tidemark.worker.exchange.Routes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's part in the epochs of one generation. Sources run ahead by a few epochs; shards go
- * through one epoch at a time, stage by stage, each stage once the barriers of all members that can feed it are in. At any barrier the worker can gain or lose shards, and become or cease to be a
+ * through one epoch at a time, stage by stage, each stage once the barriers of all members that can
+ * feed it are in. At any barrier the worker can gain or lose shards, and become or cease to be a
  * member. It belongs to the control loop.
  */
 public final class EpochPipeline {
@@ -250,7 +251,10 @@ public final class EpochPipeline {
         assignment == null && requireNonNull(closing).program.equals(program)
             ? closing.exchange.routes()
             : new Routes(duties.assignment(), context.self(), program.plan().reaches());
-    WorkerEpoch epoch = new WorkerEpoch(plan, program,
+    WorkerEpoch epoch =
+        new WorkerEpoch(
+            plan,
+            program,
             duties,
             new Exchange(context.network(), routes, plan.stamp()),
             pumps.size());
@@ -330,10 +334,13 @@ public final class EpochPipeline {
             if (made == null) {
               return;
             }
-            scope.onControlLoop(scope.contained(() -> { epoch.changedBytes += made.deltas().stream().mapToLong(Delta::changedBytes).sum();
-              made.storedRejections().forEach(epoch::addStoredRejections);
-              replicas.sealed(made.deltas());
-              finishLane(epoch, Math.max(1, made.shards()), made.output()); }));
+            scope.onControlLoop(
+                scope.contained(() -> {
+                  epoch.changedBytes += made.deltas().stream().mapToLong(Delta::changedBytes).sum();
+                  made.storedRejections().forEach(epoch::addStoredRejections);
+                  replicas.sealed(made.deltas());
+                  finishLane(epoch, Math.max(1, made.shards()), made.output());
+                }));
           }));
     }
   }

@@ -2,10 +2,7 @@ package io.tidemark.worker.epochs;
 
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.Timings;
-import io.tidemark.types.NodeId;
-import io.tidemark.worker.exchange.Routes;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -18,7 +15,7 @@ import java.util.stream.IntStream;
 record MemberDuties(
     int member, int members, int[] shards, Assignment assignment, Timings timings, ShardHeat heat) {
   static MemberDuties of(Assignment assignment, int member) {
-    
+
     int[] shards =
         IntStream.range(0, assignment.leaders().length)
             .filter(shard -> assignment.leaders()[shard] == member)

@@ -18,13 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One stage of one epoch over all shards that this node leads. Lanes take shards one by one, so a
- * hot shard delays one lane and the others share the rest. The stages after it in which this node has no part run along with it. The last stage also seals each shard.
+ * hot shard delays one lane and the others share the rest. The stages after it in which this node
+ * has no part run along with it. The last stage also seals each shard.
  */
 final class StageRun {
   private final WorkerContext context;
   private final WorkerEpoch epoch;
   private final int stage;
-private final int lastStage;
+  private final int lastStage;
   private final int[] shards;
   private final Map<Integer, List<byte[]>> parcels;
   private final WriteSequencer.@Nullable Turn writes;
@@ -50,7 +51,7 @@ private final int lastStage;
     this.context = context;
     this.epoch = epoch;
     this.stage = epoch.stage;
-lastStage = epoch.exchange.routes().lastStageWith(stage);
+    lastStage = epoch.exchange.routes().lastStageWith(stage);
     this.shards = shards;
     this.parcels = parcels;
     this.writes = writes;

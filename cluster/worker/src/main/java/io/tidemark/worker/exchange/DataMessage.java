@@ -19,9 +19,12 @@ public sealed interface DataMessage {
    * @param total 0, unless this is also the sender's barrier: then how many messages it sent
    */
   record Rows(Leg leg, Parcels parcels, int total) implements DataMessage {
-@Override public Stamp stamp() { return leg.stamp(); }
-}
+    @Override
+    public Stamp stamp() {
+      return leg.stamp();
+    }
+  }
 
-/** Sealed changes, from shards' leader to another replica. */
+  /** Sealed changes, from shards' leader to another replica. */
   record Deltas(Stamp stamp, List<Delta> deltas) implements DataMessage {}
 }

@@ -1,9 +1,9 @@
 package io.tidemark.worker.exchange;
 
-import io.tidemark.types.InvariantViolation;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.runtime.Network;
+import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;
@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /**
  * One member's traffic in one epoch. A hop ends only when every message that was sent over it has
@@ -75,13 +74,14 @@ public final class Exchange {
     if (hop + 1 < passages.size()) {
       rows.parcels().forEach(passages.get(hop + 1).out::add);
     } else {
-      rows.parcels().forEach((stage, shard, bytes) -> {
-        if (Bypass.isNotice(stage)) {
-          traffic.bypass.noticed(stage);
-        } else {
-          keep(stage, shard, bytes);
-        }
-      });
+      rows.parcels()
+          .forEach((stage, shard, bytes) -> {
+            if (Bypass.isNotice(stage)) {
+              traffic.bypass.noticed(stage);
+            } else {
+              keep(stage, shard, bytes);
+            }
+          });
     }
     passages.get(hop).in.arrived(sender);
     if (rows.total() > 0) {
@@ -151,9 +151,12 @@ public final class Exchange {
     List<Passage> passages = new ArrayList<>();
     for (Routes.Hop hop : routes.hops(stage)) {
       DataMessage.Leg leg = new DataMessage.Leg(stamp, stage, passages.size());
-      passages.add(new Passage(new StageSender(network, hop, leg), new StageReceiver(hop.senders())));
+      passages.add(
+          new Passage(new StageSender(network, hop, leg), new StageReceiver(hop.senders())));
     }
-    return new Traffic(new ArrayList<>(), passages,
+    return new Traffic(
+        new ArrayList<>(),
+        passages,
         new Bypass(network, routes.assignment(), new DataMessage.Leg(stamp, stage, Bypass.HOP)));
   }
 }

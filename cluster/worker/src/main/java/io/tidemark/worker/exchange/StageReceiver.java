@@ -4,18 +4,19 @@ import io.tidemark.types.NodeId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** Counts the messages of one stage over one hop, against what their senders say that they sent. */
 final class StageReceiver {
   private final List<NodeId> senders;
-private final Map<NodeId, Integer> received = new HashMap<>();
+  private final Map<NodeId, Integer> received = new HashMap<>();
   private final Map<NodeId, Integer> sent = new HashMap<>();
   private int outstanding;
 
-  StageReceiver(List<NodeId> senders) { this.senders = senders; }
+  StageReceiver(List<NodeId> senders) {
+    this.senders = senders;
+  }
 
-void arrived(NodeId sender) {
+  void arrived(NodeId sender) {
     received.merge(sender, 1, Integer::sum);
     outstanding--;
   }
@@ -33,5 +34,7 @@ void arrived(NodeId sender) {
   /** Returns the nodes from which a message has yet to come. */
   List<NodeId> missing() {
     return senders.stream()
- .filter(sender -> !received.getOrDefault(sender, 0).equals(sent.get(sender))).toList();
-}}
+        .filter(sender -> !received.getOrDefault(sender, 0).equals(sent.get(sender)))
+        .toList();
+  }
+}

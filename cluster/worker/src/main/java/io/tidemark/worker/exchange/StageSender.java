@@ -35,9 +35,9 @@ final class StageSender {
   void finish() {
     finished = true;
     send(true);
-}
+  }
 
-boolean isFinished() {
+  boolean isFinished() {
     return finished;
   }
 

@@ -6,13 +6,10 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
-import io.tidemark.runtime.Packed;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,24 +20,24 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CoordinatorLink {
   static final long LEASE_NANOS = Duration.ofSeconds(1).toNanos();
-  
-private final Network network;
+
+  private final Network network;
   private final Clock clock;
-  
+
   private final Supplier<List<NodeId>> coordinators;
   private final GroupReports gathered;
-private @Nullable NodeId relay;
+  private @Nullable NodeId relay;
   private long relayedNanos;
   private long probedNanos;
   private @Nullable NodeId leader;
 
-public CoordinatorLink(Platform platform, Loop control, Supplier<List<NodeId>> coordinators) {
+  public CoordinatorLink(Platform platform, Loop control, Supplier<List<NodeId>> coordinators) {
     this.network = platform.network();
     this.clock = platform.clock();
-    
+
     this.coordinators = coordinators;
     gathered = new GroupReports(clock, control, this::tellCoordinators);
-probedNanos = clock.nanos() - LEASE_NANOS;
+    probedNanos = clock.nanos() - LEASE_NANOS;
   }
 
   /** Sends a report of this worker's. Unless it is news, it may wait for others. */
@@ -70,12 +67,12 @@ probedNanos = clock.nanos() - LEASE_NANOS;
     return now - relayedNanos < LEASE_NANOS && now - probedNanos >= LEASE_NANOS ? relay : null;
   }
 
-/** Hands a message of the leader's on to a group. */
+  /** Hands a message of the leader's on to a group. */
   public void relay(ToWorker.Relay request) {
     network.sendToAll(request.workers(), Channel.WORKER, new ToWorker.Relayed(request.message()));
-}
+  }
 
-/** Opens a message of the leader's that a relay has handed on. */
+  /** Opens a message of the leader's that a relay has handed on. */
   public ToWorker open(NodeId from, ToWorker.Relayed relayed) {
     relay = from;
     relayedNanos = clock.nanos();
@@ -90,9 +87,9 @@ probedNanos = clock.nanos() - LEASE_NANOS;
   /** Takes a report to pass on. */
   public void gather(NodeId worker, ToWorker.Report report) {
     gathered.add(worker, report);
-}
+  }
 
-/** Sends a message past any relay. */
+  /** Sends a message past any relay. */
   public void tellCoordinators(ToCoordinator message) {
     network.sendToAll(coordinators.get(), Channel.COORDINATOR, message);
   }

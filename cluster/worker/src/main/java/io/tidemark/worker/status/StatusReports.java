@@ -1,13 +1,12 @@
 package io.tidemark.worker.status;
 
-import java.util.Objects;
 import io.tidemark.protocol.EpochResult;
-import io.tidemark.protocol.ToWorker;
 import io.tidemark.protocol.KnownHistory;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ReplicaDigest;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToWorker;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Ticker;
@@ -17,6 +16,7 @@ import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +48,8 @@ public final class StatusReports {
   private List<Long> storageTotals = List.of();
   private ToCoordinator.@Nullable StorageStatus storage;
   private ToWorker.Progress progress = ToWorker.Progress.NONE;
-private long sealedEpoch;
-private long sequence;
+  private long sealedEpoch;
+  private long sequence;
   private long sentNanos;
 
   /**
@@ -64,7 +64,7 @@ private long sequence;
       boolean cold,
       Placement placement,
       boolean isSpare,
-boolean isMember,
+      boolean isMember,
       @Nullable KnownHistory history,
       boolean anonymous,
       List<ReplicaDigest> digests,
@@ -137,31 +137,33 @@ boolean isMember,
     for (ToCoordinator.Holding holding : now.durable()) {
       storedEpoch = Math.max(storedEpoch, holding.head().epoch());
     }
-    sealedEpoch = results.isEmpty() ? Math.min(sealedEpoch, storedEpoch) : results.getLast().epoch();
-    progress = new ToWorker.Progress(
-        now.isMember() ? Math.min(sealedEpoch, storedEpoch) : Long.MAX_VALUE,
-        Objects.requireNonNullElse(now.history(), KnownHistory.NONE).keptEpoch());
+    sealedEpoch =
+        results.isEmpty() ? Math.min(sealedEpoch, storedEpoch) : results.getLast().epoch();
+    progress =
+        new ToWorker.Progress(
+            now.isMember() ? Math.min(sealedEpoch, storedEpoch) : Long.MAX_VALUE,
+            Objects.requireNonNullElse(now.history(), KnownHistory.NONE).keptEpoch());
   }
 
   private ToCoordinator status(Standing now) {
     return new ToCoordinator.WorkerStatus(
-            now.incarnation(),
-            ++sequence,
-            settings.address(),
-            settings.machine(),
-            settings.zone(),
-            now.fault(),
-            strain(now.isSpare() ? null : now.store()),
-            now.cold(),
-            now.store() == null && now.fault() == null,
-            now.placement().version(),
-            now.history(),
-            now.anonymous(),
-            now.digests(),
-            now.durable(),
-            now.silentPeers(),
-            now.work(),
-            clock.wallMillis());
+        now.incarnation(),
+        ++sequence,
+        settings.address(),
+        settings.machine(),
+        settings.zone(),
+        now.fault(),
+        strain(now.isSpare() ? null : now.store()),
+        now.cold(),
+        now.store() == null && now.fault() == null,
+        now.placement().version(),
+        now.history(),
+        now.anonymous(),
+        now.digests(),
+        now.durable(),
+        now.silentPeers(),
+        now.work(),
+        clock.wallMillis());
   }
 
   private ToCoordinator.Strain strain(@Nullable Store store) {

@@ -1,12 +1,10 @@
 package io.tidemark.worker.exchange;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tidemark.types.InvariantViolation;
-import io.tidemark.dataflow.schedule.StageReach;
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.schedule.StageReach;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.Lineage;
 import io.tidemark.protocol.Placement;
@@ -15,9 +13,11 @@ import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
+import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +29,10 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Grids of random sizes with empty seats, and stages of random reach, whose messages arrive in random order. */
+/**
+ * Grids of random sizes with empty seats, and stages of random reach, whose messages arrive in
+ * random order.
+ */
 class ExchangeTest {
   private static final int SEEDS = 300;
 
@@ -54,18 +57,18 @@ class ExchangeTest {
   }
 
   @Test
-  void aStageWithGroupsTakesAboutThreeMessagesForEachMember() {
+  void aStageWithGroupsTakesThreeBarriersForEachMember() {
     Members members = new Members(new Random(1), 196, 0, true, 1, 1, 0);
     members.run(-1);
-    assertThat(members.messages).isEqualTo(3 * 196);
+    assertThat(members.barriers).isEqualTo(3 * 196);
   }
 
   @Test
-  void aGatherOrABroadcastTakesOneMessageForEachMember() {
+  void aGatherOrABroadcastTakesOneBarrierForEachMember() {
     for (int senders = 0; senders <= 1; senders++) {
       Members members = new Members(new Random(1), 16, 0, false, senders, 1 - senders, 0);
       members.run(-1);
-      assertThat(members.messages).isEqualTo(16);
+      assertThat(members.barriers).isEqualTo(16);
       assertThat(members.complete).hasSize(16);
     }
   }
@@ -91,34 +94,50 @@ class ExchangeTest {
   private static final class Members {
     private static final byte[] LARGE = new byte[9 << 20];
 
-
     final List<NodeId> nodes;
     final List<NodeId> complete = new ArrayList<>();
     int messages;
-int largeParcelsSent;
-private final StageReach reach;
+    int barriers;
+    int largeParcelsSent;
+    private final StageReach reach;
     private final Random random;
     private final Map<NodeId, Exchange> exchanges = new HashMap<>();
     private final Map<Integer, Integer> parcelsByShard = new HashMap<>();
     private final List<Runnable> due = new ArrayList<>();
     private final double large;
-private int lost;
+    private int lost;
 
     Members(int seed) {
       this(new Random(seed), 2 + seed * 37 % 198);
     }
 
     private Members(Random random, int seats) {
-      this(random, seats, random.nextDouble() * random.nextDouble(), seats >= 30 || random.nextBoolean(),
-          3 * random.nextDouble() - 0.5, 3 * random.nextDouble() - 0.5, random.nextDouble());
+      this(
+          random,
+          seats,
+          random.nextDouble() * random.nextDouble(),
+          seats >= 30 || random.nextBoolean(),
+          3 * random.nextDouble() - 0.5,
+          3 * random.nextDouble() - 0.5,
+          random.nextDouble());
     }
 
-    /** Takes shares: of empty seats, of working and fed shards beside the first, and of large parcels. */
-    Members(Random random, int seats, double absent, boolean grouped, double working, double fed, double large) {
+    /**
+     * Takes shares: of empty seats, of working and fed shards beside the first, and of large
+     * parcels.
+     */
+    Members(
+        Random random,
+        int seats,
+        double absent,
+        boolean grouped,
+        double working,
+        double fed,
+        double large) {
       this.random = random;
       this.large = large;
       List<NodeId> seated = IntStream.range(0, seats).mapToObj(i -> new NodeId("n" + i)).toList();
-nodes =
+      nodes =
           seated.stream()
               .filter(node -> node.equals(seated.getFirst()) || random.nextDouble() > absent)
               .toList();
@@ -132,20 +151,23 @@ nodes =
               new TreeMap<>(),
               Redundancy.NONE,
               nodes.stream().map(node -> new ShardPlacement(node, List.of(), List.of())).toList(),
-              WorkerGroups.DIRECT.next(
-                  seated, grouped ? 1 : Integer.MAX_VALUE));
-reach = new StageReach(someShards(working), someShards(fed));
+              WorkerGroups.DIRECT.next(seated, grouped ? 1 : Integer.MAX_VALUE));
+      reach = new StageReach(someShards(working), someShards(fed));
       for (NodeId node : nodes) {
         exchanges.put(
             node,
             new Exchange(
-                new Wire(node), new Routes(Assignment.of(placement), node, List.of(reach)), new Stamp(1, 1)));
+                new Wire(node),
+                new Routes(Assignment.of(placement), node, List.of(reach)),
+                new Stamp(1, 1)));
       }
     }
 
     private BitSet someShards(double share) {
       BitSet shards = new BitSet();
-      IntStream.range(0, nodes.size()).filter(shard -> shard == 0 || random.nextDouble() < share).forEach(shards::set);
+      IntStream.range(0, nodes.size())
+          .filter(shard -> shard == 0 || random.nextDouble() < share)
+          .forEach(shards::set);
       return shards;
     }
 
@@ -160,7 +182,7 @@ reach = new StageReach(someShards(working), someShards(fed));
           exchange.flush(0);
           exchange.add(0, late);
           exchange.finish(0);
-check(node);
+          check(node);
         });
       }
       while (!due.isEmpty()) {
@@ -171,13 +193,19 @@ check(node);
 
     private List<Dataflow.Parcel> parcels(NodeId sender) {
       int[] fed = reach.fed().stream().toArray();
-      return random.ints(reach.working().get(nodes.indexOf(sender)) ? random.nextInt(4) : 0, 0, fed.length).map(i -> fed[i]).peek(shard -> parcelsByShard.merge(shard, 1, Integer::sum))
-          .mapToObj(shard -> new Dataflow.Parcel(1, shard, random.nextDouble() < large ? LARGE : new byte[1])).toList();
+      return random
+          .ints(reach.working().get(nodes.indexOf(sender)) ? random.nextInt(4) : 0, 0, fed.length)
+          .map(i -> fed[i])
+          .peek(shard -> parcelsByShard.merge(shard, 1, Integer::sum))
+          .mapToObj(shard ->
+              new Dataflow.Parcel(1, shard, random.nextDouble() < large ? LARGE : new byte[1]))
+          .toList();
     }
 
     /** A member forgets an epoch once it is complete, so nothing may come after that. */
     private void deliver(NodeId from, NodeId to, DataMessage.Rows message) {
       assertThat(complete).doesNotContain(to);
+      barriers += Integer.signum(message.total());
       message.parcels().forEach((_, _, rows) -> largeParcelsSent += rows.length / LARGE.length);
       exchanges.get(to).receive(from, message);
       check(to);
@@ -186,7 +214,7 @@ check(node);
     private void check(NodeId to) {
       Exchange exchange = exchanges.get(to);
       if (exchange.isComplete(0) && !complete.contains(to)) {
-complete.add(to);
+        complete.add(to);
         int shard = nodes.indexOf(to);
         Map<Integer, List<byte[]>> input = exchange.take(1);
         assertThat(input.keySet()).isSubsetOf(shard);

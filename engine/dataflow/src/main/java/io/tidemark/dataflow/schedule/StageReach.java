@@ -41,8 +41,10 @@ public record StageReach(BitSet working, BitSet fed) {
                   ? byTask.get(producer.orElseThrow().number())
                   : shardsOf(task.node(), input.placement(), shardCount);
           shards.or(reached);
-          // Failed or rejected rows, and those that a paced view has stored, come from other stages.
-producer.filter(_ -> !schedule.isPaced(task.view()))
+          // Failed or rejected rows, and those that a paced view has stored, come from other
+          // stages.
+          producer
+              .filter(_ -> !schedule.isPaced(task.view()))
               .map(from -> IntStream.of(from.stage()))
               .orElseGet(() -> IntStream.range(0, task.stage()))
               .filter(stage -> stage < task.stage())

@@ -17,7 +17,7 @@ final class MessageFrame {
 
   MessageFrame(Object message) {
     parts = new ArrayList<>(2);
-byte[] body = MessageCodec.encode(message, parts);
+    byte[] body = MessageCodec.encode(message, parts);
     parts.add(body);
     long size = 0;
     for (byte[] bytes : parts) {

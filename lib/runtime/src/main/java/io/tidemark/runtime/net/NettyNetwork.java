@@ -1,12 +1,10 @@
 package io.tidemark.runtime.net;
 
-import io.tidemark.runtime.Loop;
-import java.util.function.Consumer;
-import java.util.Collection;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
 import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Receivers;
 import io.tidemark.types.MemoryPool;
@@ -15,11 +13,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -145,7 +145,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
   }
 
-@Override
+  @Override
   public boolean isUnreachable(NodeId node, Channel channel) {
     Peer peer = peers.get(node);
     return peer != null && !node.equals(self) && peer.link(channel).isUnreachable();

@@ -1,7 +1,5 @@
 package io.tidemark.runtime.net;
 
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.Bootstrap;
@@ -26,7 +24,9 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Linux;
 import io.tidemark.runtime.codec.Codec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,7 +43,7 @@ final class Sockets implements AutoCloseable {
   private final Map<Traffic, EventLoopGroup> groups = new EnumMap<>(Traffic.class);
 
   private final List<EventLoopGroup> allGroups = new ArrayList<>();
-private final Map<Channel, EventLoop> readers = new ConcurrentHashMap<>();
+  private final Map<Channel, EventLoop> readers = new ConcurrentHashMap<>();
   private final @Nullable PeerTls tls;
 
   Sockets(@Nullable PeerTls tls) {
@@ -68,15 +68,18 @@ private final Map<Channel, EventLoop> readers = new ConcurrentHashMap<>();
     ThreadFactory threads =
         task -> {
           Runnable body = prompt ? Linux.prompt(task) : task;
-          var thread = new FastThreadLocalThread(null, Affinity.unconfined(body), name, Codec.STACK_BYTES);
+          var thread =
+              new FastThreadLocalThread(null, Affinity.unconfined(body), name, Codec.STACK_BYTES);
           thread.setDaemon(true);
           return thread;
         };
-    allGroups.add(new MultiThreadIoEventLoopGroup(size, threads, epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()));
+    allGroups.add(
+        new MultiThreadIoEventLoopGroup(
+            size, threads, epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()));
     return allGroups.getLast();
   }
 
-/** Returns what encrypts every connection, or null if they are plain. */
+  /** Returns what encrypts every connection, or null if they are plain. */
   @Nullable PeerTls tls() {
     return tls;
   }
