@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.ViewPriority;
@@ -43,8 +44,9 @@ final class CostlyViews {
    * Returns the views to pace after an epoch.
    *
    * @param costs what the epoch's views and sources have cost on all workers
+   * @param isSlow whether the epoch took so long that its sources are about to be late
    */
-  Set<RelationId> judge(Catalog catalog, Map<RelationId, ViewCost> costs, Set<RelationId> paced) {
+  Set<RelationId> judge(Catalog catalog, Map<RelationId, ViewCost> costs, Set<RelationId> paced, boolean isSlow) {
     SortedSet<RelationId> sources = new TreeSet<>();
     costs.forEach((id, cost) -> {
       if (matters(cost) && !paced.contains(id)) {
@@ -55,9 +57,9 @@ final class CostlyViews {
     suspects = new HashSet<>();
     Set<RelationId> found = new TreeSet<>();
     for (RelationId source : sources) {
-      List<RelationId> culprits = culprits(catalog, source, costs, paced);
+      List<RelationId> culprits = culprits(catalog, source, costs, paced, isSlow);
       suspects.addAll(culprits);
-      if (!Collections.disjoint(culprits, earlier)) {
+      if (!Collections.disjoint(culprits, earlier) || leaveNoDoubt(culprits, costs)) {
         found.addAll(culprits);
         // The others get their chance to catch up without these.
         backlogs.beginAnew(source);
@@ -67,8 +69,9 @@ final class CostlyViews {
   }
 
   private List<RelationId> culprits(
-      Catalog catalog, RelationId source, Map<RelationId, ViewCost> costs, Set<RelationId> paced) {
-    if (!backlogs.hasFallenBehind(source) && !backlogs.lasts(source)) {
+      Catalog catalog, RelationId source, Map<RelationId, ViewCost> costs, Set<RelationId> paced, boolean isSlow) {
+    boolean fallsBehind = backlogs.fallsBehind(source, isSlow);
+    if (!fallsBehind && !backlogs.lasts(source)) {
       return List.of();
     }
     Function<RelationId, ViewCost> costOf = id -> costs.getOrDefault(id, ViewCost.NONE);
@@ -83,7 +86,7 @@ final class CostlyViews {
             .filter(view -> matters(costOf.apply(view)))
             .toList();
     boolean grows = backlogs.grows(source);
-    if ((grows || backlogs.hasFallenBehind(source)) && delayOthers(catalog, background, readers)) {
+    if ((grows || fallsBehind) && delayOthers(catalog, background, readers)) {
       return background;
     }
     for (int count = 1; count < readers.size(); count++) {
@@ -101,6 +104,13 @@ final class CostlyViews {
       }
     }
     return List.of();
+  }
+
+  /** Returns whether some views took seconds, and far more than all else in their epoch together. */
+  private static boolean leaveNoDoubt(List<RelationId> views, Map<RelationId, ViewCost> costs) {
+    long own = views.stream().mapToLong(view -> costs.getOrDefault(view, ViewCost.NONE).nanos()).sum();
+    long all = costs.values().stream().mapToLong(ViewCost::nanos).sum();
+    return own >= PlacementLimits.REVIEW.toNanos() && own >= FAR_MORE * (all - own);
   }
 
   private static boolean matters(ViewCost cost) {

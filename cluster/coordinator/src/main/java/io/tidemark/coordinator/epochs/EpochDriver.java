@@ -250,7 +250,7 @@ public final class EpochDriver {
       restartDeadline();
       return;
     }
-    while (epochs.size() > 1 && tryCommit(epochs.getFirst())) {
+    while (epochs.size() > 1 && whyRollBack.isEmpty() && tryCommit(epochs.getFirst())) {
       epochs.removeFirst();
     }
     if (!epochs.isEmpty() && cadence.isQuiet() && isStirring(epochs.getLast())) {
@@ -407,7 +407,7 @@ public final class EpochDriver {
       epoch.results =
           members.stream().map(member -> requireNonNull(result(member, epoch))).toList();
       epoch.sealedNanos = clock.nanos();
-      pacing.observe(
+      epoch.workNanos = pacing.observe(
           epoch.closedNanos,
           clock.nanos(),
           epoch.results,
@@ -434,7 +434,7 @@ public final class EpochDriver {
     commits.commit(proposed.stamp(), next, written);
     proposed = next;
     pacing.trailing(next.lagMillis(), timings(), clock.nanos());
-    planner.committed(epoch, next, timings());
+    whyRollBack = planner.committed(epoch, next, timings());
     proposedNanos = clock.nanos();
     cadence.committed(proposedNanos - epoch.closedNanos, timings());
     if ((!next.builds().isEmpty() && epoch.hasDiskRoom())

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -108,8 +109,11 @@ final class EpochPlanner {
     pacing.paced().generationStarted(state.history().latest());
   }
 
-  /** Learns from an epoch that commits which views hold others back. */
-  void committed(UncommittedEpoch sealed, CommittedEpoch epoch, Timings timings) {
+  /**
+   * Learns from an epoch that commits which views hold others back. Returns why to roll back the
+   * epochs under way, if they would be ever slower without the pacing that starts now.
+   */
+  Optional<String> committed(UncommittedEpoch sealed, CommittedEpoch epoch, Timings timings) {
     Catalog catalog = sealed.planned.catalog();
     PacedViews paced = pacing.paced();
     backlogs.observe(sealed.planned.plan(), epoch, watch, timings, clock.nanos());
@@ -117,14 +121,17 @@ final class EpochPlanner {
       pacing.spareBystanders(clock.nanos());
     }
     Map<RelationId, ViewCost> costs = new HashMap<>();
-    sealed.results.forEach(
-        result -> result.costs().forEach((id, cost) -> costs.merge(id, cost, ViewCost::plus)));
-    costly
-        .judge(catalog, costs, paced.views())
-        .forEach(view -> paced.addCostly(catalog.get(view), clock.nanos()));
-    long tookNanos = sealed.sealedNanos - sealed.closedNanos - timings.overhead().toNanos();
-    paced.observe(
-        sealed.planned, sealed.results, epoch, Math.max(0, tookNanos), pacing.builds().yields());
+    sealed.results.forEach(result -> result.costs().forEach((id, cost) -> costs.merge(id, cost, ViewCost::plus)));
+    long tookNanos = Math.max(0, sealed.workNanos - timings.overhead().toNanos());
+    // Epochs that take longer than they stay open queue up, and each gathers more than the last.
+    boolean isSlow = sealed.workNanos > timings.longestEpoch().toNanos();
+    Set<RelationId> found = costly.judge(catalog, costs, paced.views(), isSlow);
+    found.forEach(view -> paced.addCostly(catalog.get(view), clock.nanos()));
+    paced.observe(sealed.planned, sealed.results, epoch, tookNanos, pacing.builds().yields());
+    return found.stream()
+        .filter(_ -> isSlow)
+        .findFirst()
+        .map(view -> "%s holds all views up".formatted(catalog.get(view).name()));
   }
 
   /** Returns whether the catalog has changed since the last plan. */

@@ -117,8 +117,8 @@ public final class EpochSizer {
     return replaysOnDisk.limit((int) (builds.replayBudget() * share(worst)), sources, worst);
   }
 
-  /** Learns from an epoch that all members have just sealed. */
-  void observe(
+  /** Learns from an epoch that all members have just sealed, and returns how long its work took. */
+  long observe(
       long closedNanos,
       long nowNanos,
       List<EpochResult> results,
@@ -130,13 +130,14 @@ public final class EpochSizer {
     usefulShare = Math.clamp(usefulShare * (full ? SHORTER : LONGER), LEAST_USEFUL_SHARE, 1);
     targetNanos =
         overhead.toNanos()
-            + (deepBacklog ? PlacementLimits.DEEP_SEAL_NANOS : PlacementLimits.SEAL_NANOS)
-                / (bystandersNanos.isPresent() ? 2 : 1);
+            + (deepBacklog ? PlacementLimits.DEEP_SEAL_NANOS : PlacementLimits.SEAL_NANOS);
     builds.observe(nowNanos - closedNanos, plan, targetNanos);
     // The wait behind an earlier epoch says nothing about this one's size.
     long workNanos = Math.min(nowNanos - closedNanos, nowNanos - sealedNanos.orElse(closedNanos));
     sealedNanos = OptionalLong.of(nowNanos);
-    if (workNanos > targetNanos) {
+    if (bystandersNanos.isPresent()) {
+      sizeForBystanders(nowNanos - closedNanos - overhead.toNanos(), mostEvents);
+    } else if (workNanos > targetNanos) {
       // One stall of a node must not take the budget far below what the epochs around it read.
       int cut = Math.max(mostEvents * 3 / 4, wasSlow ? 0 : eventsPerLane / 2);
       eventsPerLane =
@@ -150,6 +151,17 @@ public final class EpochSizer {
               workNanos < targetNanos / 3 ? eventsPerLane * 3 : eventsPerLane * 3 / 2);
     }
     wasSlow = workNanos > targetNanos;
+    return workNanos;
+  }
+
+  /** As for a backfill, the wait behind earlier epochs counts, since others grow stale in it. */
+  private void sizeForBystanders(long tookNanos, int mostEvents) {
+    long fitting = mostEvents * PlacementLimits.BACKFILL_SEAL_NANOS / Math.max(1, tookNanos);
+    long next =
+        fitting < mostEvents
+            ? Math.min(eventsPerLane, fitting)
+            : Math.max(eventsPerLane, Math.min(fitting, mostEvents * 3L / 2));
+    eventsPerLane = Math.clamp(next, PlacementLimits.LEAST_LANE_EVENTS, PlacementLimits.MOST_LANE_EVENTS);
   }
 
   private void observeBytes(List<EpochResult> results, int mostEvents, EpochPlan plan) {

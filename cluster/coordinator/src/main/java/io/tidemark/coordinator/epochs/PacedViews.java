@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.protocol.Timings;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.coordinator.placement.PlacementLimits;
@@ -42,6 +43,10 @@ import org.slf4j.LoggerFactory;
  */
 final class PacedViews {
   private static final Logger LOG = LoggerFactory.getLogger(PacedViews.class);
+
+  /** Epochs that take longer queue behind each other. */
+  private static final long AIM_NANOS = Timings.DIRECT.longestEpoch().toNanos();
+
   private static final int LEAST_ROWS = 16;
   private static final int MOST_ROWS = 4 * PlacementLimits.MOST_LANE_EVENTS;
 
@@ -173,7 +178,7 @@ final class PacedViews {
   }
 
   /**
-   * Learns from an epoch that all members sealed this long after its barrier. Workers stop at the
+   * Learns from an epoch whose work took this long. Workers stop at the
    * deadline, but only the leader sees what the rows that they have let through cost later stages.
    *
    * @param yields whether other views' sources are catching up, and need the time
@@ -189,20 +194,17 @@ final class PacedViews {
     Map<RelationId, Integer> granted =
         planned.plan().caution().paced().stream()
             .collect(Collectors.toMap(CatchUp::view, CatchUp::rows));
-    paces.forEach((view, pace) -> {
-      List<ViewCost> costs =
-          results.stream().map(result -> result.costs().getOrDefault(view, ViewCost.NONE)).toList();
+        paces.forEach((view, pace) -> {
+      List<ViewCost> costs = results.stream().map(result -> result.costs().getOrDefault(view, ViewCost.NONE)).toList();
       long rows = costs.stream().mapToLong(ViewCost::rows).max().orElse(0);
       long nanos = costs.stream().mapToLong(ViewCost::nanos).max().orElse(0);
       pace.takenRows = rows > 0 ? rows : pace.takenRows;
-      long aimNanos =
-          yields
-              ? Math.min(tookNanos / 2, PlacementLimits.BACKFILL_SEAL_NANOS)
-              : PlacementLimits.BACKFILL_SEAL_NANOS;
+      long aimNanos = yields ? Math.min(tookNanos / 2, AIM_NANOS) : AIM_NANOS;
       // An epoch that is slow for other reasons must not keep the view from ever catching up.
-      if (tookNanos > aimNanos && nanos > tookNanos / 2 && rows > 0) {
+      boolean matters = rows > 0 && nanos * paces.size() > tookNanos / 2;
+ if (matters && tookNanos > aimNanos) {
         pace.limit(Math.min(pace.rows, rows * aimNanos / tookNanos));
-      } else if (!bursting.contains(view)) {
+      } else if (!bursting.contains(view) && !(matters && tookNanos * 3 / 2 > aimNanos)) {
         // Steps start from the epoch's own budget, or each epoch in flight would repeat the same.
         pace.limit(Math.max(pace.rows, granted.getOrDefault(view, 0) * 3L / 2));
       }

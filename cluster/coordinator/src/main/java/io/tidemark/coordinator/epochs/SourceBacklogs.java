@@ -91,10 +91,10 @@ final class SourceBacklogs {
   }
 
   /**
-   * Returns whether a source has become late while it was read, and not by an outage or a pause.
+   * Returns whether a source is getting late while it is read, and not by an outage or a pause.
    */
-  boolean hasFallenBehind(RelationId source) {
-    return late.containsKey(source) && settled.contains(source);
+  boolean fallsBehind(RelationId source, boolean epochsAreSlow) {
+ return (epochsAreSlow || late.containsKey(source)) && settled.contains(source);
   }
 
   /** Returns the unread events of a source that is late, and otherwise 0. */

@@ -25,6 +25,10 @@ final class UncommittedEpoch {
   final long openedNanos;
   long closedNanos;
   long sealedNanos;
+
+  /** How long it took to seal, without the wait behind earlier epochs. */
+  long workNanos;
+
   long timeMicros;
 
   /** Empty until all members have sealed it. */

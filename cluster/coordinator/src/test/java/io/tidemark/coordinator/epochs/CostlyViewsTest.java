@@ -110,7 +110,7 @@ class CostlyViewsTest {
   /** Returns that after two equal epochs. One is never enough. */
   private Set<RelationId> verdict() {
     Catalog catalog = new Catalog(1, SOURCE.value() + relations.size(), relations);
-    assertThat(costly.judge(catalog, costs, Set.of())).isEmpty();
-    return costly.judge(catalog, costs, Set.of());
+    assertThat(costly.judge(catalog, costs, Set.of(), false)).isEmpty();
+    return costly.judge(catalog, costs, Set.of(), false);
   }
 }

@@ -60,6 +60,7 @@ public final class EpochScheduler {
     final HeapGuard.Account heap = new HeapGuard.Account();
     long bytes;
     long burstNanos;
+    long pacedNanos;
   }
 
   /** Makes a scheduler for which no time passes. */
@@ -115,6 +116,10 @@ public final class EpochScheduler {
 
   /** Returns whether a view may go on with a turn that has lasted this long. */
   synchronized boolean hasTime(Priority priority, RelationId view, long turnNanos) {
+    if (priority.isPaced()) {
+      // A least turn in each shard would add up, since such a view has input in all of them.
+      return accountOf(view).pacedNanos < SLICE_NANOS / 2 || hasTime(priority);
+    }
     if (priority != Priority.BURST) {
       return turnNanos < LEAST_TURN_NANOS || hasTime(priority);
     }
@@ -196,16 +201,17 @@ public final class EpochScheduler {
   synchronized boolean trySpend(RelationId view, long bytes) {
     boolean covered = bytes <= available(view);
     if (covered) {
-      spend(view, bytes, 0);
+      spend(view, bytes, Priority.BURST, 0);
     }
     return covered;
   }
 
   /** Charges a view even for what was not available. */
-  synchronized void spend(RelationId view, long bytes, long burstNanos) {
+  synchronized void spend(RelationId view, long bytes, Priority priority, long nanos) {
     Account account = accountOf(view);
     account.bytes += bytes;
-    account.burstNanos += burstNanos;
+    account.burstNanos += priority == Priority.BURST ? nanos : 0;
+    account.pacedNanos += priority.isPaced() ? nanos : 0;
     spentBytes += bytes;
   }
 }

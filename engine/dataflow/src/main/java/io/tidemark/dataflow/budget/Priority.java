@@ -19,6 +19,10 @@ public enum Priority {
     this.parts = parts;
   }
 
+  boolean isPaced() {
+    return this == PACED || this == PACED_LAST;
+  }
+
   /** Returns how far into an epoch such work goes on. */
   long nanosOf(long deadlineNanos) {
     return deadlineNanos / parts;

@@ -172,7 +172,7 @@ public final class TurnBudget {
     if (excess > 0 || slowed || priority != Priority.BURST) {
       turnNanos += nanos;
       turnBytes -= excess;
-      scheduler.spend(view, excess, priority == Priority.BURST ? nanos : 0);
+      scheduler.spend(view, excess, priority, nanos);
     }
     freeBytes -= bytes - excess;
     return isLeft();
