@@ -104,6 +104,8 @@ public record EpochPlan(
    * @param ends the offsets not to pass while the source is brought level with another, or null;
    *     partitions past its end stand still
    * @param reading false while the source is paused, has failed, or has no view
+   * @param reservedEvents how many events a lane may still read once heavier sources have used up
+   *     its budget or its room
    * @param horizonMillis events with later record times wait for a later epoch
    * @param holes those that are known, or null if the reader need not look for any
    * @param listsStoredRejections whether the shards are to report its rejected events
@@ -116,8 +118,7 @@ public record EpochPlan(
       long[] starts,
       int[] marks,
       long @Nullable [] ends,
-      boolean reading,
-      long horizonMillis,
+      boolean reading, int reservedEvents, long horizonMillis,
       NeededRecords deletes,
       @Nullable LogHoles holes,
       boolean listsStoredRejections,

@@ -83,12 +83,8 @@ final class Coverage {
 
   /** Returns the users' sources that a view reads, directly or not. */
   static SortedSet<RelationId> sourcesUnder(Catalog catalog, RelationId view) {
-    SortedSet<RelationId> below = new TreeSet<>(Set.of(view));
-    for (Relation relation : catalog.userRelations().reversed()) {
-      if (below.contains(relation.id()) && relation instanceof Relation.View reader) {
-        below.addAll(reader.reads());
-      }
-    }
+    SortedSet<RelationId> below = new TreeSet<>(catalog.inputs().rootsOf(view));
+    below.add(view);
     below.retainAll(catalog.sources().stream().map(Relation::id).toList());
     return below;
   }

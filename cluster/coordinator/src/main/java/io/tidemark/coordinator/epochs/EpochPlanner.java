@@ -72,6 +72,7 @@ final class EpochPlanner {
 
   private long catalogVersion = -1;
   private Backpressure backpressure = new Backpressure(Set.of());
+  private Set<RelationId> bystanders = Set.of();
   private long reviewedNanos;
   private List<EpochPlan.Feed> lastFeeds = List.of();
 
@@ -117,9 +118,11 @@ final class EpochPlanner {
     Catalog catalog = sealed.planned.catalog();
     PacedViews paced = pacing.paced();
     backlogs.observe(sealed.planned.plan(), epoch, watch, timings, clock.nanos());
-    if (backlogs.delaysBystanders(catalog, clock.nanos())) {
-      pacing.spareBystanders(clock.nanos());
-    }
+    bystanders = backlogs.bystanders(catalog, clock.nanos());
+    pacing.bystanders(
+        !bystanders.isEmpty(),
+        workers.worstStrain().busy(),
+        clock.nanos());
     Map<RelationId, ViewCost> costs = new HashMap<>();
     sealed.results.forEach(result -> result.costs().forEach((id, cost) -> costs.merge(id, cost, ViewCost::plus)));
     long tookNanos = Math.max(0, sealed.workNanos - timings.overhead().toNanos());
@@ -186,6 +189,10 @@ final class EpochPlanner {
         sources.keySet().stream()
             .map(id -> feed(stamp, catalog, id, horizons.getOrDefault(id, SourceReader.UNLIMITED)))
             .toList();
+    if (!lastFeeds.isEmpty()
+        && feeds.stream().anyMatch(feed -> feed.reading() && lastRead.getOrDefault(feed.source(), 0L) < stamp.epoch() - 1)) {
+      pacing.sourceJoined();
+    }
     lastFeeds = feeds;
     feeds.stream()
         .filter(EpochPlan.Feed::reading)
@@ -257,8 +264,7 @@ final class EpochPlanner {
         starts,
         marks,
         builds.ends(source, stamp.epoch()),
-        reading,
-        horizonMillis,
+        reading, bystanders.contains(source) ? EpochSizer.reservedEvents(workers.worstStrain()) : 0, horizonMillis,
         neededRecords(
                 (Relation.Source) catalog.get(source),
                 live,

@@ -40,8 +40,10 @@ public final class EpochSizer {
   private boolean behind;
   private boolean deepBacklog;
   private boolean wasSlow;
+  private int lastEvents;
+  private boolean lanesAreBusy;
 
-  /** When a backlog last delayed views that have no part in it, if that was lately. */
+  /** When a heavy load last delayed views that have no part in it, if that was lately. */
   private OptionalLong bystandersNanos = OptionalLong.empty();
 
   /** The share of a longer epoch in which lanes can go on reading, before it has all its bytes. */
@@ -58,21 +60,46 @@ public final class EpochSizer {
     return liveOnDisk.limit(wanted, sources(feeds, EpochPlan.Feed::reading), worst);
   }
 
+  /** Returns the {@linkplain EpochPlan.Feed#reservedEvents reserve} of a bystander's source. */
+  static int reservedEvents(Strain worst) {
+    return worst.memoryPressure() < 1 && worst.freeDiskShare() > PlacementLimits.SHORT_DISK_SHARE
+        ? PlacementLimits.LEAST_LANE_EVENTS
+        : 0;
+  }
+
+  /**
+   * Notes that a further source is read from now on. What its events cost is not known, and a
+   * budget that has grown on others' could make those stale for seconds.
+   */
+  void sourceJoined() {
+    if (lastEvents > 0) {
+      eventsPerLane = Math.min(eventsPerLane, 2 * (lastEvents + PlacementLimits.LEAST_LANE_EVENTS));
+    }
+  }
+
   /** Returns how long an epoch's stages should take. Its events are sized for the same time. */
   long deadlineNanos() {
     return targetNanos;
   }
 
-  /** Has epochs stay short for a while, which costs a backlog some speed and keeps others fresh. */
-  void spareBystanders(long nowNanos) {
-    bystandersNanos = OptionalLong.of(nowNanos);
+  /**
+   * Takes note of whether some views have no part in the heaviest load. Epochs then stay short for
+   * a while, which costs a backlog some speed and keeps those fresh.
+   *
+   * @param busy the share of their time that the busiest worker's lanes work
+   */
+  void bystanders(boolean exist, double busy, long nowNanos) {
+    lanesAreBusy = busy >= PlacementLimits.ROOMY;
+    if (exist) {
+      bystandersNanos = OptionalLong.of(nowNanos);
+    } else if (nowNanos - bystandersNanos.orElse(nowNanos) >= PlacementLimits.LONGEST_YIELD_NANOS) {
+      bystandersNanos = OptionalLong.empty();
+    }
   }
 
   /** Takes note of the lag of an epoch that commits. */
   void trailing(long millis, Timings timings, long nowNanos) {
-    if (nowNanos - bystandersNanos.orElse(nowNanos) > PlacementLimits.LONGEST_YIELD_NANOS) {
-      bystandersNanos = OptionalLong.empty();
-    }
+    
     behind = timings.isBehind(millis) && bystandersNanos.isEmpty();
     deepBacklog = timings.isFarBehind(millis) && bystandersNanos.isEmpty();
     builds.trailing(timings.isBehind(millis) ? millis : 0, nowNanos);
@@ -125,6 +152,7 @@ public final class EpochSizer {
       EpochPlan plan,
       Duration overhead) {
     int mostEvents = results.stream().mapToInt(EpochResult::mostEvents).max().orElse(0);
+    lastEvents = mostEvents;
     observeBytes(results, mostEvents, plan);
     boolean full = results.stream().anyMatch(EpochResult::outOfRoom);
     usefulShare = Math.clamp(usefulShare * (full ? SHORTER : LONGER), LEAST_USEFUL_SHARE, 1);
@@ -135,22 +163,24 @@ public final class EpochSizer {
     // The wait behind an earlier epoch says nothing about this one's size.
     long workNanos = Math.min(nowNanos - closedNanos, nowNanos - sealedNanos.orElse(closedNanos));
     sealedNanos = OptionalLong.of(nowNanos);
-    if (bystandersNanos.isPresent()) {
+    long aimNanos = bystandersNanos.isPresent() ? overhead.toNanos() + PlacementLimits.BACKFILL_SEAL_NANOS : targetNanos;
+    // With idle lanes an epoch waits for disks or the network, which smaller ones do not cure.
+    if (bystandersNanos.isPresent() && lanesAreBusy) {
       sizeForBystanders(nowNanos - closedNanos - overhead.toNanos(), mostEvents);
-    } else if (workNanos > targetNanos) {
+    } else if (workNanos > aimNanos) {
       // One stall of a node must not take the budget far below what the epochs around it read.
       int cut = Math.max(mostEvents * 3 / 4, wasSlow ? 0 : eventsPerLane / 2);
       eventsPerLane =
           mostEvents == 0
               ? eventsPerLane
               : Math.clamp(cut, PlacementLimits.LEAST_LANE_EVENTS, eventsPerLane);
-    } else if (mostEvents >= eventsPerLane * 3 / 4 && workNanos < targetNanos * 3 / 4) {
+    } else if (mostEvents >= eventsPerLane * 3 / 4 && workNanos < aimNanos * 3 / 4) {
       eventsPerLane =
           Math.min(
               PlacementLimits.MOST_LANE_EVENTS,
-              workNanos < targetNanos / 3 ? eventsPerLane * 3 : eventsPerLane * 3 / 2);
+              workNanos < aimNanos / 3 ? eventsPerLane * 3 : eventsPerLane * 3 / 2);
     }
-    wasSlow = workNanos > targetNanos;
+    wasSlow = workNanos > aimNanos;
     return workNanos;
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
@@ -34,12 +35,12 @@ final class SourceBacklogs {
   /** For each source that is late, its backlog during the last lap, oldest first. */
   private final Map<RelationId, Deque<Sample>> late = new TreeMap<>();
 
-  private final Map<RelationId, Advance> advances = new HashMap<>();
+  private final Map<RelationId, Advance> advances = new TreeMap<>();
 
   private record Sample(long nanos, long events) {}
 
-  /** The sum of a source's offsets, and when it last rose, if it has. */
-  private record Advance(long total, OptionalLong nanos) {
+  /** The sum of a source's offsets, its rise in the last epoch, and when it last rose. */
+  private record Advance(long total, long events, OptionalLong nanos) {
     boolean isRecent(long nowNanos) {
       return nanos.isPresent() && nowNanos - nanos.getAsLong() < ViewFailures.REMEMBERED_NANOS;
     }
@@ -57,8 +58,8 @@ final class SourceBacklogs {
       long total = Offsets.total(progress.offsets());
       advances.merge(
           feed.source(),
-          new Advance(total, OptionalLong.empty()),
-          (last, _) -> last.total == total ? last : new Advance(total, OptionalLong.of(nowNanos)));
+          new Advance(total, 0, OptionalLong.empty()),
+          (last, _) -> new Advance(total, total - last.total, last.total == total ? last.nanos : OptionalLong.of(nowNanos)));
       if (found == null || !feed.reading()) {
         beginAnew(feed.source());
       } else if (progress.completeMillis() > epoch.wallMillis() - timings.healthyLagMillis()) {
@@ -97,36 +98,37 @@ final class SourceBacklogs {
  return (epochsAreSlow || late.containsKey(source)) && settled.contains(source);
   }
 
-  /** Returns the unread events of a source that is late, and otherwise 0. */
+  /** Returns how many events the last epoch read of a source, and has left if that is late. */
   private long events(RelationId source) {
     Deque<Sample> samples = late.get(source);
-    return samples == null ? 0 : samples.getLast().events;
+    Advance advance = advances.get(source);
+ return (advance == null ? 0 : advance.events) + (samples == null ? 0 : samples.getLast().events);
   }
 
-  /** Returns whether a source keeps up, or would have but for another's far larger backlog. */
+  /** Returns whether a source keeps up, or would have but for another's far heavier load. */
   boolean isBystander(RelationId source, RelationId other) {
     return settled.contains(source) && CostlyViews.FAR_MORE * events(source) <= events(other);
   }
 
   /**
-   * Returns whether the largest backlog is of no critical view, and some view that has lately had
-   * events has no part in it.
+   * Returns the sources that have lately had events for views with no part in the heaviest load,
+   * unless that is a critical view's.
    */
-  boolean delaysBystanders(Catalog catalog, long nowNanos) {
+  Set<RelationId> bystanders(Catalog catalog, long nowNanos) {
     SharedInputs inputs = catalog.inputs();
     RelationId worst =
-        late.keySet().stream().max(Comparator.comparingLong(this::events)).orElse(null);
-    if (worst == null
-        || inputs.readersOf(worst).stream()
+        advances.keySet().stream().max(Comparator.comparingLong(this::events)).orElse(null);
+    if (worst == null || events(worst) < PlacementLimits.TRIVIAL_EVENTS || inputs.readersOf(worst).stream()
             .anyMatch(view -> catalog.hasPriority(view, ViewPriority.CRITICAL))) {
-      return false;
+ return Set.of();
     }
     Predicate<RelationId> hasNoPart =
         id -> !advances.containsKey(id) || (!id.equals(worst) && isBystander(id, worst));
     return advances.entrySet().stream()
         .filter(source -> source.getValue().isRecent(nowNanos))
-        .flatMap(source -> inputs.readersOf(source.getKey()).stream())
-        .anyMatch(view -> inputs.rootsOf(view).stream().allMatch(hasNoPart));
+        .map(Map.Entry::getKey)
+        .filter(source -> inputs.readersOf(source).stream().anyMatch(view -> inputs.rootsOf(view).stream().allMatch(hasNoPart)))
+        .collect(Collectors.toSet());
   }
 
   /** Returns whether a backlog is not going to end soon, at its recent pace. */

@@ -58,6 +58,8 @@ final class SourcePump {
   private long flushedBytes;
   private boolean timerSet;
   private int events;
+  private int reservedEvents;
+  private long reservedBytes;
   private volatile long generation = -1;
 
   /** Gets a pump's output, on the control loop. */
@@ -103,6 +105,8 @@ final class SourcePump {
       }
       open = next;
       events = 0;
+      reservedEvents = 0;
+      reservedBytes = 0;
       flushedBytes = 0;
       maxEpochBytes = roomInMemory(next) * membersPerReader(next);
       wake();
@@ -147,9 +151,12 @@ final class SourcePump {
   /** The leader's budget follows the pressure too, but only some epochs later. */
   private long roomInMemory(WorkerEpoch epoch) {
     Store store = context.store();
-    long whole = store.memoryBudgetBytes() / STORE_BYTES_PER_EPOCH_BYTE / context.lanes().size();
     return (long)
-        (whole * epoch.program.plan().scheduler().share() * Math.max(0, 1 - store.pressure()));
+        (wholeRoom() * epoch.program.plan().scheduler().share() * Math.max(0, 1 - store.pressure()));
+  }
+
+  private long wholeRoom() {
+    return context.store().memoryBudgetBytes() / STORE_BYTES_PER_EPOCH_BYTE / context.lanes().size();
   }
 
   /** Where members outnumber partitions, a reader also fills the room of those that read none. */
@@ -213,11 +220,15 @@ final class SourcePump {
   }
 
   private int read(WorkerSources workerSources, WorkerEpoch epoch, Dataflow dataflow, long bytes) {
-    int live =
-        bytes <= maxEpochBytes && events < epoch.plan.eventBudget()
-            ? workerSources.poll(dataflow, epoch.plan.eventBudget() - events, roomAfter(bytes))
-            : 0;
-    events += live;
+    int live = 0;
+    if (bytes <= maxEpochBytes && events < epoch.plan.eventBudget()) {
+      live = workerSources.poll(dataflow, epoch.plan.eventBudget() - events, roomAfter(bytes));
+      events += live;
+    } else if (epoch.plan.eventBudget() > 0 && reservedBytes <= wholeRoom() / 4) {
+      live = workerSources.pollReserved(dataflow, reservedEvents, wholeRoom() / 4);
+      reservedEvents += live;
+      reservedBytes += live == 0 ? 0 : flushedBytes + dataflow.pendingBytes() - bytes;
+    }
     if (bytes > maxEpochBytes) {
       epoch.outOfRoom = true;
     }

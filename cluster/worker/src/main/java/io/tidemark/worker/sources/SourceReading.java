@@ -77,6 +77,7 @@ final class SourceReading implements AutoCloseable {
   private final Map<RelationId, Long> allowances = new HashMap<>();
 
   private boolean reading;
+  private int reservedEvents;
   private long horizonMillis;
   private long heldNanos;
 
@@ -98,6 +99,7 @@ final class SourceReading implements AutoCloseable {
       boolean rewinds,
       int lanes) {
     reading = feed.reading();
+    reservedEvents = feed.reservedEvents();
     horizonMillis = feed.horizonMillis();
     closeRetired();
     SortedMap<Integer, Long> before = live.positions();
@@ -268,6 +270,10 @@ final class SourceReading implements AutoCloseable {
 
   void aimAt(long nanos) {
     live.aimAt(nanos);
+  }
+
+  int reservedEvents() {
+    return reservedEvents;
   }
 
   long horizonMillis() {

@@ -103,6 +103,16 @@ public final class WorkerSources {
     return events;
   }
 
+  /** Does the same for the sources whose reserve is more than the lane has used of all reserves. */
+  public int pollReserved(Dataflow dataflow, int usedEvents, long roomBytes) {
+    int events = 0;
+    for (SourceReading source : sources.values()) {
+      int left = source.reservedEvents() - usedEvents - events;
+      events += left > 0 ? source.pollLive(left, shareOf(roomBytes), dataflow) : 0;
+    }
+    return events;
+  }
+
   /**
    * Sources that are cut at one horizon give their turns to the one that is furthest behind, since
    * their views are only as fresh as that one.

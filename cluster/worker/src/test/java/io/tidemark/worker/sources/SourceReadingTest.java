@@ -41,6 +41,7 @@ class SourceReadingTest {
             null,
             isRead,
             0,
+            0,
             NeededRecords.NONE,
             null,
             false,
