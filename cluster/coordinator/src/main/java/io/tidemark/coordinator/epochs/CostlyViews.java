@@ -46,7 +46,8 @@ final class CostlyViews {
    * @param costs what the epoch's views and sources have cost on all workers
    * @param isSlow whether the epoch took so long that its sources are about to be late
    */
-  Set<RelationId> judge(Catalog catalog, Map<RelationId, ViewCost> costs, Set<RelationId> paced, boolean isSlow) {
+  Set<RelationId> judge(
+      Catalog catalog, Map<RelationId, ViewCost> costs, Set<RelationId> paced, boolean isSlow) {
     SortedSet<RelationId> sources = new TreeSet<>();
     costs.forEach((id, cost) -> {
       if (matters(cost) && !paced.contains(id)) {
@@ -69,7 +70,11 @@ final class CostlyViews {
   }
 
   private List<RelationId> culprits(
-      Catalog catalog, RelationId source, Map<RelationId, ViewCost> costs, Set<RelationId> paced, boolean isSlow) {
+      Catalog catalog,
+      RelationId source,
+      Map<RelationId, ViewCost> costs,
+      Set<RelationId> paced,
+      boolean isSlow) {
     boolean fallsBehind = backlogs.fallsBehind(source, isSlow);
     if (!fallsBehind && !backlogs.lasts(source)) {
       return List.of();
@@ -106,9 +111,12 @@ final class CostlyViews {
     return List.of();
   }
 
-  /** Returns whether some views took seconds, and far more than all else in their epoch together. */
+  /**
+   * Returns whether some views took seconds, and far more than all else in their epoch together.
+   */
   private static boolean leaveNoDoubt(List<RelationId> views, Map<RelationId, ViewCost> costs) {
-    long own = views.stream().mapToLong(view -> costs.getOrDefault(view, ViewCost.NONE).nanos()).sum();
+    long own =
+        views.stream().mapToLong(view -> costs.getOrDefault(view, ViewCost.NONE).nanos()).sum();
     long all = costs.values().stream().mapToLong(ViewCost::nanos).sum();
     return own >= PlacementLimits.REVIEW.toNanos() && own >= FAR_MORE * (all - own);
   }

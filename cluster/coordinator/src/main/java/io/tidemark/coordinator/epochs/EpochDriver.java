@@ -407,12 +407,13 @@ public final class EpochDriver {
       epoch.results =
           members.stream().map(member -> requireNonNull(result(member, epoch))).toList();
       epoch.sealedNanos = clock.nanos();
-      epoch.workNanos = pacing.observe(
-          epoch.closedNanos,
-          clock.nanos(),
-          epoch.results,
-          epoch.planned.plan(),
-          timings().overhead());
+      epoch.workNanos =
+          pacing.observe(
+              epoch.closedNanos,
+              clock.nanos(),
+              epoch.results,
+              epoch.planned.plan(),
+              timings().overhead());
     }
     if (!allHaveStored() || commits.areHeldBack()) {
       return false;

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -36,6 +35,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -119,12 +119,10 @@ final class EpochPlanner {
     PacedViews paced = pacing.paced();
     backlogs.observe(sealed.planned.plan(), epoch, watch, timings, clock.nanos());
     bystanders = backlogs.bystanders(catalog, clock.nanos());
-    pacing.bystanders(
-        !bystanders.isEmpty(),
-        workers.worstStrain().busy(),
-        clock.nanos());
+    pacing.bystanders(!bystanders.isEmpty(), workers.worstStrain().busy(), clock.nanos());
     Map<RelationId, ViewCost> costs = new HashMap<>();
-    sealed.results.forEach(result -> result.costs().forEach((id, cost) -> costs.merge(id, cost, ViewCost::plus)));
+    sealed.results.forEach(
+        result -> result.costs().forEach((id, cost) -> costs.merge(id, cost, ViewCost::plus)));
     long tookNanos = Math.max(0, sealed.workNanos - timings.overhead().toNanos());
     // Epochs that take longer than they stay open queue up, and each gathers more than the last.
     boolean isSlow = sealed.workNanos > timings.longestEpoch().toNanos();
@@ -190,7 +188,9 @@ final class EpochPlanner {
             .map(id -> feed(stamp, catalog, id, horizons.getOrDefault(id, SourceReader.UNLIMITED)))
             .toList();
     if (!lastFeeds.isEmpty()
-        && feeds.stream().anyMatch(feed -> feed.reading() && lastRead.getOrDefault(feed.source(), 0L) < stamp.epoch() - 1)) {
+        && feeds.stream()
+            .anyMatch(feed ->
+                feed.reading() && lastRead.getOrDefault(feed.source(), 0L) < stamp.epoch() - 1)) {
       pacing.sourceJoined();
     }
     lastFeeds = feeds;
@@ -264,7 +264,9 @@ final class EpochPlanner {
         starts,
         marks,
         builds.ends(source, stamp.epoch()),
-        reading, bystanders.contains(source) ? EpochSizer.reservedEvents(workers.worstStrain()) : 0, horizonMillis,
+        reading,
+        bystanders.contains(source) ? EpochSizer.reservedEvents(workers.worstStrain()) : 0,
+        horizonMillis,
         neededRecords(
                 (Relation.Source) catalog.get(source),
                 live,

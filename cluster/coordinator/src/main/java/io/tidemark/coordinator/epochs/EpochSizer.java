@@ -99,7 +99,7 @@ public final class EpochSizer {
 
   /** Takes note of the lag of an epoch that commits. */
   void trailing(long millis, Timings timings, long nowNanos) {
-    
+
     behind = timings.isBehind(millis) && bystandersNanos.isEmpty();
     deepBacklog = timings.isFarBehind(millis) && bystandersNanos.isEmpty();
     builds.trailing(timings.isBehind(millis) ? millis : 0, nowNanos);
@@ -163,7 +163,10 @@ public final class EpochSizer {
     // The wait behind an earlier epoch says nothing about this one's size.
     long workNanos = Math.min(nowNanos - closedNanos, nowNanos - sealedNanos.orElse(closedNanos));
     sealedNanos = OptionalLong.of(nowNanos);
-    long aimNanos = bystandersNanos.isPresent() ? overhead.toNanos() + PlacementLimits.BACKFILL_SEAL_NANOS : targetNanos;
+    long aimNanos =
+        bystandersNanos.isPresent()
+            ? overhead.toNanos() + PlacementLimits.BACKFILL_SEAL_NANOS
+            : targetNanos;
     // With idle lanes an epoch waits for disks or the network, which smaller ones do not cure.
     if (bystandersNanos.isPresent() && lanesAreBusy) {
       sizeForBystanders(nowNanos - closedNanos - overhead.toNanos(), mostEvents);
@@ -191,7 +194,8 @@ public final class EpochSizer {
         fitting < mostEvents
             ? Math.min(eventsPerLane, fitting)
             : Math.max(eventsPerLane, Math.min(fitting, mostEvents * 3L / 2));
-    eventsPerLane = Math.clamp(next, PlacementLimits.LEAST_LANE_EVENTS, PlacementLimits.MOST_LANE_EVENTS);
+    eventsPerLane =
+        Math.clamp(next, PlacementLimits.LEAST_LANE_EVENTS, PlacementLimits.MOST_LANE_EVENTS);
   }
 
   private void observeBytes(List<EpochResult> results, int mostEvents, EpochPlan plan) {

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.protocol.Timings;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.coordinator.placement.PlacementLimits;
@@ -17,6 +16,7 @@ import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewPriority;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.Timings;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;
@@ -178,8 +178,8 @@ final class PacedViews {
   }
 
   /**
-   * Learns from an epoch whose work took this long. Workers stop at the
-   * deadline, but only the leader sees what the rows that they have let through cost later stages.
+   * Learns from an epoch whose work took this long. Workers stop at the deadline, but only the
+   * leader sees what the rows that they have let through cost later stages.
    *
    * @param yields whether other views' sources are catching up, and need the time
    */
@@ -194,15 +194,16 @@ final class PacedViews {
     Map<RelationId, Integer> granted =
         planned.plan().caution().paced().stream()
             .collect(Collectors.toMap(CatchUp::view, CatchUp::rows));
-        paces.forEach((view, pace) -> {
-      List<ViewCost> costs = results.stream().map(result -> result.costs().getOrDefault(view, ViewCost.NONE)).toList();
+    paces.forEach((view, pace) -> {
+      List<ViewCost> costs =
+          results.stream().map(result -> result.costs().getOrDefault(view, ViewCost.NONE)).toList();
       long rows = costs.stream().mapToLong(ViewCost::rows).max().orElse(0);
       long nanos = costs.stream().mapToLong(ViewCost::nanos).max().orElse(0);
       pace.takenRows = rows > 0 ? rows : pace.takenRows;
       long aimNanos = yields ? Math.min(tookNanos / 2, AIM_NANOS) : AIM_NANOS;
       // An epoch that is slow for other reasons must not keep the view from ever catching up.
       boolean matters = rows > 0 && nanos * paces.size() > tookNanos / 2;
- if (matters && tookNanos > aimNanos) {
+      if (matters && tookNanos > aimNanos) {
         pace.limit(Math.min(pace.rows, rows * aimNanos / tookNanos));
       } else if (!bursting.contains(view) && !(matters && tookNanos * 3 / 2 > aimNanos)) {
         // Steps start from the epoch's own budget, or each epoch in flight would repeat the same.

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
@@ -16,13 +15,13 @@ import io.tidemark.types.RelationId;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Tells how the backlog of each source came about, and how it develops. It lasts a generation. */
 final class SourceBacklogs {
@@ -59,7 +58,11 @@ final class SourceBacklogs {
       advances.merge(
           feed.source(),
           new Advance(total, 0, OptionalLong.empty()),
-          (last, _) -> new Advance(total, total - last.total, last.total == total ? last.nanos : OptionalLong.of(nowNanos)));
+          (last, _) ->
+              new Advance(
+                  total,
+                  total - last.total,
+                  last.total == total ? last.nanos : OptionalLong.of(nowNanos)));
       if (found == null || !feed.reading()) {
         beginAnew(feed.source());
       } else if (progress.completeMillis() > epoch.wallMillis() - timings.healthyLagMillis()) {
@@ -91,18 +94,17 @@ final class SourceBacklogs {
     late.remove(source);
   }
 
-  /**
-   * Returns whether a source is getting late while it is read, and not by an outage or a pause.
-   */
+  /** Returns whether a source is getting late while it is read, and not by an outage or a pause. */
   boolean fallsBehind(RelationId source, boolean epochsAreSlow) {
- return (epochsAreSlow || late.containsKey(source)) && settled.contains(source);
+    return (epochsAreSlow || late.containsKey(source)) && settled.contains(source);
   }
 
   /** Returns how many events the last epoch read of a source, and has left if that is late. */
   private long events(RelationId source) {
     Deque<Sample> samples = late.get(source);
     Advance advance = advances.get(source);
- return (advance == null ? 0 : advance.events) + (samples == null ? 0 : samples.getLast().events);
+    return (advance == null ? 0 : advance.events)
+        + (samples == null ? 0 : samples.getLast().events);
   }
 
   /** Returns whether a source keeps up, or would have but for another's far heavier load. */
@@ -118,16 +120,20 @@ final class SourceBacklogs {
     SharedInputs inputs = catalog.inputs();
     RelationId worst =
         advances.keySet().stream().max(Comparator.comparingLong(this::events)).orElse(null);
-    if (worst == null || events(worst) < PlacementLimits.TRIVIAL_EVENTS || inputs.readersOf(worst).stream()
+    if (worst == null
+        || events(worst) < PlacementLimits.TRIVIAL_EVENTS
+        || inputs.readersOf(worst).stream()
             .anyMatch(view -> catalog.hasPriority(view, ViewPriority.CRITICAL))) {
- return Set.of();
+      return Set.of();
     }
     Predicate<RelationId> hasNoPart =
         id -> !advances.containsKey(id) || (!id.equals(worst) && isBystander(id, worst));
     return advances.entrySet().stream()
         .filter(source -> source.getValue().isRecent(nowNanos))
         .map(Map.Entry::getKey)
-        .filter(source -> inputs.readersOf(source).stream().anyMatch(view -> inputs.rootsOf(view).stream().allMatch(hasNoPart)))
+        .filter(source ->
+            inputs.readersOf(source).stream()
+                .anyMatch(view -> inputs.rootsOf(view).stream().allMatch(hasNoPart)))
         .collect(Collectors.toSet());
   }
 

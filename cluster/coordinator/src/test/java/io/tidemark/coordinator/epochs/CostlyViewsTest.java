@@ -32,12 +32,20 @@ class CostlyViewsTest {
 
   @Test
   void viewsThatCostFarMoreAreLeftBehindOnceTheirSourceIsLate() {
-    views("normal", 900, 500, 5);
+    views("normal", 500, 300, 5);
     backlogs.keepsUp(SOURCE);
     assertThat(verdict()).isEmpty();
 
     backlogs.trails(SOURCE, 1000, 0);
     assertThat(verdict()).containsExactly(FIRST, SECOND);
+  }
+
+  @Test
+  void oneEpochIsEnoughIfAViewTakesSecondsOfIt() {
+    views("normal", 2000, 5);
+    backlogs.keepsUp(SOURCE);
+
+    assertThat(costly.judge(catalog(), costs, Set.of(), true)).containsExactly(FIRST);
   }
 
   @Test
@@ -86,6 +94,10 @@ class CostlyViewsTest {
     assertThat(verdict()).containsExactly(SECOND);
   }
 
+  private Catalog catalog() {
+    return new Catalog(1, SOURCE.value() + relations.size(), relations);
+  }
+
   private void growBacklog() {
     backlogs.trails(SOURCE, 1000, 0);
     backlogs.trails(SOURCE, 2000, 5 * SECOND_NANOS);
@@ -107,9 +119,9 @@ class CostlyViewsTest {
     }
   }
 
-  /** Returns that after two equal epochs. One is never enough. */
+  /** Returns that after two equal epochs. One is not enough. */
   private Set<RelationId> verdict() {
-    Catalog catalog = new Catalog(1, SOURCE.value() + relations.size(), relations);
+    Catalog catalog = catalog();
     assertThat(costly.judge(catalog, costs, Set.of(), false)).isEmpty();
     return costly.judge(catalog, costs, Set.of(), false);
   }

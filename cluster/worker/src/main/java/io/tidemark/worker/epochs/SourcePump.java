@@ -152,11 +152,15 @@ final class SourcePump {
   private long roomInMemory(WorkerEpoch epoch) {
     Store store = context.store();
     return (long)
-        (wholeRoom() * epoch.program.plan().scheduler().share() * Math.max(0, 1 - store.pressure()));
+        (wholeRoom()
+            * epoch.program.plan().scheduler().share()
+            * Math.max(0, 1 - store.pressure()));
   }
 
   private long wholeRoom() {
-    return context.store().memoryBudgetBytes() / STORE_BYTES_PER_EPOCH_BYTE / context.lanes().size();
+    return context.store().memoryBudgetBytes()
+        / STORE_BYTES_PER_EPOCH_BYTE
+        / context.lanes().size();
   }
 
   /** Where members outnumber partitions, a reader also fills the room of those that read none. */
