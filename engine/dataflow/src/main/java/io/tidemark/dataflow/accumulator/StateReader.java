@@ -34,13 +34,23 @@ public final class StateReader {
     int[] lengths = states.lengths;
     boolean[] nulls = states.nulls;
     int opened = 0;
-    for (int row = 0, size = states.size; row < size; row++) {
-      groups[opened] = stateGroups[row];
-      positions[opened] = starts[row];
-      ends[opened] = starts[row] + lengths[row];
-      opened += nulls[row] ? 0 : 1;
+    if (states.hasNulls) {
+      for (int row = 0, size = states.size; row < size; row++) {
+        groups[opened] = stateGroups[row];
+        positions[opened] = starts[row];
+        ends[opened] = starts[row] + lengths[row];
+        opened += nulls[row] ? 0 : 1;
+      }
+    } else {
+      opened = states.size;
+      System.arraycopy(stateGroups, 0, groups, 0, opened);
+      System.arraycopy(starts, 0, positions, 0, opened);
+      for (int row = 0; row < opened; row++) {
+        ends[row] = starts[row] + lengths[row];
+      }
     }
     count = opened;
+
     int end = 0;
     for (int i = 0; i < opened; i++) {
       end = Math.max(end, ends[i]);
@@ -58,10 +68,13 @@ public final class StateReader {
 
   /** Gives the cursors of packed states to another reader, and returns whether there are any. */
   boolean moveTo(StateReader packed, ValueEditor.Format format) {
+    int moved = countPacked(format);
     packed.reserve(count);
     packed.data = data;
-    int moved = 0;
-    for (int i = 0, size = count; i < size; i++) {
+    System.arraycopy(groups, 0, packed.groups, 0, moved);
+    System.arraycopy(positions, 0, packed.positions, 0, moved);
+    System.arraycopy(ends, 0, packed.ends, 0, moved);
+    for (int i = moved, size = count; i < size; i++) {
       int at = positions[i];
       if (format.matches(Words.loadWithin(data, at), ends[i] - at)) {
         packed.set(moved++, groups[i], at, ends[i]);
@@ -72,6 +85,18 @@ public final class StateReader {
     packed.count = moved;
     count -= moved;
     return moved > 0;
+  }
+
+  /** Returns how many cursors come before the first of a general state. */
+  private int countPacked(ValueEditor.Format format) {
+    byte[] data = this.data;
+    int[] positions = this.positions;
+    int[] ends = this.ends;
+    int i = 0;
+    while (i < count && format.matches(Words.load(data, positions[i]), ends[i] - positions[i])) {
+      i++;
+    }
+    return i;
   }
 
   private void set(int cursor, int group, int position, int end) {

@@ -70,6 +70,11 @@ final class BlockSender {
     return added;
   }
 
+  /** Returns the encoded keys of the rows that came last. */
+  BytesVector keys() {
+    return keys;
+  }
+
   int size() {
     return blocks.size();
   }

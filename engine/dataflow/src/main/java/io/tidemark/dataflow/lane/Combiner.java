@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.aggregate.AggregateInput;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.aggregate.GroupTable;
@@ -42,6 +44,13 @@ final class Combiner implements BlockReceiver.Receiver {
   private long rowsSinceFlush;
   private long usualRowsPerFlush;
 
+  /** The keys of the last rows to ship, which are about as many as the last trial had. */
+  private final KeyTable sample = new KeyTable();
+
+  private int[] sampleNumbers = {};
+  private int sampledRows;
+  private int trialRows;
+
   /** Makes a combiner that leaves rows to blocks only if so many come between two flushes. */
   Combiner(AggregateSpec spec, Destination destination, long minRowsToShip) {
     this.minRowsToShip = minRowsToShip;
@@ -67,6 +76,32 @@ final class Combiner implements BlockReceiver.Receiver {
     rowsToShip -= count;
     rowsSinceFlush += count;
     return declines;
+  }
+
+  /**
+   * Hears the keys of the rows that it has just declined, and goes on declining while they repeat
+   * little. That spares a trial, whose few records would cost every shard a get and a put.
+   */
+  void noteShipped(BytesVector keys) {
+    if (rowsToShip < trialRows) {
+      sampleNumbers = Scratch.atLeast(sampleNumbers, keys.size);
+      sample.intern(keys, sampleNumbers);
+      sampledRows += keys.size;
+      if (rowsToShip <= 0
+          && percentSaved(sampledRows, sample.size()) < MIN_PERCENT_SAVED_OVER_BLOCKS) {
+        beginDeclining();
+      }
+    }
+  }
+
+  private void beginDeclining() {
+    rowsToShip = (long) SHIPPED_FILLS_BETWEEN_TRIALS * trialRows;
+    sample.clear();
+    sampledRows = 0;
+  }
+
+  private static long percentSaved(int rowCount, int groupCount) {
+    return 100L * (rowCount - groupCount) / rowCount;
   }
 
   /** Notes that rows do not fit blocks. */
@@ -104,11 +139,12 @@ final class Combiner implements BlockReceiver.Receiver {
   }
 
   private void decideOnNextFill() {
-    long percentSaved = 100L * (rows - table.size()) / rows;
+    long percentSaved = percentSaved(rows, table.size());
     if (fillsToBypass > 0) {
       fillsToBypass--;
     } else if (percentSaved < MIN_PERCENT_SAVED_OVER_BLOCKS && isBusy()) {
-      rowsToShip = (long) SHIPPED_FILLS_BETWEEN_TRIALS * rows;
+      trialRows = rows;
+      beginDeclining();
     } else if (percentSaved < MIN_PERCENT_SAVED) {
       fillsToBypass = FILLS_BETWEEN_TRIALS;
     }

@@ -70,8 +70,11 @@ final class GroupSender extends Sender {
     if (!combiners.apply(0).declines(rows.size())) {
       return false;
     }
-    boolean shipped = blockSenders.apply(blockSenders.apply(0).size() + rows.size()).add(rows);
-    if (!shipped) {
+    BlockSender blocks = blockSenders.apply(blockSenders.apply(0).size() + rows.size());
+    boolean shipped = blocks.add(rows);
+    if (shipped) {
+      combiners.apply(0).noteShipped(blocks.keys());
+    } else {
       combiners.apply(0).stopDeclining();
     }
     return shipped;

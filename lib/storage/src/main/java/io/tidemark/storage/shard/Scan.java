@@ -72,8 +72,6 @@ final class Scan {
     int size = newest.size();
     if (doubtful.length < size) {
       doubtful = new int[size];
-      walking = new int[size];
-      earlier = new long[size];
     }
     int[] doubtful = this.doubtful;
     long[] rows = newest.rows();
@@ -88,6 +86,10 @@ final class Scan {
                   >>> (Long.SIZE - 1));
     }
     doubtfulCount = count;
+    if (walking.length < count) {
+      walking = new int[count];
+      earlier = new long[count];
+    }
     System.arraycopy(doubtful, 0, walking, 0, count);
     while (count > 0) {
       count = stepBack(count);

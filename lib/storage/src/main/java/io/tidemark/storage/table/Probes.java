@@ -82,7 +82,9 @@ public final class Probes {
       firstHashed = first;
       hinted = end;
     }
-    if (end - first > 1) {
+    if (map.isNearlyAllCompact()) {
+      Prefetch.each(hints, first, end, Long.BYTES);
+    } else if (end - first > 1) {
       Row.prefetch(hints, first, end);
     }
     return end;

@@ -203,6 +203,11 @@ public final class RowMap {
     return isMostlyCompact() ? COMPACT_ROWS_PER_PAGE : RowPage.MAX_ROWS;
   }
 
+  /** Tells whether under one row in 64 can lie in two cache lines. */
+  boolean isNearlyAllCompact() {
+    return heap.usedBytes() <= (long) Row.COMPACT_BYTES * size() + size() / Long.BYTES;
+  }
+
   private boolean isMostlyCompact() {
     return heap.usedBytes() <= (Row.COMPACT_BYTES + 2L) * size();
   }

@@ -145,41 +145,54 @@ public final class RowPage {
 
   /** Appends rows up to the first that is not short, and returns its index. */
   private int copyShort(int from, BytesVector keys, BytesVector values) {
+    int end = copyKeys(from, keys);
+    copyValues(from, end, values);
+    return end;
+  }
+
+  /** Keys and values have a loop each, since one loop for both would run out of registers. */
+  private int copyKeys(int from, BytesVector keys) {
     keys.reserveBytes((size - from) * Row.MAX_SHORT_KEY + NativeWords.LOAD_SLACK_BYTES);
-    values.reserveBytes((size - from) * Row.MAX_SHORT_VALUE + NativeWords.LOAD_SLACK_BYTES);
-    int keyAt = keys.used;
-    int valueAt = values.used;
-    int keyShift = keys.size - from;
-    int valueShift = values.size - from;
     long[] rows = this.rows;
-    byte[] keyData = keys.data;
-    byte[] valueData = values.data;
-    int[] keyStarts = keys.starts;
-    int[] keyLengths = keys.lengths;
-    int[] valueStarts = values.starts;
-    int[] valueLengths = values.lengths;
+    byte[] data = keys.data;
+    int[] starts = keys.starts;
+    int[] lengths = keys.lengths;
+    int at = keys.used;
+    int shift = keys.size - from;
     int i = from;
     for (int end = size; i < end; i++) {
-      long row = rows[i];
-      long header = Row.header(row);
-      int keyLength = Row.keyLengthIn(header);
-      int length = Row.valueLengthIn(header);
-      if (!Row.isShort(keyLength, length)) {
+      long header = Row.header(rows[i]);
+      int length = Row.keyLengthIn(header);
+      if (!Row.isShort(length, Row.valueLengthIn(header))) {
         break;
       }
-      NativeWords.loadShort(row + Row.HEADER_BYTES, keyLength, keyData, keyAt);
-      keyStarts[keyShift + i] = keyAt;
-      keyLengths[keyShift + i] = keyLength;
-      keyAt += keyLength;
-      NativeWords.loadShort(Row.shortValue(row, keyLength), length, valueData, valueAt);
-      valueStarts[valueShift + i] = valueAt;
-      valueLengths[valueShift + i] = length;
-      valueAt += length;
+      NativeWords.loadShort(rows[i] + Row.HEADER_BYTES, length, data, at);
+      starts[shift + i] = at;
+      lengths[shift + i] = length;
+      at += length;
     }
-    keys.used = keyAt;
-    values.used = valueAt;
-    keys.size = keyShift + i;
-    values.size = valueShift + i;
+    keys.used = at;
+    keys.size = shift + i;
     return i;
+  }
+
+  private void copyValues(int from, int end, BytesVector values) {
+    values.reserveBytes((end - from) * Row.MAX_SHORT_VALUE + NativeWords.LOAD_SLACK_BYTES);
+    long[] rows = this.rows;
+    byte[] data = values.data;
+    int[] starts = values.starts;
+    int[] lengths = values.lengths;
+    int at = values.used;
+    int shift = values.size - from;
+    for (int i = from; i < end; i++) {
+      long header = Row.header(rows[i]);
+      int length = Row.valueLengthIn(header);
+      NativeWords.loadShort(Row.shortValue(rows[i], Row.keyLengthIn(header)), length, data, at);
+      starts[shift + i] = at;
+      lengths[shift + i] = length;
+      at += length;
+    }
+    values.used = at;
+    values.size = shift + end;
   }
 }
