@@ -1,10 +1,10 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.aggregate.AggregateInput;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.aggregate.GroupTable;
+import io.tidemark.dataflow.bytes.KeyTable;
+import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.exchange.Destination;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
