@@ -1,4 +1,5 @@
 package io.tidemark.gateway;
+import io.tidemark.gateway.admission.CostlyCursor;
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,7 +22,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Capacity;
-import io.tidemark.gateway.admission.LongStatementQueue;
 import io.tidemark.gateway.admission.Planners;
 import io.tidemark.gateway.auth.Security;
 import io.tidemark.gateway.planning.PlanCache;
@@ -100,14 +100,13 @@ public final class Gateway implements AutoCloseable {
       List<Integer> cpus = Affinity.part(limits.cpus(), states.size(), threads);
       loop.execute(() -> Affinity.confineTo(cpus));
       Admission admission =
-          new Admission(new SystemClock(), cluster::pressure, limits.cpusWhileBehind() / threads);
-      LongStatementQueue turns = new LongStatementQueue(loop, cluster::pressure);
+          new Admission(new SystemClock(), cluster::pressure, limits.cpuShare() / threads, CostlyCursor::takeCpuNanos);
+      
       Services services =
           new Services(
               cluster,
               new QueryBatcher(cluster, loop, admission),
               new PlanCache(background, limits.memory().planCacheBytes() / threads),
-              turns,
               capacity,
               subscriptions,
               background,

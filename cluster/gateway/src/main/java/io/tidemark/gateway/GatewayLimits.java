@@ -6,21 +6,21 @@ import java.util.List;
 /**
  * What a gateway may take of its node.
  *
- * @param cpusWhileBehind how many CPUs its threads may keep busy while ingest is behind
+ * @param cpuShare how many CPUs its statements may keep busy while ingest is behind, or in a spike
  * @param memory the node's, of which it takes the pool of sessions and the room for cached plans
  * @param scans how many statements may scan at once
  * @param cpus the CPUs to divide among its threads, or none if they may run anywhere
  */
 public record GatewayLimits(
-    int threads, double cpusWhileBehind, NodeMemory memory, int scans, List<Integer> cpus) {
+    int threads, double cpuShare, NodeMemory memory, int scans, List<Integer> cpus) {
   private static final int SCANS = 256;
 
-  public GatewayLimits(int threads, double cpusWhileBehind, NodeMemory memory, int scans) {
-    this(threads, cpusWhileBehind, memory, scans, List.of());
+  public GatewayLimits(int threads, double cpuShare, NodeMemory memory, int scans) {
+    this(threads, cpuShare, memory, scans, List.of());
   }
 
   public GatewayLimits on(List<Integer> ownCpus) {
-    return new GatewayLimits(threads, cpusWhileBehind, memory, scans, ownCpus);
+    return new GatewayLimits(threads, cpuShare, memory, scans, ownCpus);
   }
 
   /** Returns the limits on a node with so many CPUs, most of which a worker needs if it has one. */

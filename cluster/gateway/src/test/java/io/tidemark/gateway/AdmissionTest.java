@@ -3,13 +3,11 @@ package io.tidemark.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.admission.Admission;
-import io.tidemark.gateway.admission.RetryPace;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Pressure;
 import io.tidemark.router.Snapshot;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,13 +25,14 @@ class AdmissionTest {
   private long nanos;
   private long cpuNanos;
   private long socketNanos;
-  private final Admission admission = new Admission(new FakeClock(), cluster::pressure, 0.5);
+  private final Admission admission = new Admission(new FakeClock(), cluster::pressure, 0.5, () -> 0);
   private final List<Cluster.Confirmation> arriving = new ArrayList<>();
   private long answerNanos = 20 * MICRO;
   private boolean clientsAskAgain;
   private boolean othersFillTheRests;
   private long answered;
   private long refused;
+ private long longestWaitNanos;
 
   @Test
   void aBurstOfEightThousandRefusesNothing() {
@@ -44,27 +43,83 @@ class AdmissionTest {
   }
 
   @Test
-  void clientsThatRetryAtOnceLeaveMostOfTheLoopToAnswers() {
-    answerNanos = MILLI;
-    clientsAskAgain = true;
-    arrive(8000);
-    runFor(20 * SECOND);
-    assertThat(refused).isBetween(1L, 20L * 8000);
-    assertThat(answered).isGreaterThan(16_000);
+  void aSpikeGetsItsRowsOrItsRefusalsQuicklyAndKeepsToTheShare() {
+    offer(5000, 40 * SECOND);
+    offer(50_000, 2 * SECOND);
+    longestWaitNanos = 0;
+    answered = 0;
+    long cpuBefore = cpuNanos;
+    offer(50_000, 10 * SECOND);
+    assertThat(refused).isGreaterThan(300_000);
+    assertThat(answered).isGreaterThan(95_000);
+    assertThat(longestWaitNanos).isLessThan(30 * MILLI);
+    assertThat(cpuNanos - cpuBefore).isLessThan(5100 * MILLI);
+
+    offer(5000, SECOND);
+    refused = 0;
+    pause(5000, SECOND);
+    offer(5000, 5 * SECOND);
+    assertThat(refused).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300, 370, 400})
+  void theBacklogOfAPauseIsNoSpike(int laterMillis) {
+    offer(5000, 40 * SECOND + laterMillis * MILLI);
+    pause(5000, 20 * SECOND);
+    offer(5000, 10 * SECOND);
+    assertThat(longestWaitNanos).isGreaterThan(SECOND);
+    assertThat(refused).isZero();
   }
 
   @Test
-  void refusalsEndOnceStatementsAreCheapAgain() {
-    answerNanos = MILLI;
-    clientsAskAgain = true;
-    arrive(8000);
-    runFor(5 * SECOND);
-    assertThat(refused).isPositive();
+  void norIsAColdStart() {
+    offer(10, 60 * SECOND);
+    offer(15_000, SECOND);
+    answerNanos = 200 * MICRO;
+    offer(15_000, 5 * SECOND);
     answerNanos = 20 * MICRO;
-    runFor(2 * SECOND);
-    long before = refused;
-    runFor(5 * SECOND);
-    assertThat(refused).isEqualTo(before);
+    offer(15_000, 10 * SECOND);
+    assertThat(longestWaitNanos).isGreaterThan(2 * SECOND);
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void fewEagerClientsAreNotRefusedForHiccups() {
+    offer(1000, 200 * SECOND);
+    clientsAskAgain = true;
+    arrive(64);
+    for (int i = 0; i < 100; i++) {
+      runFor(100 * MILLI);
+      nanos += 30 * MILLI;
+    }
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void clientsThatRetryAtOnceCannotCrowdAnswersOutOrKeepTheSpikeGoing() {
+    offer(1000, 200 * SECOND);
+    clientsAskAgain = true;
+    answered = 0;
+    arrive(2000);
+    runFor(10 * SECOND);
+    assertThat(refused).isPositive();
+    assertThat(answered).isGreaterThan(100_000);
+
+    clientsAskAgain = false;
+    offer(1000, SECOND);
+    refused = 0;
+    offer(1000, 5 * SECOND);
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void longStatementsShareTheBudgetAndGoOn() {
+    cluster.pressure = Pressure.BEHIND;
+    admission.addLongStep(this::longStep);
+    offer(1000, 4 * SECOND);
+    assertThat(cpuNanos).isBetween(1900 * MILLI, 2100 * MILLI);
+    assertThat(longestWaitNanos).isLessThan(5 * MILLI);
   }
 
   @Test
@@ -111,24 +166,27 @@ class AdmissionTest {
     cluster.pressure = Pressure.STRAINED;
     arrive(10);
     runFor(SECOND / 2);
-    assertThat(answered + refused).isZero();
-    runFor(SECOND);
-    assertThat(refused).isEqualTo(10);
+    assertThat(answered + refused).isZero(); runFor(5 * SECOND); assertThat(refused).isEqualTo(10);
   }
 
-  @Test
-  void thePauseBeforeARetryGrowsAndIsThenForgotten() {
-    RetryPace pace = new RetryPace();
-    pace.failed(new SqlException(SqlState.SYNTAX_ERROR, ""), nanos);
-    assertThat(pace.remainingNanos(nanos)).isZero();
-    List<Long> pauses = new ArrayList<>();
-    for (int i = 0; i < 8; i++) {
-      nanos += i == 7 ? SECOND : 0;
-      pace.failed(Admission.REFUSAL, nanos);
-      pauses.add(pace.remainingNanos(nanos) / MILLI);
-      nanos += pace.remainingNanos(nanos);
+  private void longStep() {
+    nanos += MILLI;
+    cpuNanos += MILLI;
+    admission.addLongStep(this::longStep);
+  }
+
+  /** Stops the loop, while clients save their queries up. */
+  private void pause(long perSecond, long durationNanos) {
+    nanos += durationNanos;
+    arrive((int) (perSecond * durationNanos / SECOND));
+  }
+
+  private void offer(long perSecond, long durationNanos) {
+    for (long startNanos = nanos, sent = 0; nanos - startNanos < durationNanos; runFor(MILLI)) {
+      long due = perSecond * (nanos - startNanos) / SECOND;
+      arrive((int) (due - sent));
+      sent = due;
     }
-    assertThat(pauses).containsExactly(10L, 20L, 40L, 80L, 160L, 320L, 320L, 10L);
   }
 
   private void arrive(int count) {
@@ -142,7 +200,8 @@ class AdmissionTest {
       admission.add(List.copyOf(arriving), cluster.newest());
       arriving.clear();
       long restNanos = admission.serve();
-      nanos += restNanos == Admission.EMPTY ? MICRO : restNanos;
+      long idleNanos = arriving.isEmpty() ? 100 * MICRO : MICRO;
+ nanos += restNanos == Admission.EMPTY ? idleNanos : restNanos;
       cpuNanos += othersFillTheRests ? Math.max(0, restNanos) : 0;
     }
   }
@@ -165,6 +224,9 @@ class AdmissionTest {
   }
 
   private final class Statement implements Cluster.Confirmation {
+ private final long sentNanos = nanos;
+
+
     @Override
     public void confirmed(Snapshot snapshot) {
       answered++;
@@ -174,14 +236,14 @@ class AdmissionTest {
     @Override
     public void failed(SqlException cause) {
       refused++;
-      end(15 * MICRO);
+      end(MICRO);
     }
 
     private void end(long costNanos) {
       nanos += costNanos;
       cpuNanos += costNanos;
-      if (clientsAskAgain) {
-        arriving.add(this);
+      longestWaitNanos = Math.max(longestWaitNanos, nanos - sentNanos);
+ if (clientsAskAgain) { arrive(1);
       }
     }
   }

@@ -181,6 +181,11 @@ final class EpochSnapshot implements Snapshot {
   }
 
   @Override
+  public void readTogether(Runnable work) {
+    client.gatheringReads(work);
+  }
+
+  @Override
   public int shardCount() {
     return shardCount;
   }

@@ -57,6 +57,11 @@ public interface Snapshot extends ShardAccess {
   /** Returns, encoded, what a new cluster's coordinators need to go on from this epoch. */
   byte[] origin();
 
+  /** Works as {@link Cluster#gatheringReads} does. */
+  default void readTogether(Runnable work) {
+    work.run();
+  }
+
   /** Keeps the epoch readable until the hold is closed: for transactions and for all that scans. */
   Hold hold();
 

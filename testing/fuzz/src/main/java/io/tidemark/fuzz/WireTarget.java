@@ -9,7 +9,6 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Capacity;
-import io.tidemark.gateway.admission.LongStatementQueue;
 import io.tidemark.gateway.auth.Security;
 import io.tidemark.gateway.auth.WrongPasswords;
 import io.tidemark.gateway.planning.PlanCache;
@@ -139,12 +138,11 @@ final class WireTarget {
 
   private static Services services(EmbeddedChannel channel, Capacity capacity) {
     EventLoop loop = channel.eventLoop();
-    LongStatementQueue turns = new LongStatementQueue(loop, CLUSTER::pressure);
+    
     return new Services(
         CLUSTER,
-        new QueryBatcher(CLUSTER, loop, new Admission(new SystemClock(), CLUSTER::pressure, 1)),
+        new QueryBatcher(CLUSTER, loop, new Admission(new SystemClock(), CLUSTER::pressure, 1, () -> 0)),
         new PlanCache(loop, NodeMemory.ofProcess(false).planCacheBytes()),
-        turns,
         capacity,
         SUBSCRIPTIONS,
         loop,

@@ -41,6 +41,9 @@ public final class QueryLoad implements AutoCloseable {
   /** Hears of each answer and each refusal, on the thread that sent it. */
   public interface Listener {
     void ended(Gateway gateway, long latencyNanos, @Nullable String error);
+
+    /** Hears how long after it was sent one try got its rows or its error. */
+    default void tried(long nanos) {}
   }
 
   /** Starts to open the connections, spread evenly over the gateways. */
@@ -183,7 +186,8 @@ public final class QueryLoad implements AutoCloseable {
           query,
           rows,
           error -> {
-            if (error == null && rows != null) {
+            listener.tried(System.nanoTime() - sentNanos);
+ if (error == null && rows != null) {
               results.addSample(new Answer(query, sentNanos, System.nanoTime(), rows));
             } else if (error != null && RETRIED_STATES.stream().anyMatch(error::startsWith)) {
               results.addRefusal(number >= plan.firstMeasured());

@@ -162,7 +162,7 @@ final class Run {
                 gateways,
                 options.clients(),
                 options.beside ? new SecureRandom().nextLong() : options.seed,
-                scenario::queryEnded)) {
+                scenario.queries())) {
       results = queries.results();
       scenario.loadStarts(
           new Scenario.Job(marketplace, gateways, options.queriesPerSecond(), options.clients()));

@@ -1,4 +1,5 @@
 package io.tidemark.bench.marrowgate;
+import io.tidemark.bench.load.QueryLoad;
 
 import io.tidemark.bench.load.Answer;
 import io.tidemark.bench.load.Clients;
@@ -53,6 +54,11 @@ public interface Scenario {
 
   /** Is called from several threads. The latency counts from when the query was due. */
   default void queryEnded(Gateway gateway, long latencyNanos, @Nullable String error) {}
+
+  /** Returns what hears of the queries. */
+  default QueryLoad.Listener queries() {
+    return this::queryEnded;
+  }
 
   /**
    * Is called once a second.

@@ -1,4 +1,5 @@
 package io.tidemark.bench.overload;
+import io.tidemark.bench.load.QueryLoad;
 
 import static java.util.Objects.requireNonNull;
 
@@ -27,14 +28,15 @@ import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the troubles once the job has settled, and keeps a timeline of the run. */
-final class Monitor implements Scenario {
+final class Monitor implements Scenario, QueryLoad.Listener {
   private static final String BUDGET_OPTION = "--memory=";
 
   private final List<Trouble> troubles;
   private final Duration calm;
   private final Meter meter = new Meter();
   private final Recorder answered = new Recorder(2);
-  private final LongAdder refused = new LongAdder();
+  private final Recorder tries = new Recorder(2);
+ private final LongAdder refused = new LongAdder();
   private final LongAdder failed = new LongAdder();
   private final List<Point> points = new CopyOnWriteArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
@@ -118,7 +120,7 @@ final class Monitor implements Scenario {
   @Override
   public void loadStarts(Job job) {
     storage = new StorageWatcher(job.gateways());
-    Stage stage = new Stage(job, cluster, this::queryEnded, this::timeline);
+    Stage stage = new Stage(job, cluster, this, this::timeline);
     for (Trouble trouble : troubles) {
       trouble.prepare(stage);
     }
@@ -131,7 +133,17 @@ final class Monitor implements Scenario {
   }
 
   @Override
-  public void queryEnded(Gateway gateway, long latencyNanos, @Nullable String error) {
+  public QueryLoad.Listener queries() {
+    return this;
+  }
+
+  @Override
+  public void tried(long nanos) {
+    tries.recordValue(nanos / 1000);
+  }
+
+  @Override
+  public void ended(Gateway gateway, long latencyNanos, @Nullable String error) {
     if (error == null) {
       answered.recordValue(Math.max(0, latencyNanos / 1000));
     } else {
@@ -146,7 +158,7 @@ final class Monitor implements Scenario {
         new Point(
             meter.take(System.currentTimeMillis(), schedule, sightings),
             sightings.isEmpty() ? 0 : sightings.getLast().offsets().events(),
-            answered.getIntervalHistogram(),
+            answered.getIntervalHistogram(), tries.getIntervalHistogram(),
             refused.sumThenReset(),
             failed.sumThenReset(),
             pids().stream()

@@ -11,6 +11,7 @@ import org.HdrHistogram.Histogram;
  *
  * @param events how many the tables hold at its end
  * @param answered the latencies of the queries that were answered, in microseconds
+ * @param tries how long after it was sent each try got its rows or its error, in microseconds
  * @param refused how many queries got 53000
  * @param failed how many got any other error
  * @param memoryBytes resident in the largest node, or in the largest store if the nodes are remote
@@ -19,14 +20,14 @@ import org.HdrHistogram.Histogram;
 record Point(
     Second worst,
     long events,
-    Histogram answered,
+    Histogram answered, Histogram tries,
     long refused,
     long failed,
     long memoryBytes,
     long openFiles,
     StorageWatcher.Stored stored) {
   static final String CSV_HEADER =
-      "unix_ms,stall_ms,lag_ms,events,answered,p99_us,refused,failed,memory_bytes,open_files,disk_bytes,live_bytes";
+      "unix_ms,stall_ms,lag_ms,events,answered,p99_us,refused,failed,memory_bytes,open_files,disk_bytes,live_bytes,try_p99_us";
 
   String csv() {
     return LongStream.of(
@@ -41,7 +42,7 @@ record Point(
             memoryBytes,
             openFiles,
             stored.diskBytes(),
-            stored.liveBytes())
+            stored.liveBytes(), tries.getValueAtPercentile(99))
         .mapToObj(Long::toString)
         .collect(Collectors.joining(","));
   }

@@ -75,7 +75,7 @@ final class Spike implements Trouble {
     long refusedScans = scanFailures.stream().filter(Monitor::isRefusal).count();
     return List.of(
         during.staysFresh(),
-        Target.atMost("p99 of answered queries", during.answeredP99Millis(), P99_MILLIS, "ms"),
+        Target.atMost("p99 of a try's rows or refusal", during.triesP99Millis(), P99_MILLIS, "ms"),
         Target.atLeast(
             "answered", during.mean(p -> p.answered().getTotalCount()), normalRate, "a second"),
         Target.atMost("errors other than 53000", during.mean(Point::failed), 0, "a second"),

@@ -40,9 +40,9 @@ record Timeline(List<Point> points) {
     return 1e3 * (last.events() - first.events()) / (last.millis() - first.millis());
   }
 
-  double answeredP99Millis() {
+  double triesP99Millis() {
     Histogram all = new Histogram(2);
-    points.forEach(point -> all.add(point.answered()));
+    points.forEach(point -> all.add(point.tries()));
     return all.getValueAtPercentile(99) / 1e3;
   }
 

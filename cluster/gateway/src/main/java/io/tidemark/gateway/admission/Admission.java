@@ -14,16 +14,16 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The queue in which one event loop's new statements wait for their turn, oldest first. It belongs
- * to that loop.
+ * Decides when one event loop's statements run. It belongs to that loop.
  *
- * <p>A refusal costs nearly as much as a short query's answer, so overload is met by waiting. A
- * connection has one statement at a time, which bounds the queue and slows the clients. Only a
- * statement that has waited long is refused, so no client can be refused more often than that.
+ * <p>While ingest is behind or a {@linkplain Demand spike} is under way, statements keep to a share
+ * of the CPU. What does not fit waits, oldest first, and the excess of a spike is refused once it
+ * is late. Every slice starts statements, so refusals cannot crowd answers out.
  */
 public final class Admission {
   @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace, and never changes.
@@ -33,20 +33,16 @@ public final class Admission {
   /** What {@link #serve} returns once nothing waits. */
   public static final long EMPTY = -1;
 
-  static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long LATE_NANOS = Duration.ofMillis(12).toNanos();
+
+  /** Nothing waits longer, whatever the cause. */
+  private static final long MAX_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** After this long, the loop sends its answers and looks at its sockets again. */
-  private static final long SLICE_NANOS = 1_000_000;
+  static final long SLICE_NANOS = 1_000_000;
 
-  private static final long MAX_REST_NANOS = Duration.ofMillis(20).toNanos();
-
-  /**
-   * Twice what can be owed. If such a rest has not paid, the loop's time goes to work that does not
-   * queue, such as open transactions, and that must not starve the queue.
-   */
-  private static final long FUTILE_REST_NANOS = Duration.ofMillis(100).toNanos();
-
-  private static final long STRAINED_REST_NANOS = Duration.ofMillis(2).toNanos();
+  /** A slice follows each rest, so work that does not queue cannot starve what does. */
+  private static final long MAX_REST_NANOS = 5 * SLICE_NANOS;
 
   /** Statements that were confirmed together. */
   private record Group(long sinceNanos, Iterator<Cluster.Confirmation> statements) {}
@@ -54,29 +50,33 @@ public final class Admission {
   private final Clock clock;
   private final Supplier<Pressure> pressure;
   private final double cpuBudget;
+  private final LongSupplier spentElsewhere;
+  private final Demand demand;
   private final Queue<Group> waiting = new ArrayDeque<>();
+  private final Queue<Runnable> longSteps = new ArrayDeque<>();
   private @Nullable Snapshot confirmed;
   private Snapshot.@Nullable Hold hold;
 
-  /** Null while ingest is not behind. */
+  /** Null while statements may have whatever CPU is free. */
   private @Nullable CpuShare share;
 
   private long countedCpuNanos;
-
-  /** How long the queue has rested for the budget since it last started a statement. */
-  private long restedNanos;
-
-  /** So many of the oldest groups start whatever is owed. */
-  private int excusedGroups;
+  private boolean rested;
 
   /**
-   * Makes the queue of a loop that may use {@code cpuBudget} of a CPU while ingest is behind. All
-   * of its CPU time counts, since most goes to its sockets.
+   * Makes the queue of a loop whose share is {@code cpuBudget} of a CPU. All of its CPU time
+   * counts, since most goes to its sockets.
+   *
+   * @param spentElsewhere gives the CPU time that statements have taken on other threads since it
+   *     was last asked
    */
-  public Admission(Clock clock, Supplier<Pressure> pressure, double cpuBudget) {
+  public Admission(
+      Clock clock, Supplier<Pressure> pressure, double cpuBudget, LongSupplier spentElsewhere) {
     this.clock = clock;
     this.pressure = pressure;
     this.cpuBudget = Math.min(1, cpuBudget);
+    this.spentElsewhere = spentElsewhere;
+    demand = new Demand(clock.nanos());
   }
 
   /** Queues statements. Those that wait already will read this epoch too, if it is newer. */
@@ -89,54 +89,84 @@ public final class Admission {
     waiting.add(new Group(clock.nanos(), statements.iterator()));
   }
 
+  /** Queues the next step of a long statement, which is never refused. */
+  public void addLongStep(Runnable step) {
+    longSteps.add(step);
+  }
+
+  /** Returns whether a statement that came now would start at once. */
+  public boolean hasRoom() {
+    return waiting.isEmpty()
+        && pressure.get() != Pressure.STRAINED
+        && (share == null || share.owedNanos(clock.nanos()) == 0);
+  }
+
   /**
-   * Starts or refuses statements for one slice of time.
+   * Refuses, starts and continues statements for one slice of time.
    *
    * @return how long to rest before the next slice, or {@link #EMPTY}
    */
   public long serve() {
     Pressure now = pressure.get();
-    long startNanos = clock.nanos();
-    long nanos = startNanos;
-    long owedNanos = owed(now, startNanos);
-    if (restedNanos >= FUTILE_REST_NANOS) {
-      excusedGroups = waiting.size();
+    long nanos = clock.nanos();
+    long owedNanos = owed(demand.isSpike(nanos) || now != Pressure.NONE, nanos);
+    rested = owedNanos > 0 && !rested;
+    if (rested) {
+      return Math.min(owedNanos, MAX_REST_NANOS);
     }
-    for (Group group = waiting.peek(); group != null; group = waiting.peek()) {
-      if (!group.statements.hasNext()) {
-        waiting.remove();
-        excusedGroups = Math.max(0, excusedGroups - 1);
-      } else if (nanos - startNanos > SLICE_NANOS) {
-        return 0;
-      } else if (nanos - group.sinceNanos > MAX_WAIT_NANOS) {
-        group.statements.next().failed(REFUSAL);
-      } else if (now == Pressure.STRAINED) {
-        return STRAINED_REST_NANOS;
-      } else if (owedNanos > 0 && excusedGroups == 0) {
-        long restNanos = Math.min(owedNanos, MAX_REST_NANOS);
-        restedNanos += restNanos;
-        return restNanos;
-      } else {
-        restedNanos = 0;
-        group.statements.next().confirmed(requireNonNull(confirmed));
-      }
-      nanos = clock.nanos();
+    boolean strained = now == Pressure.STRAINED;
+    startStatements(nanos, strained);
+    continueLongStatements(owedNanos > 0);
+    if (!waiting.isEmpty()) {
+      return strained ? SLICE_NANOS : 0;
     }
     release();
-    return EMPTY;
+    return longSteps.isEmpty() ? EMPTY : 0;
   }
 
-  /** Returns how long the loop must rest to be within its budget again. */
-  private long owed(Pressure now, long nowNanos) {
-    if (now == Pressure.NONE || cpuBudget == 1) {
+  private void startStatements(long startNanos, boolean strained) {
+    long nanos = startNanos;
+    long leftNanos = SLICE_NANOS;
+    for (Group group = waiting.peek(); group != null; group = waiting.peek()) {
+      long waitedNanos = nanos - group.sinceNanos;
+      if (!group.statements.hasNext()) {
+        waiting.remove();
+      } else if (leftNanos < 0 || (strained && waitedNanos <= MAX_WAIT_NANOS)) {
+        return;
+      } else if (waitedNanos > MAX_WAIT_NANOS || !demand.admits(waitedNanos > LATE_NANOS, nanos)) {
+        group.statements.next().failed(REFUSAL);
+        nanos = clock.nanos();
+      } else {
+        group.statements.next().confirmed(requireNonNull(confirmed));
+        long endNanos = clock.nanos();
+        leftNanos -= endNanos - nanos;
+        nanos = endNanos;
+      }
+    }
+  }
+
+  /** They get half a slice, or one step if the rest has not paid for the last. */
+  private void continueLongStatements(boolean inDebt) {
+    if (!longSteps.isEmpty()) {
+      long startNanos = clock.nanos();
+      do {
+        longSteps.remove().run();
+      } while (!inDebt && !longSteps.isEmpty() && clock.nanos() - startNanos < SLICE_NANOS / 2);
+    }
+  }
+
+  /** Returns how long the loop must rest to be within its share again. */
+  private long owed(boolean limited, long nowNanos) {
+    if (!limited || cpuBudget == 1) {
       share = null;
       return 0;
     }
     long cpuNanos = clock.threadCpuNanos();
+    long elsewhereNanos = spentElsewhere.getAsLong();
     if (share == null) {
       share = new CpuShare(cpuBudget, nowNanos);
     } else {
-      share.spend(cpuNanos - countedCpuNanos, nowNanos);
+      share.spend(cpuNanos - countedCpuNanos + elsewhereNanos, nowNanos);
     }
     countedCpuNanos = cpuNanos;
     return share.owedNanos(nowNanos);

@@ -1,4 +1,6 @@
 package io.tidemark.gateway.admission;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.LinkedBlockingQueue;
 
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.query.Cursor;
@@ -12,41 +14,35 @@ import io.tidemark.runtime.CpuBudget;
 import io.tidemark.runtime.Linux;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.runtime.system.SystemClock;
-import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlState;
 import io.tidemark.types.WorkLimit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a query on a thread that serves others too, until its rows prove costly. From then on its
- * steps run on a thread of their own, which stops when this is closed. So its timeout can fire, and
- * nobody waits for it. It belongs to the thread that has opened it.
+ * Runs a query on a thread that serves others too, as long as each batch of its rows takes less
+ * than a slice of time. Longer work goes to a thread of its own, which stops when this is closed.
+ * So its timeout can fire, and nobody waits for it. It belongs to the thread that has opened it.
  */
 public final class CostlyCursor implements Cursor {
   private static final Clock CLOCK = new SystemClock();
-  private static final long LONGEST_STEP_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long LONGEST_STEP_NANOS = 3 * Admission.SLICE_NANOS;
 
-  /** Turns are counted in rows, and so would never end for a few rows from each slow step. */
-  private static final long LONGEST_TURN_NANOS = Duration.ofMillis(10).toNanos();
+  /** After this long, a query's own thread asks for the next turn. */
+  private static final long LONGEST_TURN_NANOS = 10 * Admission.SLICE_NANOS;
 
   private static final long LONGEST_WAIT_MILLIS = 250;
   private static final int MAX_THREADS = 64;
   private static final int NICENESS = 8;
-  private static final Executor THREADS =
-      new ThreadPoolExecutor(
-          0,
+  private static final AtomicLong CPU_NANOS = new AtomicLong();
+ private static final ThreadPoolExecutor THREADS = new ThreadPoolExecutor(MAX_THREADS,
           MAX_THREADS,
           5,
           TimeUnit.SECONDS,
-          new SynchronousQueue<>(),
+          new LinkedBlockingQueue<>(),
           body ->
               Thread.ofPlatform()
                   .name("costly-query")
@@ -54,9 +50,19 @@ public final class CostlyCursor implements Cursor {
                   .daemon()
                   .unstarted(Linux.yielding(NICENESS, Affinity.unconfined(body))));
 
+  static {
+    THREADS.allowCoreThreadTimeOut(true);
+  }
+
   private final Cursor cursor;
   private final Snapshot epoch;
-  private long turnNanos;
+  
+  /** The time that has gone into the next batch of rows. */
+  private long workNanos;
+
+  private boolean costly;
+ private boolean hasRows;
+
 
   /** Is set once it has proved costly. */
   private Snapshot.@Nullable Hold hold;
@@ -82,6 +88,11 @@ public final class CostlyCursor implements Cursor {
     return () -> CLOCK.nanos() - startNanos > LONGEST_STEP_NANOS;
   }
 
+  /** Returns the CPU time that queries' own threads have taken since the last call. */
+  public static long takeCpuNanos() {
+    return CPU_NANOS.getAndSet(0);
+  }
+
   /** Returns a limit that is reached after so much work. */
   public static WorkLimit limit(Duration cpuTime) {
     return new CpuBudget(CLOCK, cpuTime);
@@ -89,13 +100,14 @@ public final class CostlyCursor implements Cursor {
 
   @Override
   public Step next() {
-    if (hold == null) {
+    if (running == null && !costly) {
       try {
-        return nextInPlace();
+        return step(sharedLimit());
       } catch (WorkLimit.Reached _) {
-        hold = epoch.hold();
+        costly = true;
       }
     }
+    hold = hold == null ? epoch.hold() : hold;
     CompletableFuture<Step> step = running == null ? startStep() : running;
     if (!step.isDone()) {
       running = step;
@@ -126,27 +138,44 @@ public final class CostlyCursor implements Cursor {
     }
   }
 
-  private Step nextInPlace() {
-    if (turnNanos > LONGEST_TURN_NANOS) {
-      turnNanos = 0;
-      return OperatorContext.YIELD;
-    }
+  private Step step(WorkLimit limit) {
     long startNanos = CLOCK.nanos();
-    Step step = sharedLimit().over(cursor::next);
-    turnNanos = step instanceof Step.Wait ? 0 : turnNanos + CLOCK.nanos() - startNanos;
+    Step step = limit.over(cursor::next);
+    workNanos += CLOCK.nanos() - startNanos;
+    costly = workNanos > Admission.SLICE_NANOS;
+    if (step instanceof Step.Rows) {
+      workNanos = 0;
+      // One slow batch has mostly lost its CPU, and is the query's only one.
+      costly &= hasRows || hold != null;
+      hasRows = true;
+    }
     return step;
   }
 
   private CompletableFuture<Step> startStep() {
-    WorkLimit untilClosed = () -> closed;
-    try {
-      return CompletableFuture.supplyAsync(() -> untilClosed.over(cursor::next), THREADS);
-    } catch (RejectedExecutionException _) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "this gateway is running %d statements with costly rows; try again later"
-              .formatted(MAX_THREADS));
-    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          long cpuNanos = CLOCK.threadCpuNanos();
+          Step[] last = {OperatorContext.YIELD};
+          try {
+            epoch.readTogether(() -> last[0] = takeTurn());
+          } finally {
+            CPU_NANOS.addAndGet(CLOCK.threadCpuNanos() - cpuNanos);
+          }
+          return last[0];
+        },
+        THREADS);
+  }
+
+  private Step takeTurn() {
+    long startNanos = CLOCK.nanos();
+    Step step;
+    do {
+      step = step(() -> closed);
+    } while (step.equals(OperatorContext.YIELD)
+        && !closed
+        && CLOCK.nanos() - startNanos < LONGEST_TURN_NANOS);
+    return step;
   }
 
   private void release() {

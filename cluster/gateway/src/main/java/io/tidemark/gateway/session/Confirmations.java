@@ -1,6 +1,5 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.gateway.admission.RetryPace;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
@@ -16,7 +15,7 @@ public final class Confirmations {
   private final Waiter waiter;
   private @Nullable CompletableFuture<Snapshot> covering;
   private long askedNanos;
-  private final RetryPace retries = new RetryPace();
+  
 
   Confirmations(QueryBatcher rounds, Waiter waiter) {
     this.rounds = rounds;
@@ -28,16 +27,6 @@ public final class Confirmations {
     covering = null;
   }
 
-  /** Notes an error that the client gets, since its retry may have to wait. */
-  public void failed(SqlException error) {
-    retries.failed(error, System.nanoTime());
-  }
-
-  /** Returns whether the next statement would be held back. */
-  public boolean isPacing() {
-    return retries.remainingNanos(System.nanoTime()) > 0;
-  }
-
   CompletableFuture<Snapshot> next(boolean queued) {
     if (covering != null) {
       return covering;
@@ -46,7 +35,7 @@ public final class Confirmations {
     covering = request;
     waiter.expect(request);
     askedNanos = rounds.pace().count(askedNanos);
-    rounds.confirm(request, queued, retries.remainingNanos(System.nanoTime()));
+    rounds.confirm(request, queued);
     return request;
   }
 

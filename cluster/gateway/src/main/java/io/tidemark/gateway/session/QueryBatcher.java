@@ -70,19 +70,22 @@ public final class QueryBatcher implements Executor {
    * Works as {@link Cluster#confirm} does, and calls back on the loop.
    *
    * @param queued whether the statement then waits for {@link Admission}, which may refuse it
-   * @param pauseNanos how long such a statement is held back first
    */
-  public void confirm(Cluster.Confirmation callback, boolean queued, long pauseNanos) {
-    if (queued && pauseNanos > 0) {
-      loop.schedule(() -> confirm(callback, true, 0), pauseNanos, TimeUnit.NANOSECONDS);
-      return;
-    }
-    if (gathering == null) {
+  public void confirm(Cluster.Confirmation callback, boolean queued) {
+if (gathering == null) {
       gathering = new Batch();
       // Tasks run once the loop has read all sockets that were ready.
       runSoon();
     }
     (queued ? gathering.queued : gathering.prompt).add(callback);
+  }
+
+  /** Runs the next step of a long statement when {@link Admission} has room for it. */
+  void continueLong(Runnable step) {
+    admission.addLongStep(() -> runAlone(step));
+    if (!resting) {
+      rest(0);
+    }
   }
 
   private void runSoon() {
@@ -118,15 +121,21 @@ public final class QueryBatcher implements Executor {
 
   private void admit() {
     long restNanos = 0;
+    resting = true;
     try {
       restNanos = admission.serve();
     } finally {
-      resting = restNanos != Admission.EMPTY;
-      if (resting) {
-        // The loop polls its sockets before scheduled tasks, but not between plain ones.
-        loop.schedule(() -> execute(this::admit), restNanos, TimeUnit.NANOSECONDS);
+      resting = false;
+      if (restNanos != Admission.EMPTY) {
+        rest(restNanos);
       }
     }
+  }
+
+  private void rest(long nanos) {
+    resting = true;
+    // The loop polls its sockets before scheduled tasks, but not between plain ones.
+    loop.schedule(() -> execute(this::admit), nanos, TimeUnit.NANOSECONDS);
   }
 
   /** Whatever befalls one session, the others of its round must still get their answers. */

@@ -1,7 +1,6 @@
 package io.tidemark.gateway.session;
 
 import io.tidemark.gateway.admission.Capacity;
-import io.tidemark.gateway.admission.LongStatementQueue;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.plan.Principal;
@@ -22,7 +21,7 @@ public record Services(
     Cluster cluster,
     QueryBatcher rounds,
     PlanCache plans,
-    LongStatementQueue turns,
+    
     Capacity capacity,
     Subscriptions subscriptions,
     Executor background,
@@ -43,7 +42,6 @@ public record Services(
         cluster,
         rounds,
         plans,
-        turns,
         capacity.forUser(
             () -> user.isBuiltIn() || user.isAdministratorIn(cluster.newest().catalog())),
         subscriptions,

@@ -1,7 +1,6 @@
 package io.tidemark.gateway.session;
 
 import io.netty.channel.EventLoop;
-import io.tidemark.gateway.admission.LongStatementQueue;
 import io.tidemark.gateway.admission.SharedWork;
 import io.tidemark.gateway.futures.ClientFutures;
 import java.time.Duration;
@@ -54,11 +53,11 @@ public final class Waiter {
 
   /** Waits for a future, and then for a turn among the loop's long statements. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  public void awaitTurn(CompletableFuture<?> future, LongStatementQueue turns) {
+  public void awaitTurn(CompletableFuture<?> future) {
     // The same future may be awaited again before the turn of an abandoned wait has come.
     CompletableFuture<?> turn = new CompletableFuture<>();
     awaited = turn;
-    future.whenCompleteAsync((_, _) -> turns.execute(() -> arrived(turn)), rounds);
+    future.whenCompleteAsync((_, _) -> rounds.continueLong(() -> arrived(turn)), rounds);
   }
 
   public void pause(Duration time) {

@@ -83,7 +83,7 @@ final class Portal implements Task {
     private final Prepared statement;
     private final Runnable releaseStatement;
     private Planning planning;
-    private @Nullable EarlyCommit early;
+    private final Readiness readiness = new Readiness(client.session(), unknown -> PipelineLookahead.statements(client, unknown));
     private @Nullable ResultSender running;
     private long limit;
     private boolean replanned;
@@ -96,7 +96,7 @@ final class Portal implements Task {
 
     boolean advance() {
       if (running == null) {
-        if (!plan()) {
+        if (!readiness.advance(planning)) {
           return false;
         }
         if (planning.statementCount() == 0) {
@@ -134,32 +134,8 @@ final class Portal implements Task {
       return true;
     }
 
-    /** Returns true once the statement can run. */
-    private boolean plan() {
-      if (early != null && !early.advance()) {
-        return false;
-      }
-      early = null;
-      if (!planning.advance()) {
-        return false;
-      }
-      String reason = planning.whyCommitMustPrecede();
-      if (reason == null) {
-        return true;
-      }
-      early =
-          new EarlyCommit(
-              client.session(),
-              planning,
-              reason,
-              unknown -> PipelineLookahead.statements(client, unknown));
-      return plan();
-    }
-
     void end() {
-      if (early != null) {
-        early.close();
-      }
+      readiness.close();
       if (running != null) {
         running.close();
       }

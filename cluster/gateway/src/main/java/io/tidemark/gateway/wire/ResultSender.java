@@ -180,7 +180,7 @@ final class ResultSender implements AutoCloseable {
     if (++turns > PROMPT_TURNS) {
       // The next turn may be long in coming.
       planning.holdEpoch();
-      session.waiter().awaitTurn(ready, session.services().turns());
+      session.waiter().awaitTurn(ready);
     } else {
       session.waiter().await(ready);
     }

@@ -14,7 +14,6 @@ import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Settings;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Principal;
-import io.tidemark.types.SqlException;
 import io.tidemark.types.text.Zone;
 import java.io.IOException;
 import java.time.Duration;
@@ -86,7 +85,7 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
       known = NONE;
     }
     Settings settings = session.variables().current();
-    if (settings.readEpoch().isEmpty() && !session.confirmations().isPacing()) {
+    if (settings.readEpoch().isEmpty() ) {
       profile =
           shared.share(
               new Profile(
@@ -230,13 +229,6 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
 
   void timeOut() {
     connection.interrupt("statement timeout");
-  }
-
-  void failed(SqlException error) {
-    session.confirmations().failed(error);
-    if (session.confirmations().isPacing()) {
-      profile = null;
-    }
   }
 
   void answered(@Nullable Prepared parsed) {

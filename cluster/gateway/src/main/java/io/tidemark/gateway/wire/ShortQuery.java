@@ -66,7 +66,7 @@ final class ShortQuery implements Cluster.Confirmation {
     if (!limit.isZero()) {
       timeout = shared.loop.schedule(path::timeOut, limit.toNanos(), TimeUnit.NANOSECONDS);
     }
-    shared.services.rounds().confirm(this, request.plan().usesShards(), 0);
+    shared.services.rounds().confirm(this, request.plan().usesShards());
   }
 
   /** Gives the query up, which has had no effect, and returns the input that asked for it. */
@@ -269,7 +269,7 @@ final class ShortQuery implements Cluster.Confirmation {
       return;
     }
     shared.replies.error("ERROR", error);
-    path.failed(error);
+    
     finish();
   }
 

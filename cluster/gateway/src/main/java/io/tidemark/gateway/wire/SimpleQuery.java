@@ -17,15 +17,17 @@ final class SimpleQuery implements Task {
   private static final Vector[] NO_PARAMETERS = {};
 
   private final Client client;
-  private int index;
+  private final Readiness readiness;
+ private int index;
   private Planning planning;
-  private @Nullable EarlyCommit early;
+  
   private @Nullable ResultSender running;
   private @Nullable ImplicitCommit commit;
   private @Nullable String lastTag;
 
   SimpleQuery(Client client, SqlText text) {
     this.client = client;
+ readiness = new Readiness(client.session(), _ -> laterStatements());
     planning = new Planning(client.session(), text, 0);
   }
 
@@ -62,15 +64,13 @@ final class SimpleQuery implements Task {
       running.close();
       running = null;
     }
-    if (early != null) {
-      early.close();
-    }
+    readiness.close();
     planning.close();
   }
 
   private boolean runStatement() {
     if (running == null) {
-      if (!plan()) {
+      if (!readiness.advance(planning)) {
         return false;
       }
       if (planning.statementCount() == 0) {
@@ -83,23 +83,6 @@ final class SimpleQuery implements Task {
     }
     lastTag = running.tag();
     return true;
-  }
-
-  /** Returns true once the statement can run. */
-  private boolean plan() {
-    if (early != null && !early.advance()) {
-      return false;
-    }
-    early = null;
-    if (!planning.advance()) {
-      return false;
-    }
-    String reason = planning.whyCommitMustPrecede();
-    if (reason == null) {
-      return true;
-    }
-    early = new EarlyCommit(client.session(), planning, reason, _ -> laterStatements());
-    return plan();
   }
 
   private List<EarlyCommit.Later> laterStatements() {

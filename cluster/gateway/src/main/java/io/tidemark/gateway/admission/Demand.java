@@ -1,0 +1,79 @@
+package io.tidemark.gateway.admission;
+
+import java.time.Duration;
+
+/**
+ * Tells a spike of statements on one event loop from a backlog. Both fill the queue. But what
+ * clients save up during a pause is no more than their usual rate for that time, however long it
+ * was, whereas a spike soon brings more than twice as much.
+ */
+final class Demand {
+  private static final int SPIKE_FACTOR = 2;
+
+  /** So many statements beyond that rate are a burst, which just waits. */
+  private static final int BURST = 8192;
+
+  /** The loop has kept up with so many statements if under a tenth were late, and none refused. */
+  private static final int WINDOW = 2048;
+
+  private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A higher rate takes this long to become usual, so a spike that is nearly met stays one. */
+  private static final double HABIT_NANOS = 30.0 * SECOND_NANOS;
+
+  /** It starts above what a loop can do, so nothing is a spike until the code has been compiled. */
+  private double usualPerSecond = 200_000;
+
+  /** Statements beyond the allowed rate since the loop last kept up. A pause makes it negative. */
+  private double excess;
+
+  private long countedNanos;
+  private long lateNanos;
+  private long windowNanos;
+  private int started;
+  private int late;
+
+  Demand(long nowNanos) {
+    countedNanos = nowNanos;
+    lateNanos = nowNanos;
+    windowNanos = nowNanos;
+  }
+
+  /** Returns whether a spike is under way. */
+  boolean isSpike(long nowNanos) {
+    excess -= SPIKE_FACTOR * usualPerSecond * (nowNanos - countedNanos) / SECOND_NANOS;
+    countedNanos = nowNanos;
+    if (nowNanos - lateNanos > SECOND_NANOS) {
+      excess = Math.min(excess, 0);
+    }
+    return excess > BURST - WINDOW;
+  }
+
+  /** Counts a statement whose turn has come, and returns whether it may start. */
+  boolean admits(boolean isLate, long nowNanos) {
+    lateNanos = isLate ? nowNanos : lateNanos;
+    if (isLate && excess > BURST) {
+      late = WINDOW;
+      return false;
+    }
+    excess = Math.min(excess + 1, BURST + WINDOW);
+    late += isLate ? 1 : 0;
+    if (++started == WINDOW) {
+      endWindow(nowNanos);
+    }
+    return true;
+  }
+
+  private void endWindow(long nowNanos) {
+    if (late < WINDOW / 10) {
+      double nanos = Math.max(1, nowNanos - windowNanos);
+      // If the window ended in a pause, that pause's backlog is still to come.
+      excess = Math.min(0, WINDOW - SPIKE_FACTOR * usualPerSecond * nanos / SECOND_NANOS);
+      double change = WINDOW * (SECOND_NANOS / nanos) - usualPerSecond;
+      usualPerSecond += change * Math.min(0.125, change > 0 ? nanos / HABIT_NANOS : 1);
+    }
+    windowNanos = nowNanos;
+    started = 0;
+    late = 0;
+  }
+}
