@@ -44,6 +44,7 @@ class AdmissionTest {
 
   @Test
   void aSpikeGetsItsRowsOrItsRefusalsQuicklyAndKeepsToTheShare() {
+ answerNanos = 30 * MICRO;
     offer(5000, 40 * SECOND);
     offer(50_000, 2 * SECOND);
     longestWaitNanos = 0;

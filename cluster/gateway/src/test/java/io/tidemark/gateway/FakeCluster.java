@@ -71,6 +71,8 @@ final class FakeCluster implements Cluster {
   volatile Duration staleness = Duration.ZERO;
   volatile Pressure pressure = Pressure.NONE;
   volatile boolean cutOff;
+  volatile int unheardEpochs;
+  volatile boolean epochRises = true;
   final AtomicInteger refusedConfirmations = new AtomicInteger();
 
   /** Gets the answer to the next confirmation, to deliver when it likes. */
@@ -85,7 +87,7 @@ final class FakeCluster implements Cluster {
 
   @Override
   public Snapshot newest() {
-    return new Epoch(epoch.get(), catalog);
+    return new Epoch(epoch.get() - unheardEpochs, catalog);
   }
 
   @Override
@@ -96,7 +98,7 @@ final class FakeCluster implements Cluster {
           () -> callback.failed(new SqlException(SqlState.CANNOT_CONNECT_NOW, "cut off")));
     } else {
       catalog = Objects.requireNonNullElse(catalogAtNextConfirmation, catalog);
-      Snapshot snapshot = new Epoch(epoch.incrementAndGet(), catalog);
+      Snapshot snapshot = new Epoch(epoch.addAndGet(epochRises ? 1 : 0), catalog);
       Runnable answer = () -> executor.execute(() -> callback.confirmed(snapshot));
       CompletableFuture<Runnable> interested = interceptor.getAndSet(null);
       if (interested == null || !interested.complete(answer)) {

@@ -72,7 +72,7 @@ class JointRunTest {
         "SELECT * FROM shops WHERE shop = $1"
       })
   void otherQueriesRunAlone(String sql) {
-    assertThat(client.prepare(sql).query().isJoinable()).isFalse();
+    assertThat(client.prepare(sql).query().isJoinable(List.of())).isFalse();
   }
 
   /** Checks the runs that are answered, and returns how many those are. */

@@ -39,7 +39,7 @@ public final class Admission {
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** After this long, the loop sends its answers and looks at its sockets again. */
-  static final long SLICE_NANOS = 1_000_000;
+  public static final long SLICE_NANOS = 1_000_000;
 
   /** A slice follows each rest, so work that does not queue cannot starve what does. */
   private static final long MAX_REST_NANOS = 5 * SLICE_NANOS;

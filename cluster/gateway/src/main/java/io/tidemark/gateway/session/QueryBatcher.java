@@ -28,6 +28,15 @@ public final class QueryBatcher implements Executor {
   private static final Logger LOG = LoggerFactory.getLogger(QueryBatcher.class);
   private static final int MAX_UNFLUSHED = 64;
 
+  /** Bounds the replies that wait for a confirmation, and the work that a new epoch wastes. */
+  private static final int MAX_READS_AHEAD = 128;
+
+  /** A statement that changes nothing, and so can run while its epoch is being confirmed. */
+  public interface EarlyReader extends Cluster.Confirmation {
+    /** Nothing of this read may reach the client, unless the same epoch is confirmed. */
+    void readAhead(Snapshot likely);
+  }
+
   private final Cluster cluster;
   private final EventLoop loop;
   private final Admission admission;
@@ -39,6 +48,7 @@ public final class QueryBatcher implements Executor {
   private final AtomicBoolean due = new AtomicBoolean();
 
   private @Nullable Batch gathering;
+ private int readsAhead;
 
   /** Whether the admission queue is between two slices, and a timer will start the next. */
   private boolean resting;
@@ -105,6 +115,10 @@ if (gathering == null) {
         cluster.gatheringReads(this::runReady);
       }
       flushAll();
+      if (batch != null && !batch.settled && admission.hasRoom()) {
+        cluster.gatheringReads(batch::readAhead);
+        flushAll();
+      }
     } finally {
       due.set(false);
       if (gathering != null || !ready.isEmpty() || !unflushed.isEmpty()) {
@@ -161,8 +175,36 @@ if (gathering == null) {
     final List<Cluster.Confirmation> prompt = new ArrayList<>();
     final List<Cluster.Confirmation> queued = new ArrayList<>();
 
+    boolean settled;
+    private int ahead;
+
+    void readAhead() {
+      Snapshot likely = null;
+      long startNanos = System.nanoTime();
+      for (Cluster.Confirmation statement : queued) {
+        if (readsAhead == MAX_READS_AHEAD
+            || System.nanoTime() - startNanos > Admission.SLICE_NANOS) {
+          break;
+        }
+        if (statement instanceof EarlyReader reader) {
+          Snapshot epoch = likely == null ? cluster.newest() : likely;
+          likely = epoch;
+          ahead++;
+          readsAhead++;
+          runAlone(() -> reader.readAhead(epoch));
+        }
+      }
+      runReady();
+    }
+
+    private void settle() {
+      settled = true;
+      readsAhead -= ahead;
+    }
+
     @Override
     public void confirmed(Snapshot snapshot) {
+      settle();
       prompt.forEach(callback -> runAlone(() -> callback.confirmed(snapshot)));
       if (!queued.isEmpty()) {
         admission.add(queued, snapshot);
@@ -174,6 +216,7 @@ if (gathering == null) {
 
     @Override
     public void failed(SqlException cause) {
+ settle();
       Stream.concat(prompt.stream(), queued.stream())
           .forEach(callback -> runAlone(() -> callback.failed(cause)));
     }

@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gathers one event loop's confirmed short queries that can be {@linkplain JointRun run jointly},
+ * Gathers one event loop's short queries that can be {@linkplain JointRun run jointly},
  * until the round's end. It belongs to that loop.
  */
 final class JointQueries {
@@ -24,8 +24,8 @@ final class JointQueries {
 
   private final QueryBatcher rounds;
   private final Runnable running = this::run;
-  private final List<ShortQuery> waiting = new ArrayList<>();
-  private final List<ShortQuery> alike = new ArrayList<>();
+  private final List<ShortRead> waiting = new ArrayList<>();
+  private final List<ShortRead> alike = new ArrayList<>();
   private final List<Vector[]> parameters = new ArrayList<>();
   private @Nullable Snapshot epoch;
 
@@ -34,7 +34,7 @@ final class JointQueries {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  void add(ShortQuery query, Snapshot snapshot) {
+  void add(ShortRead query, Snapshot snapshot) {
     if (snapshot != epoch || waiting.size() == MAX_WAITING) {
       run();
       epoch = snapshot;

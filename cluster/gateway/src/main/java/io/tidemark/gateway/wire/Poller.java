@@ -35,7 +35,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks report their own failures.
 final class Poller implements EpollIoHandle {
-  private static final int MAX_EVENTS = 128;
+  /** Enough for all sockets of a crowd: what waited in them would be hidden from admission. */
+  private static final int MAX_EVENTS = 2048;
+
   private static final int BUFFER_BYTES = 16 << 10;
   private static final int EVENT_BYTES = Native.sizeofEpollEvent();
   private static final int DESCRIPTOR_OFFSET = Native.offsetofEpollData();

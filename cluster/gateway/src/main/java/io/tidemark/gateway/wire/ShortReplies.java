@@ -54,6 +54,17 @@ final class ShortReplies extends MessageWriter {
     complete = start;
   }
 
+  /** Begins the reply to a request, with what answers its Parse and its Bind. */
+  void acknowledge(ShortRequest request) {
+    beginReply();
+    if (request.parsed() != null) {
+      signal(Signal.PARSE_COMPLETE);
+    }
+    if (request.bound()) {
+      signal(Signal.BIND_COMPLETE);
+    }
+  }
+
   /** Most clients ask for it with each query, and a joint run's queries have the same. */
   @Override
   @SuppressWarnings("ReferenceEquality")

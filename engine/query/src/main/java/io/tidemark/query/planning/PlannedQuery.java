@@ -145,8 +145,13 @@ public final class PlannedQuery implements PreparedQuery {
   }
 
   @Override
-  public boolean isJoinable() {
-    return jointRuns != null;
+  public boolean isJoinable(List<ViewError> errors) {
+    return jointRuns != null && (errors.isEmpty() || errors.stream().noneMatch(this::concerns));
+  }
+
+  private boolean concerns(ViewError error) {
+    RelationId view = error.view();
+    return lineage.containsKey(view) || skippedLineage.containsKey(view) || indexes.contains(view);
   }
 
   @Override

@@ -1,4 +1,5 @@
 package io.tidemark.query.planning;
+import io.tidemark.plan.ViewError;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
@@ -42,8 +43,8 @@ public interface PreparedQuery {
   /** Returns the same query as it would be planned if there were no indexes. */
   PreparedQuery withoutIndexes();
 
-  /** Returns whether it only looks up a few keys, so that its runs can be made {@link #jointly}. */
-  boolean isJoinable();
+  /** Returns whether it only looks up a few keys, and none of an epoch's errors concerns it, so that its runs can be made {@link #jointly}. */
+  boolean isJoinable(List<ViewError> errors);
 
   /** Lends the action a way to make many runs together. */
   void jointly(Consumer<JointRun> action);

@@ -1,0 +1,220 @@
+package io.tidemark.gateway.wire;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.gateway.execution.Execution;
+import io.tidemark.gateway.execution.Executions;
+import io.tidemark.gateway.execution.Restriction;
+import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.query.SharedResult;
+import io.tidemark.query.Step;
+import io.tidemark.query.planning.PreparedQuery;
+import io.tidemark.router.Snapshot;
+import io.tidemark.types.Batch;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.Zone;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a {@link ShortQuery} at one epoch, which may not be confirmed yet. It only writes the
+ * reply. Its query decides whether that is sent.
+ */
+final class ShortRead implements AutoCloseable {
+  private static final int MAX_TURNS = 2;
+
+  private final LoopState shared;
+  private final ShortQuery query;
+  private final ShortRequest request;
+  private final Zone zone;
+  private final Snapshot epoch;
+  private final @Nullable Restriction restriction;
+  private @Nullable Execution execution;
+  private Snapshot.@Nullable Hold hold;
+  private long rowsWritten;
+  private int turns;
+  private boolean over;
+
+  /** What decides the bytes of a result's rows. */
+  private record Encoding(Zone zone, FormatCodes formats) {}
+
+  ShortRead(
+      LoopState shared,
+      ShortQuery query,
+      ShortRequest request,
+      Zone zone,
+      Snapshot epoch,
+      @Nullable Restriction restriction) {
+    this.shared = shared;
+    this.query = query;
+    this.request = request;
+    this.zone = zone;
+    this.epoch = epoch;
+    this.restriction = restriction;
+  }
+
+  void start() {
+    if (prepared().isJoinable(epoch.errors())) {
+      shared.joint.add(this, epoch);
+    } else {
+      runAloneUnlessOver();
+    }
+  }
+
+  long epoch() {
+    return epoch.epoch();
+  }
+
+  PreparedQuery prepared() {
+    return requireNonNull(request.plan().query());
+  }
+
+  Vector[] parameters() {
+    return request.parameters();
+  }
+
+  void runAloneUnlessOver() {
+    if (over) {
+      return;
+    }
+    shared.replies.acknowledge(request);
+    try {
+      execution =
+          Executions.startShortQuery(prepared(), epoch, parameters(), restriction);
+    } catch (RuntimeException | StackOverflowError e) {
+      query.readFailed(ClientFutures.forClient(e));
+      return;
+    }
+    advance(execution, request.described());
+  }
+
+  /** Replies with some rows of a joint run, unless the client would have to fetch them in parts. */
+  void answer(Batch rows, int first, int count) {
+    if (over || count >= request.maxRows()) {
+      return;
+    }
+    ShortReplies out = shared.replies;
+    List<Column> columns = requireNonNull(request.plan().columns());
+    shared.replies.acknowledge(request);
+    try {
+      if (request.described()) {
+        out.rowDescription(columns, request.formats());
+      }
+      for (int row = first; row < first + count; row++) {
+        out.dataRow(columns, request.formats(), zone, rows, row);
+      }
+      out.commandComplete(Executions.queryTag(count));
+    } catch (RuntimeException _) {
+      // Mostly a row that overflows the buffer. The query's own run deals with it.
+      return;
+    }
+    if (out.length() <= ShortReplies.MAX_REPLY_BYTES) {
+      query.readEnded();
+    }
+  }
+
+  private void advance(Execution running, boolean describes) {
+    ShortReplies out = shared.replies;
+    List<Column> columns = requireNonNull(request.plan().columns());
+    try {
+      if (describes) {
+        out.rowDescription(columns, request.formats());
+      }
+      while (rowsWritten < request.maxRows()) {
+        switch (running.next()) {
+          case Step.Rows(Batch rows) -> {
+            int count = (int) Math.min(rows.size(), request.maxRows() - rowsWritten);
+            SharedResult result = count == rows.size() ? running.shared() : null;
+            if (result == null) {
+              write(columns, rows, count);
+            } else {
+              writeShared(columns, result);
+            }
+            rowsWritten += count;
+            if (out.length() > ShortReplies.MAX_REPLY_BYTES) {
+              query.provedLong();
+              return;
+            }
+          }
+          case Step.Wait(CompletableFuture<?> ready) -> {
+            await(running, ready);
+            return;
+          }
+          case Step.Done _ -> {
+            out.commandComplete(running.tag(rowsWritten));
+            query.readEnded();
+            return;
+          }
+        }
+      }
+      out.signal(MessageWriter.Signal.PORTAL_SUSPENDED);
+      query.readEnded();
+    } catch (SqlException e) {
+      query.readFailed(e);
+    } catch (RuntimeException | StackOverflowError _) {
+      // Mostly a row that overflows the buffer. Anything else fails there again, and is reported.
+      query.provedLong();
+    }
+  }
+
+  private void write(List<Column> columns, Batch rows, int count) {
+    for (int row = 0; row < count; row++) {
+      shared.replies.dataRow(columns, request.formats(), zone, rows, row);
+    }
+  }
+
+  /** Copies the bytes that an earlier client got, or leaves its own for later ones. */
+  private void writeShared(List<Column> columns, SharedResult result) {
+    Encoding encoding = new Encoding(zone, request.formats());
+    byte[] known = result.encodings().get(encoding);
+    if (known != null) {
+      shared.replies.repeat(known);
+      return;
+    }
+    byte[] written =
+        shared.replies.record(() -> write(columns, result.rows(), result.rows().size()));
+    if (result.encodings().size() < SharedResult.MAX_ENCODINGS) {
+      result.encodings().put(encoding, written);
+    }
+  }
+
+  private void await(Execution running, CompletableFuture<?> ready) {
+    // A query that has used up a turn also waits for a future that is done.
+    if (ready.isDone() && ++turns > MAX_TURNS) {
+      query.provedLong();
+      return;
+    }
+    if (hold == null && prepared().mayScan()) {
+      // It read few rows last time, but may now outlast an epoch that nobody holds.
+      hold = epoch.hold();
+    }
+    byte[] written = shared.replies.withdraw();
+    Runnable resume =
+        () -> {
+          if (!over) {
+            shared.replies.beginReply();
+            shared.replies.repeat(written);
+            advance(running, false);
+          }
+        };
+    var _ = ready.whenComplete((_, _) -> shared.services.rounds().execute(resume));
+  }
+
+  /** Ends the run, of which its query then hears no more. */
+  @Override
+  public void close() {
+    if (over) {
+      return;
+    }
+    over = true;
+    if (hold != null) {
+      hold.close();
+    }
+    if (execution != null) {
+      execution.close();
+    }
+  }
+}
