@@ -1,4 +1,6 @@
 package io.tidemark.query;
+import java.util.concurrent.atomic.AtomicReference;
+import io.tidemark.query.read.RemoteKeys;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,6 +56,8 @@ class JointRunTest {
                 ? FakeAccess.Copy.FAILING
                 : shard == 1 ? FakeAccess.Copy.NONE : FakeAccess.Copy.LOCAL;
     assertThat(answeredTogether(sql)).isLessThan(41);
+    client.access.copies = shard -> shard % 2 == 0 ? FakeAccess.Copy.NONE : FakeAccess.Copy.LOCAL;
+    assertThat(answeredTogether(sql)).isEqualTo(41);
   }
 
   @Test
@@ -82,27 +86,45 @@ class JointRunTest {
     List<String> keys =
         Stream.concat(Stream.of((String) null), IntStream.range(0, 40).mapToObj(Integer::toString))
             .toList();
-    List<Vector[]> parameters =
-        keys.stream()
-            .map(key -> client.context(prepared.bound(), client.access, key).parameters())
-            .toList();
-    List<String> answered = new ArrayList<>();
-    prepared
-        .query()
-        .jointly(joint -> {
-          Batch rows = joint.run(client.access, parameters);
-          for (int run = 0, first = 0; run < keys.size(); run++) {
-            int count = joint.rowCount(run);
-            if (count != JointRun.UNANSWERED) {
-              assertThat(
-                      IntStream.range(first, first + count)
-                          .mapToObj(row -> Client.format(types, rows, row)))
-                  .containsExactlyInAnyOrderElementsOf(client.query(prepared, keys.get(run)));
-              answered.add(keys.get(run));
-              first += count;
+    List<Run> left = new ArrayList<>();
+    for (String key : keys) {
+      Vector[] parameters = client.context(prepared.bound(), client.access, key).parameters();
+      left.add(new Run(key, parameters, new AtomicReference<>()));
+    }
+    List<Run> answered = new ArrayList<>();
+    for (int pass = 0; pass < 2 && !left.isEmpty(); pass++) {
+      prepared
+          .query()
+          .jointly(joint -> {
+            Batch rows = joint.run(client.access, left);
+            for (int run = 0, first = 0; run < left.size(); run++) {
+              int count = joint.rowCount(run);
+              if (count != JointRun.UNANSWERED) {
+                assertThat(
+                        IntStream.range(first, first + count)
+                            .mapToObj(row -> Client.format(types, rows, row)))
+                    .containsExactlyInAnyOrderElementsOf(client.query(prepared, left.get(run).key));
+                answered.add(left.get(run));
+                first += count;
+              }
             }
-          }
-        });
+          });
+      left.removeIf(run -> run.awaited() == null);
+      client.access.deliverAll();
+    }
     return answered.size();
+  }
+
+  private record Run(String key, Vector[] parameters, AtomicReference<RemoteKeys> remote)
+      implements JointRun.Member {
+    @Override
+    public void await(RemoteKeys asked) {
+      remote.set(asked);
+    }
+
+    @Override
+    public RemoteKeys awaited() {
+      return remote.get();
+    }
   }
 }

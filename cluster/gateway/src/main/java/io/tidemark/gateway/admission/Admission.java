@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While ingest is behind or a {@linkplain Demand spike} is under way, statements keep to a share
  * of the CPU. What does not fit waits, oldest first, and the excess of a spike is refused once it
- * is late. Every slice starts statements, so refusals cannot crowd answers out.
+ * is late. Twice the usual rate is always answered, so refusals cannot crowd answers out.
  */
 public final class Admission {
   @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace, and never changes.
@@ -33,7 +33,7 @@ public final class Admission {
   /** What {@link #serve} returns once nothing waits. */
   public static final long EMPTY = -1;
 
-  private static final long LATE_NANOS = Duration.ofMillis(12).toNanos();
+  private static final long LATE_NANOS = Duration.ofMillis(18).toNanos();
 
   /** Nothing waits longer, whatever the cause. */
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
@@ -110,12 +110,13 @@ public final class Admission {
     Pressure now = pressure.get();
     long nanos = clock.nanos();
     long owedNanos = owed(demand.isSpike(nanos) || now != Pressure.NONE, nanos);
-    rested = owedNanos > 0 && !rested;
+    // Unless ingest needs the CPU, the share limits a spike's answers and delays no refusal.
+    rested = owedNanos > 0 && !rested && (now != Pressure.NONE || !isLate(waiting.peek(), nanos));
     if (rested) {
       return Math.min(owedNanos, MAX_REST_NANOS);
     }
     boolean strained = now == Pressure.STRAINED;
-    startStatements(nanos, strained);
+    startStatements(nanos, strained, owedNanos > 0 && now == Pressure.NONE);
     continueLongStatements(owedNanos > 0);
     if (!waiting.isEmpty()) {
       return strained ? SLICE_NANOS : 0;
@@ -124,16 +125,16 @@ public final class Admission {
     return longSteps.isEmpty() ? EMPTY : 0;
   }
 
-  private void startStatements(long startNanos, boolean strained) {
+  private void startStatements(long startNanos, boolean strained, boolean onlyLate) {
     long nanos = startNanos;
     long leftNanos = SLICE_NANOS;
     for (Group group = waiting.peek(); group != null; group = waiting.peek()) {
       long waitedNanos = nanos - group.sinceNanos;
       if (!group.statements.hasNext()) {
         waiting.remove();
-      } else if (leftNanos < 0 || (strained && waitedNanos <= MAX_WAIT_NANOS)) {
+      } else if (leftNanos < 0 || (onlyLate && !isLate(group, nanos)) || (strained && waitedNanos <= MAX_WAIT_NANOS)) {
         return;
-      } else if (waitedNanos > MAX_WAIT_NANOS || !demand.admits(waitedNanos > LATE_NANOS, nanos)) {
+      } else if (waitedNanos > MAX_WAIT_NANOS || !demand.admits(isLate(group, nanos), nanos)) {
         group.statements.next().failed(REFUSAL);
         nanos = clock.nanos();
       } else {
@@ -143,6 +144,10 @@ public final class Admission {
         nanos = endNanos;
       }
     }
+  }
+
+  private static boolean isLate(@Nullable Group group, long nowNanos) {
+    return group != null && nowNanos - group.sinceNanos > LATE_NANOS;
   }
 
   /** They get half a slice, or one step if the rest has not paid for the last. */

@@ -21,6 +21,9 @@ final class Demand {
   /** A higher rate takes this long to become usual, so a spike that is nearly met stays one. */
   private static final double HABIT_NANOS = 30.0 * SECOND_NANOS;
 
+  /** Refusals cost answers, so an overload that has lasted this long is left to wait. */
+  private static final double LASTING_NANOS = 600.0 * SECOND_NANOS;
+
   /** It starts above what a loop can do, so nothing is a spike until the code has been compiled. */
   private double usualPerSecond = 200_000;
 
@@ -65,13 +68,15 @@ final class Demand {
   }
 
   private void endWindow(long nowNanos) {
+    double nanos = Math.max(1, nowNanos - windowNanos);
+    double change = WINDOW * (SECOND_NANOS / nanos) - usualPerSecond;
+    double weight = change > 0 ? nanos / LASTING_NANOS : 0;
     if (late < WINDOW / 10) {
-      double nanos = Math.max(1, nowNanos - windowNanos);
       // If the window ended in a pause, that pause's backlog is still to come.
       excess = Math.min(0, WINDOW - SPIKE_FACTOR * usualPerSecond * nanos / SECOND_NANOS);
-      double change = WINDOW * (SECOND_NANOS / nanos) - usualPerSecond;
-      usualPerSecond += change * Math.min(0.125, change > 0 ? nanos / HABIT_NANOS : 1);
+      weight = change > 0 ? nanos / HABIT_NANOS : 1;
     }
+    usualPerSecond += change * Math.min(0.125, weight);
     windowNanos = nowNanos;
     started = 0;
     late = 0;

@@ -6,7 +6,6 @@ import io.tidemark.query.JointRun;
 import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.Batch;
-import io.tidemark.types.Vector;
 import io.tidemark.types.WorkLimit;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +25,7 @@ final class JointQueries {
   private final Runnable running = this::run;
   private final List<ShortRead> waiting = new ArrayList<>();
   private final List<ShortRead> alike = new ArrayList<>();
-  private final List<Vector[]> parameters = new ArrayList<>();
+  
   private @Nullable Snapshot epoch;
 
   JointQueries(QueryBatcher rounds) {
@@ -56,22 +55,22 @@ final class JointQueries {
       } catch (RuntimeException | StackOverflowError e) {
         LOG.error("Queries failed unexpectedly when they were run together", e);
       }
-      alike.forEach(each -> rounds.runAlone(each::runAloneUnlessOver));
+      alike.forEach(each -> rounds.runAlone(each::runAloneIfLeft));
     }
     alike.clear();
-    parameters.clear();
+    
   }
 
   @SuppressWarnings("ReferenceEquality")
   private void takeAll(PreparedQuery query) {
     alike.clear();
-    parameters.clear();
+    
     waiting.removeIf(each -> each.prepared() == query && alike.add(each));
-    alike.forEach(each -> parameters.add(each.parameters()));
+    
   }
 
   private void answer(JointRun run, Snapshot snapshot) {
-    Batch rows = CostlyCursor.sharedLimit().over(() -> run.run(snapshot, parameters));
+    Batch rows = CostlyCursor.sharedLimit().over(() -> run.run(snapshot, alike));
     for (int i = 0, first = 0; i < alike.size(); i++) {
       int count = run.rowCount(i);
       if (count != JointRun.UNANSWERED) {

@@ -64,6 +64,11 @@ record Message(ByteBuf body) {
   }
 
   String string() {
+    if (body.isReadable() && body.getByte(body.readerIndex()) == 0) {
+      // Most names of portals and statements are empty.
+      body.skipBytes(1);
+      return "";
+    }
     int length = body.bytesBefore((byte) 0);
     if (length < 0) {
       throw violation("invalid string in message");

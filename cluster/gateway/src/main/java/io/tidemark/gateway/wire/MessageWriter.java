@@ -147,14 +147,15 @@ abstract class MessageWriter {
   }
 
   void dataRow(List<Column> columns, FormatCodes formats, Zone zone, Batch batch, int row) {
-    begin('D').writeShort(columns.size());
+    BytesVector text = SCRATCH.get();
+ begin('D').writeShort(columns.size());
     for (int i = 0; i < columns.size(); i++) {
       SqlType type = columns.get(i).type();
       Vector vector = batch.column(i);
       if (formats.isBinary(i) || vector.isNull(row)) {
         BinaryFormat.write(type, vector, row, out);
       } else {
-        BytesVector text = SCRATCH.get();
+        
         try {
           TextFormat.format(type, vector, row, zone, text);
           out.writeInt(text.lengths[0]).writeBytes(text.data, text.starts[0], text.lengths[0]);

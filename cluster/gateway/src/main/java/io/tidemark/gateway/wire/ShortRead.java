@@ -1,4 +1,6 @@
 package io.tidemark.gateway.wire;
+import io.tidemark.query.read.RemoteKeys;
+import io.tidemark.query.JointRun;
 
 import static java.util.Objects.requireNonNull;
 
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * One run of a {@link ShortQuery} at one epoch, which may not be confirmed yet. It only writes the
  * reply. Its query decides whether that is sent.
  */
-final class ShortRead implements AutoCloseable {
+final class ShortRead implements JointRun.Member, AutoCloseable {
   private static final int MAX_TURNS = 2;
 
   private final LoopState shared;
@@ -34,7 +36,9 @@ final class ShortRead implements AutoCloseable {
   private final @Nullable Restriction restriction;
   private @Nullable Execution execution;
   private Snapshot.@Nullable Hold hold;
-  private long rowsWritten;
+  private @Nullable RemoteKeys remote;
+ private boolean waiting;
+ private long rowsWritten;
   private int turns;
   private boolean over;
 
@@ -60,7 +64,7 @@ final class ShortRead implements AutoCloseable {
     if (prepared().isJoinable(epoch.errors())) {
       shared.joint.add(this, epoch);
     } else {
-      runAloneUnlessOver();
+      runAloneIfLeft();
     }
   }
 
@@ -72,12 +76,39 @@ final class ShortRead implements AutoCloseable {
     return requireNonNull(request.plan().query());
   }
 
-  Vector[] parameters() {
+  @Override
+ public Vector[] parameters() {
     return request.parameters();
   }
 
-  void runAloneUnlessOver() {
-    if (over) {
+  @Override
+  public void await(RemoteKeys asked) {
+    remote = asked;
+    waiting = true;
+    var _ =
+        asked
+            .answered()
+            .whenComplete((_, failure) -> shared.services.rounds().execute(() -> rejoin(failure)));
+  }
+
+  private void rejoin(@Nullable Throwable failure) {
+    waiting = false;
+    if (!over && failure == null) {
+      shared.joint.add(this, epoch);
+    } else if (!over && failure != null) {
+      shared.replies.acknowledge(request);
+      query.readFailed(ClientFutures.forClient(failure));
+    }
+  }
+
+  @Override
+  public @Nullable RemoteKeys awaited() {
+    return remote;
+  }
+
+  /** Runs by itself, unless a joint run has seen to it. */
+  void runAloneIfLeft() {
+    if (over || waiting) {
       return;
     }
     shared.replies.acknowledge(request);
@@ -210,7 +241,8 @@ final class ShortRead implements AutoCloseable {
       return;
     }
     over = true;
-    if (hold != null) {
+ if (remote != null) { remote.cancel(); }
+ if (hold != null) {
       hold.close();
     }
     if (execution != null) {

@@ -116,12 +116,12 @@ public final class JointLookup implements JointRun {
   }
 
   @Override
-  public Batch run(ShardAccess shards, List<Vector[]> parameters) {
-    int runs = parameters.size();
+  public Batch run(ShardAccess shards, List<? extends Member> members) {
+    int runs = members.size();
     rowCounts = Scratch.atLeast(rowCounts, runs);
     Arrays.fill(rowCounts, 0, runs, 0);
     try {
-      fetch(chooseKeys(shards, listKeys(shards, parameters), runs));
+      fetch(chooseKeys(shards, listKeys(shards, members), members), members);
       Batch rows = reader.read(keys, values);
       if (reader.failures().isEmpty()) {
         for (int row = 0; row < rows.size(); row++) {
@@ -142,12 +142,12 @@ public final class JointLookup implements JointRun {
   }
 
   /** Fills {@link #listed} with all runs' keys, and returns their shards. */
-  private int[] listKeys(ShardAccess shards, List<Vector[]> parameters) {
-    int runs = parameters.size();
+  private int[] listKeys(ShardAccess shards, List<? extends Member> members) {
+    int runs = members.size();
     for (int i = 0; i < usedParameters.length; i++) {
       parameterColumns[i].clear();
       for (int run = 0; run < runs; run++) {
-        parameterColumns[i].addFrom(parameters.get(run)[usedParameters[i]], 0);
+        parameterColumns[i].addFrom(members.get(run).parameters()[usedParameters[i]], 0);
       }
     }
     Vector[] computed = keyValues.evaluate(new Batch(parameterColumns, runs)).columns();
@@ -205,14 +205,16 @@ public final class JointLookup implements JointRun {
 
   /**
    * Takes each run's distinct keys, in the order in which a run alone has them, and returns their
-   * readers.
+   * readers. It asks other nodes for the keys that have none.
    */
-  private @Nullable ShardReader[] chooseKeys(ShardAccess shards, int[] shardOfKey, int runs) {
+  private @Nullable ShardReader[] chooseKeys(ShardAccess shards, int[] shardOfKey, List<? extends Member> members) {
     keys.clear();
     owners = Scratch.atLeast(owners, listed.size);
     @Nullable ShardReader[] readers = new ShardReader[listed.size];
-    for (int run = 0, next = 0; run < runs; run++) {
-      int count = 0;
+    for (int run = 0, next = 0; run < members.size(); run++) {
+ int first = keys.size;
+ RemoteKeys asked = null;
+ int count = 0;
       for (; next < listedEnds[run]; next++) {
         byShard[count++] = (long) shardOfKey[next] << Integer.SIZE | next;
       }
@@ -223,8 +225,19 @@ public final class JointLookup implements JointRun {
         if (!isRepeated(i)) {
           owners[keys.size] = run;
           readers[keys.size] = shards.local(shardAt(i));
+          if (readers[keys.size] == null && members.get(run).awaited() == null) {
+            asked = asked == null ? new RemoteKeys() : asked;
+            key.clear();
+            key.addFrom(listed, (int) byShard[i]);
+            asked.ask(keys.size - first, shards, shardAt(i), layout.table(), key);
+          }
           keys.addFrom(listed, (int) byShard[i]);
         }
+      }
+      if (asked != null) {
+        FittingRows.truncate(keys, first);
+        rowCounts[run] = UNANSWERED;
+        members.get(run).await(asked);
       }
     }
     return readers;
@@ -244,18 +257,19 @@ public final class JointLookup implements JointRun {
   }
 
   /** Gets the keys' values. Those of a run that cannot have them all become NULL. */
-  private void fetch(@Nullable ShardReader[] readers) {
+  private void fetch(@Nullable ShardReader[] readers, List<? extends Member> members) {
     values.clear();
     if (keys.size > 1) {
       ScatteredReads.prefetch(readers, layout.table(), keys);
     }
-    for (int i = 0; i < keys.size; i++) {
-      ShardReader local = readers[i];
+    for (int i = 0, place = 0; i < keys.size; i++) {
+      place = i > 0 && owners[i] == owners[i - 1] ? place + 1 : 0;
+      RemoteKeys remote = members.get(owners[i]).awaited();
       key.clear();
-      key.addFrom(keys, i);
-      if (local == null
-          || values.used > LIGHT_BYTES
-          || !KeyRead.tryInPlace(values, values, () -> local.get(layout.table(), key, values))) {
+      if (values.used > LIGHT_BYTES
+          || !(remote != null && remote.has(place)
+              ? remote.addTo(place, key, values)
+              : getInPlace(readers[i], i))) {
         rowCounts[owners[i]] = UNANSWERED;
         values.addNull();
       }
@@ -265,6 +279,12 @@ public final class JointLookup implements JointRun {
         values.setNull(i);
       }
     }
+  }
+
+  private boolean getInPlace(@Nullable ShardReader local, int index) {
+    key.addFrom(keys, index);
+    return local != null
+        && KeyRead.tryInPlace(values, values, () -> local.get(layout.table(), key, values));
   }
 
   private static List<SqlType> keyTypes(StoredLayout layout) {

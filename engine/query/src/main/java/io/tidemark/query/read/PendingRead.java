@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PendingRead {
   /** A point read's answer is smaller, and so never touches the shared counter. */
-  private static final int FREE_BYTES = 16 << 10;
+  static final int FREE_BYTES = 16 << 10;
 
   private final ReadBuffers buffers;
   private final Supplier<CompletableFuture<byte[]>> request;
