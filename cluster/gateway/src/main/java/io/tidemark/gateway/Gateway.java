@@ -1,4 +1,6 @@
 package io.tidemark.gateway;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 import io.tidemark.gateway.admission.CostlyCursor;
 
 import static java.util.Objects.requireNonNull;
@@ -65,6 +67,7 @@ public final class Gateway implements AutoCloseable {
 
   private final EventLoopGroup loops;
   private final Planners background;
+  private final ExecutorService readers;
   private final Subscriptions subscriptions;
   private final ChannelFuture listening;
   private final OpenSessions sessions = new OpenSessions();
@@ -87,6 +90,10 @@ public final class Gateway implements AutoCloseable {
     // At least two, so that one enormous statement does not hold up all planning.
     background =
         new Planners(Math.max(2, threads), helpers(Thread.ofPlatform().name("planner-", 1)));
+    ThreadFactory reading = helpers(Thread.ofPlatform().name("short-read-", 1));
+    readers =
+        Executors.newFixedThreadPool(
+            Math.max(1, threads * limits.readers().count()), task -> reading.newThread(Linux.prompt(task)));
     Map<Executor, LoopState> states = new HashMap<>();
     Capacity capacity = new Capacity(limits.memory().sessions(), limits.scans());
     subscriptions =
@@ -112,7 +119,7 @@ public final class Gateway implements AutoCloseable {
               background,
               sourceChecks);
       var _ = services.rounds().pace().lastingCrowd().thenAccept(crowded::complete);
-      states.put(loop, new LoopState(services, loop, epoll));
+      states.put(loop, new LoopState(services, loop, epoll, readers, limits.readers()));
     }
     cluster.serve(sessions);
     listening =
@@ -187,6 +194,7 @@ public final class Gateway implements AutoCloseable {
   public void close() {
     loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     background.close();
+ readers.shutdown();
     subscriptions.close();
   }
 

@@ -12,21 +12,27 @@ import java.util.List;
  * @param cpus the CPUs to divide among its threads, or none if they may run anywhere
  */
 public record GatewayLimits(
-    int threads, double cpuShare, NodeMemory memory, int scans, List<Integer> cpus) {
+    int threads, Readers readers, double cpuShare, NodeMemory memory, int scans, List<Integer> cpus) {
   private static final int SCANS = 256;
+  private static final double FULL_LOOP = 0.8;
+
+  /** The further threads that make short reads for each loop that needs over so much of a CPU. */
+  public record Readers(int count, double fromLoad) {
+    public static final Readers NONE = new Readers(0, 1);
+  }
 
   public GatewayLimits(int threads, double cpuShare, NodeMemory memory, int scans) {
-    this(threads, cpuShare, memory, scans, List.of());
+    this(threads, Readers.NONE, cpuShare, memory, scans, List.of());
   }
 
   public GatewayLimits on(List<Integer> ownCpus) {
-    return new GatewayLimits(threads, cpuShare, memory, scans, ownCpus);
+    return new GatewayLimits(threads, readers, cpuShare, memory, scans, ownCpus);
   }
 
   /** Returns the limits on a node with so many CPUs, most of which a worker needs if it has one. */
   public static GatewayLimits of(int cpus, boolean besideWorker, NodeMemory memory) {
-    return besideWorker
-        ? new GatewayLimits(Math.max(1, cpus / 2), cpus / 3.0, memory, SCANS)
+    int loops = Math.max(1, cpus / 2);
+ return besideWorker ? new GatewayLimits(loops, new Readers(cpus / loops - 1, FULL_LOOP), cpus / 3.0, memory, SCANS, List.of())
         : new GatewayLimits(cpus, cpus, memory, SCANS);
   }
 }

@@ -79,6 +79,7 @@ final class FakeCluster implements Cluster {
   final AtomicReference<CompletableFuture<Runnable>> interceptor = new AtomicReference<>();
 
   volatile boolean shardsSilent;
+  final Set<String> readingThreads = ConcurrentHashMap.newKeySet();
 
   /** Once this is set, {@code notes} keeps its rows in it. */
   volatile @Nullable HeapShard stored;
@@ -274,7 +275,8 @@ final class FakeCluster implements Cluster {
 
     @Override
     public ShardReader local(int shard) {
-      return shardsSilent ? null : shard();
+      readingThreads.add(Thread.currentThread().getName());
+ return shardsSilent ? null : shard();
     }
 
     @Override

@@ -1,4 +1,5 @@
 package io.tidemark.fuzz;
+import io.tidemark.gateway.GatewayLimits;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -110,7 +111,7 @@ final class WireTarget {
         .addLast(
             new Connection(
                 channel,
-                new LoopState(services(channel, capacity), channel.eventLoop(), false),
+                new LoopState(services(channel, capacity), channel.eventLoop(), false, Runnable::run, GatewayLimits.Readers.NONE),
                 new OpenSessions(),
                 security))
         .fireChannelActive();

@@ -94,6 +94,11 @@ public final class Admission {
     longSteps.add(step);
   }
 
+  /** Returns whether statements must keep to their share at present. */
+  public boolean isLimited() {
+ return share != null;
+ }
+
   /** Returns whether a statement that came now would start at once. */
   public boolean hasRoom() {
     return waiting.isEmpty()

@@ -72,7 +72,11 @@ public final class QueryBatcher implements Executor {
     runSoon();
   }
 
-  public PollInterval pace() {
+  public boolean mayUseFreeCpus() {
+ return !admission.isLimited();
+ }
+
+ public PollInterval pace() {
     return pace;
   }
 

@@ -1,4 +1,6 @@
 package io.tidemark.gateway.wire;
+import io.tidemark.gateway.GatewayLimits;
+import java.util.concurrent.Executor;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
@@ -14,6 +16,7 @@ public final class LoopState {
   final EventLoop loop;
   final ShortReplies replies;
   final JointQueries joint;
+  final Offloader offloader;
 
   /** Is null without epoll, and Netty then reads every socket. */
   final @Nullable Poller poller;
@@ -21,12 +24,14 @@ public final class LoopState {
   /** Weak, since a statement that its sessions have closed is no longer charged to anyone. */
   private final Map<Object, WeakReference<Object>> shared = new WeakHashMap<>();
 
-  public LoopState(Services services, EventLoop loop, boolean epoll) {
+  
+ public LoopState(Services services, EventLoop loop, boolean epoll, Executor threads, GatewayLimits.Readers readers) {
     this.services = services;
     this.loop = loop;
     replies = new ShortReplies(services.rounds(), epoll);
     joint = new JointQueries(services.rounds());
-    poller = epoll ? new Poller((IoEventLoop) loop, services.rounds().pace()) : null;
+    offloader = new Offloader(services.rounds(), threads, readers);
+ poller = epoll ? new Poller((IoEventLoop) loop, services.rounds().pace()) : null;
   }
 
   /**

@@ -94,8 +94,7 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
     if (read == null || read.epoch() != snapshot.epoch() || restriction != null) {
       startRead(snapshot, restriction);
     } else if (earlyReply != null) {
-      shared.replies.beginReply();
-      shared.replies.repeat(earlyReply);
+      shared.replies.resume(earlyReply);
       finish();
     }
   }
@@ -160,7 +159,7 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
   }
 
   private void fail(SqlException error) {
-    if (shared.replies.length() + 4L * error.getMessage().length() > ShortReplies.MAX_REPLY_BYTES) {
+    if (shared.replies.length() + 4L * error.getMessage().length() > ReplyWriter.MAX_REPLY_BYTES) {
       path.handOver(true);
       return;
     }

@@ -38,6 +38,10 @@ final class ShortRead implements JointRun.Member, AutoCloseable {
   private Snapshot.@Nullable Hold hold;
   private @Nullable RemoteKeys remote;
  private boolean waiting;
+
+ /** Whether another thread has it, so that the loop must leave its execution alone. */
+ private boolean away;
+
  private long rowsWritten;
   private int turns;
   private boolean over;
@@ -111,15 +115,42 @@ final class ShortRead implements JointRun.Member, AutoCloseable {
     if (over || waiting) {
       return;
     }
-    shared.replies.acknowledge(request);
-    try {
-      execution =
-          Executions.startShortQuery(prepared(), epoch, parameters(), restriction);
-    } catch (RuntimeException | StackOverflowError e) {
-      query.readFailed(ClientFutures.forClient(e));
-      return;
+    away = shared.offloader.offer(this, epoch);
+    if (!away) {
+      long startNanos = System.nanoTime();
+      Runnable sequel = run(shared.replies);
+      prepared().runTime().note(System.nanoTime() - startNanos);
+      sequel.run();
     }
-    advance(execution, request.described());
+  }
+
+  /** Runs on another thread, and returns what the loop must then do. */
+  Runnable runElsewhere(ReplyWriter out) {
+    long startNanos = System.nanoTime();
+    Runnable sequel = run(out);
+    long nanos = System.nanoTime() - startNanos;
+    byte[] written = out.withdraw();
+    return () -> {
+      away = false;
+      prepared().runTime().note(nanos);
+      if (over) {
+        release();
+      } else {
+        shared.replies.resume(written);
+        sequel.run();
+      }
+    };
+  }
+
+  /** Writes as much of the reply as it can, and returns what the loop must then do. */
+  private Runnable run(ReplyWriter out) {
+    out.acknowledge(request);
+    try {
+      execution = Executions.startShortQuery(prepared(), epoch, parameters(), restriction);
+    } catch (RuntimeException | StackOverflowError e) {
+      return () -> query.readFailed(ClientFutures.forClient(e));
+    }
+    return advance(out, execution, request.described());
   }
 
   /** Replies with some rows of a joint run, unless the client would have to fetch them in parts. */
@@ -142,13 +173,12 @@ final class ShortRead implements JointRun.Member, AutoCloseable {
       // Mostly a row that overflows the buffer. The query's own run deals with it.
       return;
     }
-    if (out.length() <= ShortReplies.MAX_REPLY_BYTES) {
+    if (out.length() <= ReplyWriter.MAX_REPLY_BYTES) {
       query.readEnded();
     }
   }
 
-  private void advance(Execution running, boolean describes) {
-    ShortReplies out = shared.replies;
+  private Runnable advance(ReplyWriter out, Execution running, boolean describes) {
     List<Column> columns = requireNonNull(request.plan().columns());
     try {
       if (describes) {
@@ -160,53 +190,50 @@ final class ShortRead implements JointRun.Member, AutoCloseable {
             int count = (int) Math.min(rows.size(), request.maxRows() - rowsWritten);
             SharedResult result = count == rows.size() ? running.shared() : null;
             if (result == null) {
-              write(columns, rows, count);
+              write(out, columns, rows, count);
             } else {
-              writeShared(columns, result);
+              writeShared(out, columns, result);
             }
             rowsWritten += count;
-            if (out.length() > ShortReplies.MAX_REPLY_BYTES) {
-              query.provedLong();
-              return;
+            if (out.length() > ReplyWriter.MAX_REPLY_BYTES) {
+              return query::provedLong;
             }
           }
           case Step.Wait(CompletableFuture<?> ready) -> {
-            await(running, ready);
-            return;
+            return () -> await(running, ready);
           }
           case Step.Done _ -> {
             out.commandComplete(running.tag(rowsWritten));
-            query.readEnded();
-            return;
+            return query::readEnded;
           }
         }
       }
       out.signal(MessageWriter.Signal.PORTAL_SUSPENDED);
-      query.readEnded();
+      return query::readEnded;
     } catch (SqlException e) {
-      query.readFailed(e);
+      return () -> query.readFailed(e);
     } catch (RuntimeException | StackOverflowError _) {
       // Mostly a row that overflows the buffer. Anything else fails there again, and is reported.
-      query.provedLong();
+      return query::provedLong;
     }
   }
 
-  private void write(List<Column> columns, Batch rows, int count) {
+  private void write(ReplyWriter out, List<Column> columns, Batch rows, int count) {
     for (int row = 0; row < count; row++) {
-      shared.replies.dataRow(columns, request.formats(), zone, rows, row);
+      out.dataRow(columns, request.formats(), zone, rows, row);
     }
   }
 
   /** Copies the bytes that an earlier client got, or leaves its own for later ones. */
-  private void writeShared(List<Column> columns, SharedResult result) {
+  private void writeShared(ReplyWriter out, List<Column> columns, SharedResult result) {
     Encoding encoding = new Encoding(zone, request.formats());
     byte[] known = result.encodings().get(encoding);
     if (known != null) {
-      shared.replies.repeat(known);
+      out.repeat(known);
       return;
     }
     byte[] written =
-        shared.replies.record(() -> write(columns, result.rows(), result.rows().size()));
+        out.record(() -> write(out, columns, result.rows(), result.rows().size()));
     if (result.encodings().size() < SharedResult.MAX_ENCODINGS) {
       result.encodings().put(encoding, written);
     }
@@ -226,9 +253,8 @@ final class ShortRead implements JointRun.Member, AutoCloseable {
     Runnable resume =
         () -> {
           if (!over) {
-            shared.replies.beginReply();
-            shared.replies.repeat(written);
-            advance(running, false);
+            shared.replies.resume(written);
+ advance(shared.replies, running, false).run();
           }
         };
     var _ = ready.whenComplete((_, _) -> shared.services.rounds().execute(resume));
@@ -237,10 +263,11 @@ final class ShortRead implements JointRun.Member, AutoCloseable {
   /** Ends the run, of which its query then hears no more. */
   @Override
   public void close() {
-    if (over) {
-      return;
-    }
-    over = true;
+    if (!over && !away) { release(); }
+ over = true;
+ }
+
+ private void release() {
  if (remote != null) { remote.cancel(); }
  if (hold != null) {
       hold.close();

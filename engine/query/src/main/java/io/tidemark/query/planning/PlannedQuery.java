@@ -48,6 +48,7 @@ public final class PlannedQuery implements PreparedQuery {
   private final boolean needsFixedOrder;
   private final @Nullable Sharing sharing;
   private volatile Extent lastRun;
+  private final RunTime runTime = new RunTime();
   private final Spares<Tree> trees;
   private final @Nullable Spares<JointRun> jointRuns;
 
@@ -125,7 +126,12 @@ public final class PlannedQuery implements PreparedQuery {
   }
 
   @Override
-  public boolean mayScan() {
+  public RunTime runTime() {
+ return runTime;
+ }
+
+ @Override
+ public boolean mayScan() {
     return mayScan;
   }
 

@@ -37,6 +37,9 @@ public interface PreparedQuery {
   /** Returns whether its last run was a large scan, so that the next should wait for a turn. */
   boolean scansMuch();
 
+  /** Returns where those who run it note how long that takes. */
+  RunTime runTime();
+
   /** Returns the relations that it names, in order of their ids. */
   List<RelationId> reads();
 
