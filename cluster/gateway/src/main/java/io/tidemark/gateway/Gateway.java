@@ -1,7 +1,4 @@
 package io.tidemark.gateway;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import io.tidemark.gateway.admission.CostlyCursor;
 
 import static java.util.Objects.requireNonNull;
 
@@ -24,6 +21,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.gateway.admission.CostlyCursor;
 import io.tidemark.gateway.admission.Planners;
 import io.tidemark.gateway.auth.Security;
 import io.tidemark.gateway.planning.PlanCache;
@@ -47,6 +45,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +93,8 @@ public final class Gateway implements AutoCloseable {
     ThreadFactory reading = helpers(Thread.ofPlatform().name("short-read-", 1));
     readers =
         Executors.newFixedThreadPool(
-            Math.max(1, threads * limits.readers().count()), task -> reading.newThread(Linux.prompt(task)));
+            Math.max(1, threads * limits.readers().count()),
+            task -> reading.newThread(Linux.prompt(task)));
     Map<Executor, LoopState> states = new HashMap<>();
     Capacity capacity = new Capacity(limits.memory().sessions(), limits.scans());
     subscriptions =
@@ -107,8 +108,12 @@ public final class Gateway implements AutoCloseable {
       List<Integer> cpus = Affinity.part(limits.cpus(), states.size(), threads);
       loop.execute(() -> Affinity.confineTo(cpus));
       Admission admission =
-          new Admission(new SystemClock(), cluster::pressure, limits.cpuShare() / threads, CostlyCursor::takeCpuNanos);
-      
+          new Admission(
+              new SystemClock(),
+              cluster::pressure,
+              limits.cpuShare() / threads,
+              CostlyCursor::takeCpuNanos);
+
       Services services =
           new Services(
               cluster,
@@ -194,7 +199,7 @@ public final class Gateway implements AutoCloseable {
   public void close() {
     loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     background.close();
- readers.shutdown();
+    readers.shutdown();
     subscriptions.close();
   }
 

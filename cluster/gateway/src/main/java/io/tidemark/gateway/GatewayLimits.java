@@ -12,7 +12,12 @@ import java.util.List;
  * @param cpus the CPUs to divide among its threads, or none if they may run anywhere
  */
 public record GatewayLimits(
-    int threads, Readers readers, double cpuShare, NodeMemory memory, int scans, List<Integer> cpus) {
+    int threads,
+    Readers readers,
+    double cpuShare,
+    NodeMemory memory,
+    int scans,
+    List<Integer> cpus) {
   private static final int SCANS = 256;
   private static final double FULL_LOOP = 0.8;
 
@@ -32,7 +37,9 @@ public record GatewayLimits(
   /** Returns the limits on a node with so many CPUs, most of which a worker needs if it has one. */
   public static GatewayLimits of(int cpus, boolean besideWorker, NodeMemory memory) {
     int loops = Math.max(1, cpus / 2);
- return besideWorker ? new GatewayLimits(loops, new Readers(cpus / loops - 1, FULL_LOOP), cpus / 3.0, memory, SCANS, List.of())
+    return besideWorker
+        ? new GatewayLimits(
+            loops, new Readers(cpus / loops - 1, FULL_LOOP), cpus / 3.0, memory, SCANS, List.of())
         : new GatewayLimits(cpus, cpus, memory, SCANS);
   }
 }

@@ -25,14 +25,15 @@ class AdmissionTest {
   private long nanos;
   private long cpuNanos;
   private long socketNanos;
-  private final Admission admission = new Admission(new FakeClock(), cluster::pressure, 0.5, () -> 0);
+  private final Admission admission =
+      new Admission(new FakeClock(), cluster::pressure, 0.5, () -> 0);
   private final List<Cluster.Confirmation> arriving = new ArrayList<>();
   private long answerNanos = 20 * MICRO;
   private boolean clientsAskAgain;
   private boolean othersFillTheRests;
   private long answered;
   private long refused;
- private long longestWaitNanos;
+  private long longestWaitNanos;
 
   @Test
   void aBurstOfEightThousandRefusesNothing() {
@@ -44,7 +45,7 @@ class AdmissionTest {
 
   @Test
   void aSpikeGetsItsRowsOrItsRefusalsQuicklyAndKeepsToTheShare() {
- answerNanos = 30 * MICRO;
+    answerNanos = 30 * MICRO;
     offer(5000, 40 * SECOND);
     offer(50_000, 2 * SECOND);
     longestWaitNanos = 0;
@@ -167,7 +168,9 @@ class AdmissionTest {
     cluster.pressure = Pressure.STRAINED;
     arrive(10);
     runFor(SECOND / 2);
-    assertThat(answered + refused).isZero(); runFor(5 * SECOND); assertThat(refused).isEqualTo(10);
+    assertThat(answered + refused).isZero();
+    runFor(5 * SECOND);
+    assertThat(refused).isEqualTo(10);
   }
 
   private void longStep() {
@@ -202,7 +205,7 @@ class AdmissionTest {
       arriving.clear();
       long restNanos = admission.serve();
       long idleNanos = arriving.isEmpty() ? 100 * MICRO : MICRO;
- nanos += restNanos == Admission.EMPTY ? idleNanos : restNanos;
+      nanos += restNanos == Admission.EMPTY ? idleNanos : restNanos;
       cpuNanos += othersFillTheRests ? Math.max(0, restNanos) : 0;
     }
   }
@@ -225,8 +228,7 @@ class AdmissionTest {
   }
 
   private final class Statement implements Cluster.Confirmation {
- private final long sentNanos = nanos;
-
+    private final long sentNanos = nanos;
 
     @Override
     public void confirmed(Snapshot snapshot) {
@@ -244,7 +246,8 @@ class AdmissionTest {
       nanos += costNanos;
       cpuNanos += costNanos;
       longestWaitNanos = Math.max(longestWaitNanos, nanos - sentNanos);
- if (clientsAskAgain) { arrive(1);
+      if (clientsAskAgain) {
+        arrive(1);
       }
     }
   }

@@ -276,7 +276,7 @@ final class FakeCluster implements Cluster {
     @Override
     public ShardReader local(int shard) {
       readingThreads.add(Thread.currentThread().getName());
- return shardsSilent ? null : shard();
+      return shardsSilent ? null : shard();
     }
 
     @Override

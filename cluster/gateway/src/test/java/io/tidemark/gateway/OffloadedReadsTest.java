@@ -1,12 +1,12 @@
 package io.tidemark.gateway;
-import static java.util.stream.Collectors.joining;
-import java.util.stream.IntStream;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.types.NodeMemory;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The short path behaves the same when its loop is full, and other threads make its reads. */
@@ -19,9 +19,11 @@ class OffloadedReadsTest extends ShortPathTest {
 
   @Test
   void otherThreadsRead() throws IOException {
-    String keys = IntStream.range(0, 500).mapToObj(Integer::toString).collect(joining(",", "{", "}"));
- while (cluster.readingThreads.stream().noneMatch(name -> name.startsWith("short-read"))) {
-      assertThat(client.value("SELECT count(*) FROM notes WHERE n = ANY ('%s')".formatted(keys))).isEqualTo("0");
+    String keys =
+        IntStream.range(0, 500).mapToObj(Integer::toString).collect(joining(",", "{", "}"));
+    while (cluster.readingThreads.stream().noneMatch(name -> name.startsWith("short-read"))) {
+      assertThat(client.value("SELECT count(*) FROM notes WHERE n = ANY ('%s')".formatted(keys)))
+          .isEqualTo("0");
     }
   }
 }

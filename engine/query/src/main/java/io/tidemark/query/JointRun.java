@@ -1,14 +1,14 @@
 package io.tidemark.query;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.query.read.RemoteKeys;
 
+import io.tidemark.query.read.RemoteKeys;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Vector;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Answers many runs of one query together, at one epoch, so that their cache misses
- * overlap and their operators run once. It belongs to one thread.
+ * Answers many runs of one query together, at one epoch, so that their cache misses overlap and
+ * their operators run once. It belongs to one thread.
  */
 public interface JointRun {
   /** Stands for a run that must be made alone, as one that fails must, or that waits. */

@@ -1,15 +1,15 @@
 package io.tidemark.query;
-import java.util.concurrent.atomic.AtomicReference;
-import io.tidemark.query.read.RemoteKeys;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.Statement;
+import io.tidemark.query.read.RemoteKeys;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

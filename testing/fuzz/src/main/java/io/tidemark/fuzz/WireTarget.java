@@ -1,5 +1,4 @@
 package io.tidemark.fuzz;
-import io.tidemark.gateway.GatewayLimits;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -8,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.tidemark.gateway.GatewayLimits;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.auth.Security;
@@ -111,7 +111,12 @@ final class WireTarget {
         .addLast(
             new Connection(
                 channel,
-                new LoopState(services(channel, capacity), channel.eventLoop(), false, Runnable::run, GatewayLimits.Readers.NONE),
+                new LoopState(
+                    services(channel, capacity),
+                    channel.eventLoop(),
+                    false,
+                    Runnable::run,
+                    GatewayLimits.Readers.NONE),
                 new OpenSessions(),
                 security))
         .fireChannelActive();
@@ -139,10 +144,11 @@ final class WireTarget {
 
   private static Services services(EmbeddedChannel channel, Capacity capacity) {
     EventLoop loop = channel.eventLoop();
-    
+
     return new Services(
         CLUSTER,
-        new QueryBatcher(CLUSTER, loop, new Admission(new SystemClock(), CLUSTER::pressure, 1, () -> 0)),
+        new QueryBatcher(
+            CLUSTER, loop, new Admission(new SystemClock(), CLUSTER::pressure, 1, () -> 0)),
         new PlanCache(loop, NodeMemory.ofProcess(false).planCacheBytes()),
         capacity,
         SUBSCRIPTIONS,

@@ -187,7 +187,7 @@ public final class QueryLoad implements AutoCloseable {
           rows,
           error -> {
             listener.tried(System.nanoTime() - sentNanos);
- if (error == null && rows != null) {
+            if (error == null && rows != null) {
               results.addSample(new Answer(query, sentNanos, System.nanoTime(), rows));
             } else if (error != null && RETRIED_STATES.stream().anyMatch(error::startsWith)) {
               results.addRefusal(number >= plan.firstMeasured());

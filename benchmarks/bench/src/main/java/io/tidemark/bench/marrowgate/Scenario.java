@@ -1,8 +1,8 @@
 package io.tidemark.bench.marrowgate;
-import io.tidemark.bench.load.QueryLoad;
 
 import io.tidemark.bench.load.Answer;
 import io.tidemark.bench.load.Clients;
+import io.tidemark.bench.load.QueryLoad;
 import io.tidemark.bench.watch.Auditor;
 import io.tidemark.bench.watch.Sighting;
 import io.tidemark.bench.wire.Gateway;

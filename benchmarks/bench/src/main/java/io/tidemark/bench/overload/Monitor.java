@@ -1,9 +1,9 @@
 package io.tidemark.bench.overload;
-import io.tidemark.bench.load.QueryLoad;
 
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.bench.failover.Meter;
+import io.tidemark.bench.load.QueryLoad;
 import io.tidemark.bench.marrowgate.Scenario;
 import io.tidemark.bench.watch.Sighting;
 import io.tidemark.bench.watch.StorageWatcher;
@@ -36,7 +36,7 @@ final class Monitor implements Scenario, QueryLoad.Listener {
   private final Meter meter = new Meter();
   private final Recorder answered = new Recorder(2);
   private final Recorder tries = new Recorder(2);
- private final LongAdder refused = new LongAdder();
+  private final LongAdder refused = new LongAdder();
   private final LongAdder failed = new LongAdder();
   private final List<Point> points = new CopyOnWriteArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
@@ -158,7 +158,8 @@ final class Monitor implements Scenario, QueryLoad.Listener {
         new Point(
             meter.take(System.currentTimeMillis(), schedule, sightings),
             sightings.isEmpty() ? 0 : sightings.getLast().offsets().events(),
-            answered.getIntervalHistogram(), tries.getIntervalHistogram(),
+            answered.getIntervalHistogram(),
+            tries.getIntervalHistogram(),
             refused.sumThenReset(),
             failed.sumThenReset(),
             pids().stream()

@@ -20,7 +20,8 @@ import org.HdrHistogram.Histogram;
 record Point(
     Second worst,
     long events,
-    Histogram answered, Histogram tries,
+    Histogram answered,
+    Histogram tries,
     long refused,
     long failed,
     long memoryBytes,
@@ -42,7 +43,8 @@ record Point(
             memoryBytes,
             openFiles,
             stored.diskBytes(),
-            stored.liveBytes(), tries.getValueAtPercentile(99))
+            stored.liveBytes(),
+            tries.getValueAtPercentile(99))
         .mapToObj(Long::toString)
         .collect(Collectors.joining(","));
   }

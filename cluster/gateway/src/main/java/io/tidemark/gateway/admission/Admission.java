@@ -33,8 +33,6 @@ public final class Admission {
   /** What {@link #serve} returns once nothing waits. */
   public static final long EMPTY = -1;
 
-  private static final long LATE_NANOS = Duration.ofMillis(18).toNanos();
-
   /** Nothing waits longer, whatever the cause. */
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -96,8 +94,8 @@ public final class Admission {
 
   /** Returns whether statements must keep to their share at present. */
   public boolean isLimited() {
- return share != null;
- }
+    return share != null;
+  }
 
   /** Returns whether a statement that came now would start at once. */
   public boolean hasRoom() {
@@ -137,9 +135,11 @@ public final class Admission {
       long waitedNanos = nanos - group.sinceNanos;
       if (!group.statements.hasNext()) {
         waiting.remove();
-      } else if (leftNanos < 0 || (onlyLate && !isLate(group, nanos)) || (strained && waitedNanos <= MAX_WAIT_NANOS)) {
+      } else if (leftNanos < 0
+          || (onlyLate && !isLate(group, nanos))
+          || (strained && waitedNanos <= MAX_WAIT_NANOS)) {
         return;
-      } else if (waitedNanos > MAX_WAIT_NANOS || !demand.admits(isLate(group, nanos), nanos)) {
+      } else if (waitedNanos > MAX_WAIT_NANOS || !demand.admits(waitedNanos, nanos)) {
         group.statements.next().failed(REFUSAL);
         nanos = clock.nanos();
       } else {
@@ -152,7 +152,7 @@ public final class Admission {
   }
 
   private static boolean isLate(@Nullable Group group, long nowNanos) {
-    return group != null && nowNanos - group.sinceNanos > LATE_NANOS;
+    return group != null && nowNanos - group.sinceNanos > Demand.LATE_NANOS;
   }
 
   /** They get half a slice, or one step if the rest has not paid for the last. */

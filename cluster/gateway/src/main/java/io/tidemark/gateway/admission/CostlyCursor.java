@@ -1,6 +1,4 @@
 package io.tidemark.gateway.admission;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.LinkedBlockingQueue;
 
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.query.Cursor;
@@ -17,8 +15,10 @@ import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.types.WorkLimit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,9 @@ public final class CostlyCursor implements Cursor {
   private static final int MAX_THREADS = 64;
   private static final int NICENESS = 8;
   private static final AtomicLong CPU_NANOS = new AtomicLong();
- private static final ThreadPoolExecutor THREADS = new ThreadPoolExecutor(MAX_THREADS,
+  private static final ThreadPoolExecutor THREADS =
+      new ThreadPoolExecutor(
+          MAX_THREADS,
           MAX_THREADS,
           5,
           TimeUnit.SECONDS,
@@ -56,13 +58,12 @@ public final class CostlyCursor implements Cursor {
 
   private final Cursor cursor;
   private final Snapshot epoch;
-  
+
   /** The time that has gone into the next batch of rows. */
   private long workNanos;
 
   private boolean costly;
- private boolean hasRows;
-
+  private boolean hasRows;
 
   /** Is set once it has proved costly. */
   private Snapshot.@Nullable Hold hold;

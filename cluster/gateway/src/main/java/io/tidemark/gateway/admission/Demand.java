@@ -8,6 +8,9 @@ import java.time.Duration;
  * was, whereas a spike soon brings more than twice as much.
  */
 final class Demand {
+  /** With its confirmation, its reads and its sockets, a try then takes under 50 ms. */
+  static final long LATE_NANOS = Duration.ofMillis(18).toNanos();
+
   private static final int SPIKE_FACTOR = 2;
 
   /** So many statements beyond that rate are a burst, which just waits. */
@@ -49,18 +52,24 @@ final class Demand {
     if (nowNanos - lateNanos > SECOND_NANOS) {
       excess = Math.min(excess, 0);
     }
+    return isSpike();
+  }
+
+  private boolean isSpike() {
     return excess > BURST - WINDOW;
   }
 
   /** Counts a statement whose turn has come, and returns whether it may start. */
-  boolean admits(boolean isLate, long nowNanos) {
+  boolean admits(long waitedNanos, long nowNanos) {
+    boolean isLate = waitedNanos > LATE_NANOS;
     lateNanos = isLate ? nowNanos : lateNanos;
     if (isLate && excess > BURST) {
       late = WINDOW;
       return false;
     }
     excess = Math.min(excess + 1, BURST + WINDOW);
-    late += isLate ? 1 : 0;
+    // A spike is over only once the queue is short.
+    late += waitedNanos > (isSpike() ? LATE_NANOS / 4 : LATE_NANOS) ? 1 : 0;
     if (++started == WINDOW) {
       endWindow(nowNanos);
     }

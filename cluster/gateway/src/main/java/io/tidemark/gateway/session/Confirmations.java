@@ -15,7 +15,6 @@ public final class Confirmations {
   private final Waiter waiter;
   private @Nullable CompletableFuture<Snapshot> covering;
   private long askedNanos;
-  
 
   Confirmations(QueryBatcher rounds, Waiter waiter) {
     this.rounds = rounds;

@@ -48,7 +48,7 @@ public final class QueryBatcher implements Executor {
   private final AtomicBoolean due = new AtomicBoolean();
 
   private @Nullable Batch gathering;
- private int readsAhead;
+  private int readsAhead;
 
   /** Whether the admission queue is between two slices, and a timer will start the next. */
   private boolean resting;
@@ -73,10 +73,10 @@ public final class QueryBatcher implements Executor {
   }
 
   public boolean mayUseFreeCpus() {
- return !admission.isLimited();
- }
+    return !admission.isLimited();
+  }
 
- public PollInterval pace() {
+  public PollInterval pace() {
     return pace;
   }
 
@@ -86,7 +86,7 @@ public final class QueryBatcher implements Executor {
    * @param queued whether the statement then waits for {@link Admission}, which may refuse it
    */
   public void confirm(Cluster.Confirmation callback, boolean queued) {
-if (gathering == null) {
+    if (gathering == null) {
       gathering = new Batch();
       // Tasks run once the loop has read all sockets that were ready.
       runSoon();
@@ -220,7 +220,7 @@ if (gathering == null) {
 
     @Override
     public void failed(SqlException cause) {
- settle();
+      settle();
       Stream.concat(prompt.stream(), queued.stream())
           .forEach(callback -> runAlone(() -> callback.failed(cause)));
     }

@@ -21,7 +21,6 @@ public record Services(
     Cluster cluster,
     QueryBatcher rounds,
     PlanCache plans,
-    
     Capacity capacity,
     Subscriptions subscriptions,
     Executor background,

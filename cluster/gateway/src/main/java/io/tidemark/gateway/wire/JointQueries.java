@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gathers one event loop's short queries that can be {@linkplain JointRun run jointly},
- * until the round's end. It belongs to that loop.
+ * Gathers one event loop's short queries that can be {@linkplain JointRun run jointly}, until the
+ * round's end. It belongs to that loop.
  */
 final class JointQueries {
   private static final Logger LOG = LoggerFactory.getLogger(JointQueries.class);
@@ -25,7 +25,7 @@ final class JointQueries {
   private final Runnable running = this::run;
   private final List<ShortRead> waiting = new ArrayList<>();
   private final List<ShortRead> alike = new ArrayList<>();
-  
+
   private @Nullable Snapshot epoch;
 
   JointQueries(QueryBatcher rounds) {
@@ -58,15 +58,13 @@ final class JointQueries {
       alike.forEach(each -> rounds.runAlone(each::runAloneIfLeft));
     }
     alike.clear();
-    
   }
 
   @SuppressWarnings("ReferenceEquality")
   private void takeAll(PreparedQuery query) {
     alike.clear();
-    
+
     waiting.removeIf(each -> each.prepared() == query && alike.add(each));
-    
   }
 
   private void answer(JointRun run, Snapshot snapshot) {

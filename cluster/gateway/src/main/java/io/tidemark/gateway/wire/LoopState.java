@@ -1,13 +1,13 @@
 package io.tidemark.gateway.wire;
-import io.tidemark.gateway.GatewayLimits;
-import java.util.concurrent.Executor;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
+import io.tidemark.gateway.GatewayLimits;
 import io.tidemark.gateway.session.Services;
 import java.lang.ref.WeakReference;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** What the connections of one event loop share. It belongs to that loop. */
@@ -24,14 +24,18 @@ public final class LoopState {
   /** Weak, since a statement that its sessions have closed is no longer charged to anyone. */
   private final Map<Object, WeakReference<Object>> shared = new WeakHashMap<>();
 
-  
- public LoopState(Services services, EventLoop loop, boolean epoll, Executor threads, GatewayLimits.Readers readers) {
+  public LoopState(
+      Services services,
+      EventLoop loop,
+      boolean epoll,
+      Executor threads,
+      GatewayLimits.Readers readers) {
     this.services = services;
     this.loop = loop;
     replies = new ShortReplies(services.rounds(), epoll);
     joint = new JointQueries(services.rounds());
     offloader = new Offloader(services.rounds(), threads, readers);
- poller = epoll ? new Poller((IoEventLoop) loop, services.rounds().pace()) : null;
+    poller = epoll ? new Poller((IoEventLoop) loop, services.rounds().pace()) : null;
   }
 
   /**

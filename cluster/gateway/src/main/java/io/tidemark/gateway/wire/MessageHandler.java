@@ -215,7 +215,7 @@ final class MessageHandler implements AutoCloseable {
   private void fail(SqlException error) {
     abandonTask();
     client.out().error("ERROR", session.changes().asReported(error));
-    
+
     session.fail(error);
     if (endsWithReady()) {
       readyForQuery();

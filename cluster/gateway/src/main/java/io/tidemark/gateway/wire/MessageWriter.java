@@ -148,14 +148,14 @@ abstract class MessageWriter {
 
   void dataRow(List<Column> columns, FormatCodes formats, Zone zone, Batch batch, int row) {
     BytesVector text = SCRATCH.get();
- begin('D').writeShort(columns.size());
+    begin('D').writeShort(columns.size());
     for (int i = 0; i < columns.size(); i++) {
       SqlType type = columns.get(i).type();
       Vector vector = batch.column(i);
       if (formats.isBinary(i) || vector.isNull(row)) {
         BinaryFormat.write(type, vector, row, out);
       } else {
-        
+
         try {
           TextFormat.format(type, vector, row, zone, text);
           out.writeInt(text.lengths[0]).writeBytes(text.data, text.starts[0], text.lengths[0]);

@@ -1,6 +1,6 @@
 package io.tidemark.gateway.wire;
-import io.tidemark.gateway.GatewayLimits;
 
+import io.tidemark.gateway.GatewayLimits;
 import io.tidemark.gateway.session.QueryBatcher;
 import io.tidemark.router.Snapshot;
 import io.tidemark.runtime.TimeSlice;
@@ -23,7 +23,6 @@ final class Offloader {
   private static final int READS_PER_THREAD = 8;
 
   private static final long WINDOW_NANOS = Duration.ofMillis(50).toNanos();
-  
 
   private static final ThreadLocal<ReplyWriter> WRITERS = ThreadLocal.withInitial(ReplyWriter::new);
 
@@ -69,7 +68,8 @@ final class Offloader {
     long nanos = System.nanoTime();
     if (nanos - windowNanos > WINDOW_NANOS) {
       long cpuNanos = TimeSlice.cpuNanos();
-      full = cpuNanos - countedCpuNanos + offloadedNanos > readers.fromLoad() * (nanos - windowNanos);
+      full =
+          cpuNanos - countedCpuNanos + offloadedNanos > readers.fromLoad() * (nanos - windowNanos);
       windowNanos = nanos;
       countedCpuNanos = cpuNanos;
       offloadedNanos = 0;

@@ -83,7 +83,8 @@ final class Portal implements Task {
     private final Prepared statement;
     private final Runnable releaseStatement;
     private Planning planning;
-    private final Readiness readiness = new Readiness(client.session(), unknown -> PipelineLookahead.statements(client, unknown));
+    private final Readiness readiness =
+        new Readiness(client.session(), unknown -> PipelineLookahead.statements(client, unknown));
     private @Nullable ResultSender running;
     private long limit;
     private boolean replanned;

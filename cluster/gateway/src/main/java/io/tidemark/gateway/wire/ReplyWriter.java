@@ -43,12 +43,12 @@ class ReplyWriter extends MessageWriter {
   }
 
   /** Goes on with a reply that was withdrawn. */
- void resume(byte[] written) {
- beginReply();
- repeat(written);
- }
+  void resume(byte[] written) {
+    beginReply();
+    repeat(written);
+  }
 
- /** Begins the reply to a request, with what answers its Parse and its Bind. */
+  /** Begins the reply to a request, with what answers its Parse and its Bind. */
   void acknowledge(ShortRequest request) {
     beginReply();
     if (request.parsed() != null) {

@@ -85,7 +85,7 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
       known = NONE;
     }
     Settings settings = session.variables().current();
-    if (settings.readEpoch().isEmpty() ) {
+    if (settings.readEpoch().isEmpty()) {
       profile =
           shared.share(
               new Profile(

@@ -1,5 +1,4 @@
 package io.tidemark.gateway.wire;
-import io.tidemark.gateway.session.QueryBatcher;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +6,7 @@ import io.prometheus.metrics.model.snapshots.Unit;
 import io.tidemark.gateway.execution.Executions;
 import io.tidemark.gateway.execution.Restriction;
 import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.gateway.session.QueryBatcher;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.TableWaits;
 import io.tidemark.router.Snapshot;
@@ -141,7 +141,11 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
 
   private @Nullable Restriction check(Snapshot snapshot) {
     return Executions.checkShortQuery(
-        shared.services.cluster(), profile.user(), profile.maxStaleness(), request.plan(), snapshot);
+        shared.services.cluster(),
+        profile.user(),
+        profile.maxStaleness(),
+        request.plan(),
+        snapshot);
   }
 
   private void startRead(Snapshot snapshot, @Nullable Restriction restriction) {

@@ -1,6 +1,4 @@
 package io.tidemark.gateway.wire;
-import io.tidemark.query.read.RemoteKeys;
-import io.tidemark.query.JointRun;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,9 +6,11 @@ import io.tidemark.gateway.execution.Execution;
 import io.tidemark.gateway.execution.Executions;
 import io.tidemark.gateway.execution.Restriction;
 import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.query.JointRun;
 import io.tidemark.query.SharedResult;
 import io.tidemark.query.Step;
 import io.tidemark.query.planning.PreparedQuery;
+import io.tidemark.query.read.RemoteKeys;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
@@ -37,12 +37,12 @@ final class ShortRead implements JointRun.Member, AutoCloseable {
   private @Nullable Execution execution;
   private Snapshot.@Nullable Hold hold;
   private @Nullable RemoteKeys remote;
- private boolean waiting;
+  private boolean waiting;
 
- /** Whether another thread has it, so that the loop must leave its execution alone. */
- private boolean away;
+  /** Whether another thread has it, so that the loop must leave its execution alone. */
+  private boolean away;
 
- private long rowsWritten;
+  private long rowsWritten;
   private int turns;
   private boolean over;
 
@@ -81,7 +81,7 @@ final class ShortRead implements JointRun.Member, AutoCloseable {
   }
 
   @Override
- public Vector[] parameters() {
+  public Vector[] parameters() {
     return request.parameters();
   }
 
@@ -232,8 +232,7 @@ final class ShortRead implements JointRun.Member, AutoCloseable {
       out.repeat(known);
       return;
     }
-    byte[] written =
-        out.record(() -> write(out, columns, result.rows(), result.rows().size()));
+    byte[] written = out.record(() -> write(out, columns, result.rows(), result.rows().size()));
     if (result.encodings().size() < SharedResult.MAX_ENCODINGS) {
       result.encodings().put(encoding, written);
     }
@@ -254,7 +253,7 @@ final class ShortRead implements JointRun.Member, AutoCloseable {
         () -> {
           if (!over) {
             shared.replies.resume(written);
- advance(shared.replies, running, false).run();
+            advance(shared.replies, running, false).run();
           }
         };
     var _ = ready.whenComplete((_, _) -> shared.services.rounds().execute(resume));
@@ -263,13 +262,17 @@ final class ShortRead implements JointRun.Member, AutoCloseable {
   /** Ends the run, of which its query then hears no more. */
   @Override
   public void close() {
-    if (!over && !away) { release(); }
- over = true;
- }
+    if (!over && !away) {
+      release();
+    }
+    over = true;
+  }
 
- private void release() {
- if (remote != null) { remote.cancel(); }
- if (hold != null) {
+  private void release() {
+    if (remote != null) {
+      remote.cancel();
+    }
+    if (hold != null) {
       hold.close();
     }
     if (execution != null) {

@@ -10,22 +10,19 @@ import org.jspecify.annotations.Nullable;
 /** The replies to one event loop's short queries. They share a buffer until the round's end. */
 final class ShortReplies extends ReplyWriter {
   private static final int MAX_REPLIES = 64;
-  
 
   private final QueryBatcher rounds;
   private final Runnable sending = this::send;
-  
+
   private final long address;
   private final @Nullable ShortPath[] recipients = new ShortPath[MAX_REPLIES];
   private final int[] ends = new int[MAX_REPLIES];
   private int count;
-  
 
   /** Takes whether replies may go to sockets directly, which needs Netty's native library. */
   ShortReplies(QueryBatcher rounds, boolean direct) {
     this.rounds = rounds;
     address = direct ? Buffer.memoryAddress(memory) : 0;
-    
   }
 
   /** Ends the reply that is being written. */

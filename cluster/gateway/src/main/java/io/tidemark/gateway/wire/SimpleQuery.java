@@ -18,16 +18,16 @@ final class SimpleQuery implements Task {
 
   private final Client client;
   private final Readiness readiness;
- private int index;
+  private int index;
   private Planning planning;
-  
+
   private @Nullable ResultSender running;
   private @Nullable ImplicitCommit commit;
   private @Nullable String lastTag;
 
   SimpleQuery(Client client, SqlText text) {
     this.client = client;
- readiness = new Readiness(client.session(), _ -> laterStatements());
+    readiness = new Readiness(client.session(), _ -> laterStatements());
     planning = new Planning(client.session(), text, 0);
   }
 

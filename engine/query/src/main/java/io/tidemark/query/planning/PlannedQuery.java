@@ -127,11 +127,11 @@ public final class PlannedQuery implements PreparedQuery {
 
   @Override
   public RunTime runTime() {
- return runTime;
- }
+    return runTime;
+  }
 
- @Override
- public boolean mayScan() {
+  @Override
+  public boolean mayScan() {
     return mayScan;
   }
 

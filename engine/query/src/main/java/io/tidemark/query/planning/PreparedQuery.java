@@ -1,8 +1,8 @@
 package io.tidemark.query.planning;
-import io.tidemark.plan.ViewError;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.ViewError;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.JointRun;
 import io.tidemark.query.QueryContext;
@@ -46,7 +46,10 @@ public interface PreparedQuery {
   /** Returns the same query as it would be planned if there were no indexes. */
   PreparedQuery withoutIndexes();
 
-  /** Returns whether it only looks up a few keys, and none of an epoch's errors concerns it, so that its runs can be made {@link #jointly}. */
+  /**
+   * Returns whether it only looks up a few keys, and none of an epoch's errors concerns it, so that
+   * its runs can be made {@link #jointly}.
+   */
   boolean isJoinable(List<ViewError> errors);
 
   /** Lends the action a way to make many runs together. */

@@ -207,14 +207,15 @@ public final class JointLookup implements JointRun {
    * Takes each run's distinct keys, in the order in which a run alone has them, and returns their
    * readers. It asks other nodes for the keys that have none.
    */
-  private @Nullable ShardReader[] chooseKeys(ShardAccess shards, int[] shardOfKey, List<? extends Member> members) {
+  private @Nullable ShardReader[] chooseKeys(
+      ShardAccess shards, int[] shardOfKey, List<? extends Member> members) {
     keys.clear();
     owners = Scratch.atLeast(owners, listed.size);
     @Nullable ShardReader[] readers = new ShardReader[listed.size];
     for (int run = 0, next = 0; run < members.size(); run++) {
- int first = keys.size;
- RemoteKeys asked = null;
- int count = 0;
+      int first = keys.size;
+      RemoteKeys asked = null;
+      int count = 0;
       for (; next < listedEnds[run]; next++) {
         byShard[count++] = (long) shardOfKey[next] << Integer.SIZE | next;
       }
