@@ -268,7 +268,7 @@ public final class JointLookup implements JointRun {
       RemoteKeys remote = members.get(owners[i]).awaited();
       key.clear();
       if (values.used > LIGHT_BYTES
-          || !(remote != null && remote.has(place)
+          || !((remote != null && remote.has(place))
               ? remote.addTo(place, key, values)
               : getInPlace(readers[i], i))) {
         rowCounts[owners[i]] = UNANSWERED;

@@ -46,7 +46,7 @@ public final class RemoteKeys {
   }
 
   boolean has(int place) {
-    return (places >> place & 1) != 0;
+    return ((places >> place) & 1) != 0;
   }
 
   /** Appends a key that was asked for and its value, and returns whether there is an answer. */
