@@ -10,6 +10,7 @@ import io.tidemark.types.RelationId;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -24,6 +25,7 @@ final class ViewMeter {
   private final LongSupplier clockNanos;
   private final Function<RelationId, HeapGuard.Account> accounts;
   private final StageSchedule schedule;
+  private final List<ViewFailure.Culprit> culprits;
 
   /** By task, since the costs were last taken. */
   private final long[] nanosByTask;
@@ -41,6 +43,7 @@ final class ViewMeter {
       Function<RelationId, HeapGuard.Account> accounts,
       StageSchedule schedule) {
     this.schedule = schedule;
+    culprits = schedule.tasks().stream().map(schedule::culpritFor).toList();
     nanosByTask = new long[schedule.tasks().size()];
     rowsByTask = new long[nanosByTask.length];
     this.clockNanos = clockNanos;
@@ -57,7 +60,7 @@ final class ViewMeter {
       charged.set(before.number());
       chargedNanos += nanos;
       if (nanos > NOTICED_NANOS) {
-        nanosByOperator.merge(schedule.culpritFor(before), nanos, Long::sum);
+        nanosByOperator.merge(culprits.get(before.number()), nanos, Long::sum);
       }
     }
     current = task;

@@ -66,7 +66,8 @@ class EpochSchedulerTest {
     for (Priority priority : Priority.values()) {
       assertThat(pagesInATurn(1, Duration.ZERO, priority)).isEqualTo(32);
     }
-    assertThat(before - scheduler.available(new RelationId(1))).isEqualTo(3L * 32 * PAGE_BYTES);
+    assertThat(before - scheduler.available(new RelationId(1)))
+        .isEqualTo(Priority.values().length * 32L * PAGE_BYTES);
   }
 
   @Test
