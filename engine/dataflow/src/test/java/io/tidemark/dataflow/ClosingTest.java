@@ -225,6 +225,21 @@ class ClosingTest {
     assertIsItsQuery();
   }
 
+  /** Berlin's clocks go back at 01:00 in UTC. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ts::timestamp", "date_trunc('minute', ts::timestamp)", "ts + '1 day'"})
+  void aWindowInLocalTimeKeepsTheHourThatRepeats(String time) {
+    String query = "SELECT n, lag(n) OVER (ORDER BY %s) FROM a".formatted(time);
+    engine.create(
+        SKIP + query + "; CREATE MATERIALIZED VIEW open AS " + query, Zone.named("Europe/Berlin"));
+    for (int minute = 0; minute < 150; minute += 7) {
+      Instant now = Instant.parse("2026-10-25T00:00:00Z").plusSeconds(60L * minute);
+      engine.insert("a", now + ",1," + minute);
+      advance(now);
+    }
+    assertThat(engine.read("v")).hasSize(22).isEqualTo(engine.read("open"));
+  }
+
   @Test
   void aGroupThatFailsDoesSoOnceItCloses() {
     engine.create(closing("SELECT date_trunc('day', ts), sum(6 / n) FROM a GROUP BY 1"));
@@ -271,6 +286,7 @@ class ClosingTest {
         "SELECT n FROM a WHERE NOT EXISTS (SELECT FROM b WHERE b.k = a.k AND b.ts > a.ts)",
         "SELECT a.n FROM a JOIN b USING (k)",
         "SELECT lead(n) OVER (ORDER BY ts) FROM a",
+        "SELECT sum(n) OVER (ORDER BY ts RANGE BETWEEN CURRENT ROW AND '1 month' FOLLOWING) FROM a",
         "SELECT sum(n) OVER (ORDER BY ts DESC) FROM a"
       })
   void rowsThatNeverCloseAreRefused(String query) {

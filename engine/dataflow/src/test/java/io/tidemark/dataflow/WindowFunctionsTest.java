@@ -184,6 +184,14 @@ class WindowFunctionsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"RANGE -1, negative", "RANGE NULL, null", "ROWS -1, negative"})
+  void aBadOffsetFailsTheStatementAndNotEachRow(String offset, String what) {
+    assertThatThrownBy(
+            () -> view("SELECT sum(x) OVER (ORDER BY id %s PRECEDING) FROM e".formatted(offset)))
+        .hasMessageContaining("offset must not be " + what);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "array_agg(x) OVER ()",
@@ -192,6 +200,7 @@ class WindowFunctionsTest {
         "sum(x) OVER (ORDER BY id GROUPS 1 PRECEDING)",
         "first_value(x) OVER (ORDER BY id ROWS 3 PRECEDING EXCLUDE TIES)",
         "max(now()) OVER ()",
+        "sum(x) OVER (ORDER BY id::float8 RANGE 'Infinity' PRECEDING)",
         "sum(x) OVER (ORDER BY id ROWS extract(day FROM now())::int PRECEDING)"
       })
   void refuses(String call) {

@@ -187,7 +187,7 @@ record Finalities(
     Rel.Window window = node.window();
     Finality input = of(node.edges());
     int time = risingColumn(window.order().subList(0, window.peerKeys()));
-    return union(window.calls(), call -> withinPartitions(input, node, time, lastSeen(call, time)));
+    return union(window.calls(), call -> withinPartitions(input, node, time, lastSeen(call, time, node.limitsRise())));
   }
 
   private static int risingColumn(List<SortKey> order) {
@@ -195,7 +195,7 @@ record Finalities(
   }
 
   /** Returns the column with the last time that a call can see from a row, or -1. */
-  private static int lastSeen(WindowCall call, int time) {
+  private static int lastSeen(WindowCall call, int time, boolean limitsRise) {
     WindowCall.Bound end = call.frame().end();
     return switch (call.function()) {
       case ROW_NUMBER, RANK, DENSE_RANK -> time;
@@ -208,8 +208,9 @@ record Finalities(
       case FIRST_VALUE, LAST_VALUE, NTH_VALUE, COUNT, SUM, MIN, MAX ->
           switch (end.side()) {
             case UNBOUNDED_PRECEDING, PRECEDING, CURRENT_ROW -> time;
+            // Where limits can fall, a frame may end at an earlier row's limit, beyond its own.
             case FOLLOWING ->
-                call.frame().unit() == WindowCall.Unit.RANGE
+                limitsRise && call.frame().unit() == WindowCall.Unit.RANGE
                         && end.values().getFirst() instanceof Expr.ColumnRef limit
                     ? limit.index()
                     : -1;

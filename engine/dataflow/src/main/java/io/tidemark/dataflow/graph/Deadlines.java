@@ -2,10 +2,8 @@ package io.tidemark.dataflow.graph;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.time.ClockInverse;
-import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Watermark;
-import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Timestamps;
@@ -20,17 +18,12 @@ public final class Deadlines {
   private final List<RelationId> sources;
   private final List<List<List<Bound>>> causesBySource;
 
-  private record Bound(
-      Finality.TimeBound plan, List<ClockInverse> inverses, List<Evaluator> roundings) {
+  private record Bound(Finality.TimeBound plan, List<ClockInverse> inverses) {
     /** Returns the value below which a watermark makes all rows final. */
     long frontier(long watermark) {
       long time = watermark;
-      for (int i = roundings.size() - 1; i >= 0; i--) {
-        LongVector value = new LongVector();
-        value.add(shifted(time, -plan.roundings().get(i).shiftMicros()));
-        time =
-            ((LongVector) roundings.get(i).evaluate(new Batch(new Vector[] {value}, 1)).column(0))
-                .values[0];
+      for (int i = inverses.size() - 1; i >= 0; i--) {
+        time = inverses.get(i).leastFrom(shifted(time, -plan.roundings().get(i).shiftMicros()));
       }
       return shifted(time, -plan.shiftMicros());
     }
@@ -64,9 +57,6 @@ public final class Deadlines {
                 bound,
                 bound.roundings().stream()
                     .map(each -> shared.computeIfAbsent(each.function(), ClockInverse::new))
-                    .toList(),
-                bound.roundings().stream()
-                    .map(each -> Evaluator.strict(List.of(each.function())))
                     .toList());
     sources = finality.sources();
     causesBySource =

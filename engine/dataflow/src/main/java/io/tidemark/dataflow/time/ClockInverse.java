@@ -114,6 +114,17 @@ public final class ClockInverse {
     return crossings(value + 1).getLast() - 1;
   }
 
+  /** Returns the least value that it has at a time or later. */
+  public long leastFrom(long timeMicros) {
+    long least = valueAt(timeMicros);
+    for (ClockFalls.Fall fall : falls.near(timeMicros)) {
+      if (fall.timeMicros() > timeMicros) {
+        least = Math.min(least, fall.after());
+      }
+    }
+    return least;
+  }
+
   /** Returns a time at which it rises to the value, or {@link Lifetimes#NEVER}. */
   long reaching(long value) {
     if (value <= firstValue || value > lastValue) {

@@ -1,6 +1,7 @@
 package io.tidemark.sql.bind.scalar;
 
 import com.google.common.base.Ascii;
+import io.tidemark.expression.Evaluator;
 import io.tidemark.expression.function.CastContext;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
@@ -14,6 +15,7 @@ import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.grammar.SqlParser.FrameBoundContext;
 import io.tidemark.sql.grammar.SqlParser.FrameContext;
 import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -101,6 +103,11 @@ final class FrameBinder {
     Expr offset = checked(typing.implicit(given, offsetType));
     if (offsetType.equals(SqlType.NUMERIC) || offsetType.equals(SqlType.DOUBLE)) {
       offset = finite(offset);
+    }
+    // A view would otherwise be created, and then fail on every row.
+    if (expressions.binding().definesView()
+        && ConstantFolding.fold(given) instanceof Expr.Literal) {
+      var _ = Evaluator.valueOf(offset);
     }
     // A limit beyond the integers' range is no error.
     Expr wide = offsetType.equals(SqlType.BIGINT) ? typing.implicit(key, SqlType.NUMERIC) : key;
