@@ -13,6 +13,10 @@ import java.util.stream.Stream;
 public final class Rels {
   private Rels() {}
 
+  public static boolean hasWindow(Rel plan) {
+    return plan instanceof Rel.Window || plan.inputs().stream().anyMatch(Rels::hasWindow);
+  }
+
   /** Returns the relations that a plan scans. */
   public static SortedSet<RelationId> scanned(Rel plan) {
     SortedSet<RelationId> found = new TreeSet<>();

@@ -102,6 +102,28 @@ class FallingBehindTest {
   }
 
   @Test
+  void aRunningTotalTakesItsStoredInputInFewRewrites() {
+    start(1, 3, "normal");
+    define(
+        "CREATE TABLE t (n bigint, pad text)",
+        "CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM t",
+        "CREATE MATERIALIZED VIEW v AS SELECT count(pad), max(s) FROM (SELECT pad, count(*) OVER (ORDER BY n DESC) s FROM t) r");
+    String insert = "INSERT INTO t SELECT n, repeat('p', %d) FROM generate_series($1, %d) n";
+    await(session().write(insert.formatted(2000, 4000), 1));
+    assertCaughtUp();
+    failAndWait(1, 1, 1, 2, 3, 5, 9, 17, 1);
+    await(session().write(insert.formatted(0, 12_000), 4001));
+    long resumed = latest().epoch();
+    var _ = session().define("ALTER MATERIALIZED VIEW v RESUME");
+
+    while (!latest().errors().isEmpty()) {
+      assertThat(latest().epoch() - resumed).isLessThan(60);
+      simulation.runFor(Duration.ofMillis(100));
+    }
+    assertThat(query("TABLE v")).containsExactly("12000 12000");
+  }
+
+  @Test
   void aBlockedViewHoldsUpNeitherItsSourcesNorItsTables() {
     blockAViewOfNotes();
 

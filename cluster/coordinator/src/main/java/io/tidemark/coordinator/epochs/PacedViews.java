@@ -9,6 +9,7 @@ import io.tidemark.plan.CatchUp;
 import io.tidemark.plan.KeptState;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.RelationState;
+import io.tidemark.plan.Rels;
 import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewCost;
@@ -56,6 +57,9 @@ final class PacedViews {
   private final Map<RelationId, Boolean> switching = new HashMap<>();
 
   private static final class Pace {
+    /** A window rewrites a partition once for all of a step, so small steps only add bursts. */
+    final boolean sharesBursts;
+
     int rows;
     long neededNanos;
     Stamp lastStoring = Stamp.ORIGIN;
@@ -71,8 +75,9 @@ final class PacedViews {
     long lapNanos;
     boolean losesGround;
 
-    Pace(int rows) {
+    Pace(Relation view, int rows) {
       this.rows = rows;
+      sharesBursts = view instanceof Relation.View own && Rels.hasWindow(own.plan());
     }
 
     void limit(long wanted) {
@@ -103,7 +108,7 @@ final class PacedViews {
   }
 
   private void add(Relation view, int firstRows, long nowNanos) {
-    if (paces.putIfAbsent(view.id(), new Pace(firstRows)) == null) {
+    if (paces.putIfAbsent(view.id(), new Pace(view, firstRows)) == null) {
       LOG.info("Letting {} fall behind if it has to, so that other views stay fresh", view.name());
     }
     requireNonNull(paces.get(view.id())).neededNanos = nowNanos;
@@ -143,7 +148,7 @@ final class PacedViews {
               && nowNanos - pace.neededNanos <= ViewFailures.REMEMBERED_NANOS
               && (blocked.contains(view) || catalog.mayLeaveBehind(view));
       pace.lastStoring = stores ? stamp : pace.lastStoring;
-      if (overloaded.contains(view) && !pace.overloaded) {
+      if (overloaded.contains(view) && !pace.overloaded && !pace.sharesBursts) {
         pace.limit(Math.min(pace.rows, pace.takenRows) / 2);
       }
       pace.overloaded = overloaded.contains(view);
@@ -201,11 +206,13 @@ final class PacedViews {
       long nanos = costs.stream().mapToLong(ViewCost::nanos).max().orElse(0);
       pace.takenRows = rows > 0 ? rows : pace.takenRows;
       long aimNanos = yields ? Math.min(tookNanos / 2, AIM_NANOS) : AIM_NANOS;
+      boolean rewrites = pace.sharesBursts && bursting.contains(view);
       // An epoch that is slow for other reasons must not keep the view from ever catching up.
-      boolean matters = rows > 0 && nanos * paces.size() > tookNanos / 2;
+      boolean matters = !rewrites && rows > 0 && nanos * paces.size() > tookNanos / 2;
       if (matters && tookNanos > aimNanos) {
         pace.limit(Math.min(pace.rows, rows * aimNanos / tookNanos));
-      } else if (!bursting.contains(view) && !(matters && tookNanos * 3 / 2 > aimNanos)) {
+      } else if ((rewrites || !bursting.contains(view))
+          && !(matters && tookNanos * 3 / 2 > aimNanos)) {
         // Steps start from the epoch's own budget, or each epoch in flight would repeat the same.
         pace.limit(Math.max(pace.rows, granted.getOrDefault(view, 0) * 3L / 2));
       }

@@ -187,7 +187,9 @@ record Finalities(
     Rel.Window window = node.window();
     Finality input = of(node.edges());
     int time = risingColumn(window.order().subList(0, window.peerKeys()));
-    return union(window.calls(), call -> withinPartitions(input, node, time, lastSeen(call, time, node.limitsRise())));
+    return union(
+        window.calls(),
+        call -> withinPartitions(input, node, time, lastSeen(call, time, node.limitsRise())));
   }
 
   private static int risingColumn(List<SortKey> order) {
@@ -210,7 +212,8 @@ record Finalities(
             case UNBOUNDED_PRECEDING, PRECEDING, CURRENT_ROW -> time;
             // Where limits can fall, a frame may end at an earlier row's limit, beyond its own.
             case FOLLOWING ->
-                limitsRise && call.frame().unit() == WindowCall.Unit.RANGE
+                limitsRise
+                        && call.frame().unit() == WindowCall.Unit.RANGE
                         && end.values().getFirst() instanceof Expr.ColumnRef limit
                     ? limit.index()
                     : -1;

@@ -2,6 +2,7 @@ package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewOptions;
 import io.tidemark.plan.ViewPriority;
@@ -112,12 +113,8 @@ final class ViewBinder {
             new BoundQuery(bound.node(), outputs).description());
     binding.inputs().refuseLostColumns(planned.plan());
     // Only the finished plan tells a top-N from a ranking of all rows.
-    return hasWindow(planned.plan()) && binding.noteWindows()
+    return Rels.hasWindow(planned.plan()) && binding.noteWindows()
         ? query(view, names, query, binding)
         : planned;
-  }
-
-  private static boolean hasWindow(Rel plan) {
-    return plan instanceof Rel.Window || plan.inputs().stream().anyMatch(ViewBinder::hasWindow);
   }
 }
