@@ -108,19 +108,25 @@ class FallingBehindTest {
         "CREATE TABLE t (n bigint, pad text)",
         "CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM t",
         "CREATE MATERIALIZED VIEW v AS SELECT count(pad), max(s) FROM (SELECT pad, count(*) OVER (ORDER BY n DESC) s FROM t) r");
-    String insert = "INSERT INTO t SELECT n, repeat('p', %d) FROM generate_series($1, %d) n";
-    await(session().write(insert.formatted(2000, 4000), 1));
-    assertCaughtUp();
-    failAndWait(1, 1, 1, 2, 3, 5, 9, 17, 1);
-    await(session().write(insert.formatted(0, 12_000), 4001));
-    long resumed = latest().epoch();
-    var _ = session().define("ALTER MATERIALIZED VIEW v RESUME");
+    String insert = "INSERT INTO t SELECT $1 + n, repeat('p', %d) FROM generate_series(1, %d) n";
+    await(session().write(insert.formatted(2000, 4000), 0));
+    int rows = 4000;
+    // Each new row is the window's first, and so prolongs the burst.
+    while (latest().errors().stream().noneMatch(error -> error.kind() == RelationState.BEHIND)) {
+      assertThat(rows).isLessThan(4100);
+      await(session().write(insert.formatted(0, 1), rows++));
+    }
+    for (int i = 0; i < 4; i++) {
+      await(session().write(insert.formatted(0, 2000), rows));
+      rows += 2000;
+    }
+    long written = latest().epoch();
 
     while (!latest().errors().isEmpty()) {
-      assertThat(latest().epoch() - resumed).isLessThan(60);
+      assertThat(latest().epoch() - written).isLessThan(60);
       simulation.runFor(Duration.ofMillis(100));
     }
-    assertThat(query("TABLE v")).containsExactly("12000 12000");
+    assertThat(query("TABLE v")).containsExactly(rows + " " + rows);
   }
 
   @Test
