@@ -307,7 +307,9 @@ public final class EpochPipeline {
         || (epoch.stage == 0 && !hasInherited(epoch))) {
       return;
     }
-    if (++epoch.stage == 1) {
+    int firstStage = epoch.stage + 1;
+epoch.stage = epoch.exchange.stageAfter(epoch.stage);
+if (epoch.stage == 1) {
       epoch.program.plan().scheduler().beginEpoch(epoch.plan.deadlineNanos());
     }
 
@@ -315,12 +317,13 @@ public final class EpochPipeline {
     epoch.duties.heat().observe(parcels);
     StageRun run =
         new StageRun(
-            context,
-            epoch,
-            epoch.duties.shards(),
+            context, epoch, firstStage, epoch.duties.shards(),
             parcels,
             epoch.stage == 1 ? writesFor(epoch) : null);
     epoch.run = run;
+if (epoch.stage == 1) {
+epoch.exchange.addBusyStages(run.pendingStages());
+}
 
     // The stage ends with its last shard, and waits for no lane that has been busy elsewhere.
     epoch.partsLeft = Math.max(1, run.shardCount());

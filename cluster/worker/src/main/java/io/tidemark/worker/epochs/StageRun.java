@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import java.util.BitSet;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.protocol.ToCoordinator;
@@ -18,13 +19,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One stage of one epoch over all shards that this node leads. Lanes take shards one by one, so a
- * hot shard delays one lane and the others share the rest. The stages after it in which this node
+ * hot shard delays one lane and the others share the rest. The stages around it in which this node
  * has no part run along with it. The last stage also seals each shard.
  */
 final class StageRun {
   private final WorkerContext context;
   private final WorkerEpoch epoch;
-  private final int stage;
+  private final int firstStage;
+private final int stage;
   private final int lastStage;
   private final int[] shards;
   private final Map<Integer, List<byte[]>> parcels;
@@ -44,13 +46,13 @@ final class StageRun {
 
   StageRun(
       WorkerContext context,
-      WorkerEpoch epoch,
-      int[] shards,
+      WorkerEpoch epoch, int firstStage, int[] shards,
       Map<Integer, List<byte[]>> parcels,
       WriteSequencer.@Nullable Turn writes) {
     this.context = context;
     this.epoch = epoch;
-    this.stage = epoch.stage;
+    this.firstStage = firstStage;
+this.stage = epoch.stage;
     lastStage = epoch.exchange.routes().lastStageWith(stage);
     this.shards = shards;
     this.parcels = parcels;
@@ -72,6 +74,10 @@ final class StageRun {
         ? new ToCoordinator.Activity("stage " + stage)
         : new ToCoordinator.Activity(
             "stage " + stage, shards[oldest.getKey()], oldest.getValue().operatorAtWork());
+  }
+
+  BitSet pendingStages() {
+    return epoch.program.plan().pendingStages(shards, epochContext);
   }
 
   int shardCount() {
@@ -110,16 +116,11 @@ final class StageRun {
             dataflow,
             epochContext);
       }
-      dataflow.runStage(
-          stage,
-          shards[i],
-          parcels.getOrDefault(shards[i], List.of()),
-          shard.writer(),
-          epochContext);
-      for (int idle = stage + 1; idle <= lastStage; idle++) {
-        dataflow.runStage(idle, shards[i], List.of(), shard.writer(), epochContext);
+      for (int each = firstStage; each <= lastStage; each++) {
+        List<byte[]> input = each == stage ? parcels.getOrDefault(shards[i], List.of()) : List.of();
+        dataflow.runStage(each, shards[i], input, shard.writer(), epochContext);
       }
-      if (lastStage == epoch.program.plan().lastStage()) {
+if (lastStage == epoch.program.plan().lastStage()) {
         if (epoch.listsStoredRejections) {
           storedRejections.add(dataflow.storedRejections(shard.writer()));
         }

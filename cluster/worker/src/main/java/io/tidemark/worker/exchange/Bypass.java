@@ -1,5 +1,6 @@
 package io.tidemark.worker.exchange;
 
+import java.util.BitSet;
 import io.tidemark.dataflow.Dataflow.Parcel;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.runtime.Channel;
@@ -68,7 +69,7 @@ final class Bypass {
       Parcels.Builder rows = new Parcels.Builder();
       share.parcels.forEach(parcel -> rows.add(parcel.stage(), parcel.shard(), parcel.rows()));
       network.send(
-          assignment.leader(shard), Channel.DATA, new DataMessage.Rows(leg, rows.take(), 0));
+          assignment.leader(shard), Channel.DATA, new DataMessage.Rows(leg, rows.take(), 0, new BitSet()));
       relayed.add(new Parcel(~self, shard, new byte[0]));
     }
     return relayed;

@@ -1,5 +1,6 @@
 package io.tidemark.worker.exchange;
 
+import java.util.BitSet;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.storage.Delta;
 import io.tidemark.types.Stamp;
@@ -17,8 +18,9 @@ public sealed interface DataMessage {
    * Rows for the receiver's shards, or for it to pass on.
    *
    * @param total 0, unless this is also the sender's barrier: then how many messages it sent
+   * @param busyStages those that the sender knows to have work somewhere in this epoch
    */
-  record Rows(Leg leg, Parcels parcels, int total) implements DataMessage {
+  record Rows(Leg leg, Parcels parcels, int total, BitSet busyStages) implements DataMessage {
     @Override
     public Stamp stamp() {
       return leg.stamp();

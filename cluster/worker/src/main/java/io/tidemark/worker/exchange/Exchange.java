@@ -1,5 +1,6 @@
 package io.tidemark.worker.exchange;
 
+import java.util.BitSet;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.runtime.Network;
@@ -16,11 +17,15 @@ import java.util.Objects;
  * One member's traffic in one epoch. A hop ends only when every message that was sent over it has
  * arrived, so a lost one stalls the epoch and never commits it short. Relaying does not wait for
  * this member's own progress, and a stage is complete here only once that is over.
+ *
+ * <p>Each barrier also names the stages that its sender knows to have work. A stage is skipped only
+ * if the word of every member has reached every other, and none has named it.
  */
 public final class Exchange {
   private final Network network;
   private final Routes routes;
   private final Stamp stamp;
+private final BitSet busyStages = new BitSet();
   private final Map<Integer, Traffic> trafficByStage = new HashMap<>();
   private final Map<Integer, Map<Integer, List<byte[]>>> parcelsByStage = new HashMap<>();
 
@@ -40,15 +45,29 @@ public final class Exchange {
     return routes;
   }
 
+  /** Names the stages that have work here even without rows, before stage 1 is finished. */
+  public void addBusyStages(BitSet stages) {
+    busyStages.or(stages);
+  }
+
+  /** Returns the stage that follows a complete one. Any between them have no work anywhere. */
+  public int stageAfter(int complete) {
+    int busy = busyStages.nextSetBit(complete + 1);
+    if (!routes.informsAll(complete)) {
+      return complete + 1;
+    }
+    return busy < 0 ? routes.lastStage() : busy;
+  }
+
   /** Takes output of a stage of this member. */
   public void add(int stage, List<Dataflow.Parcel> parcels) {
     for (Dataflow.Parcel parcel : parcels) {
-      if (!routes.leadsTo(stage, parcel.shard())) {
+      if (parcel.stage() <= stage || !routes.leadsTo(stage, parcel.shard())) {
         throw new InvariantViolation(
             "stage %d has made rows for stage %d of shard %d, which does not wait for them"
-                .formatted(stage, parcel.stage(), parcel.shard()));
-      }
-    }
+                .formatted(stage, parcel.stage(), parcel.shard())); }
+busyStages.set(parcel.stage());
+}
     traffic(stage).unsent.addAll(parcels);
   }
 
@@ -59,12 +78,13 @@ public final class Exchange {
 
   /** Sends what has been added, and the barrier. */
   public void finish(int stage) {
-    loadFirstHop(traffic(stage)).finish();
+    loadFirstHop(traffic(stage)).finish(busyStages);
   }
 
   public void receive(NodeId sender, DataMessage.Rows rows) {
     Traffic traffic = traffic(rows.leg().stage());
-    int hop = rows.leg().hop();
+    busyStages.or(rows.busyStages());
+int hop = rows.leg().hop();
     if (hop == Bypass.HOP) {
       rows.parcels().forEach(this::keep);
       traffic.bypass.arrived(sender);
@@ -135,10 +155,10 @@ public final class Exchange {
     return out;
   }
 
-  private static void relayIfComplete(List<Passage> passages) {
+  private void relayIfComplete(List<Passage> passages) {
     for (int hop = 1; hop < passages.size(); hop++) {
       if (!passages.get(hop).out.isFinished() && passages.get(hop - 1).in.isComplete()) {
-        passages.get(hop).out.finish();
+        passages.get(hop).out.finish(busyStages);
       }
     }
   }

@@ -27,6 +27,7 @@ public final class Routes {
   private final NodeId self;
   private final Map<NodeId, NodeId> relays = new HashMap<>();
   private final List<StageRoute> stages;
+private final BitSet informingAll = new BitSet();
 
   /**
    * This member's part in one hop. Either list may be empty.
@@ -50,6 +51,11 @@ public final class Routes {
     }
     Map<StageReach, StageRoute> found = new HashMap<>();
     stages = reaches.stream().map(reach -> found.computeIfAbsent(reach, this::route)).toList();
+    BitSet informed = reaches.getFirst().fed();
+    for (int stage = 1; stage < reaches.size() && reaches.get(stage).working().intersects(informed); stage++) {
+      informed = reaches.get(stage).fed();
+      informingAll.set(stage, informed.cardinality() == assignment.leaders().length);
+    }
   }
 
   /**
@@ -64,6 +70,18 @@ public final class Routes {
       stage++;
     }
     return stage;
+  }
+
+  int lastStage() {
+    return stages.size() - 1;
+  }
+
+  /**
+   * Returns whether a stage's barriers bring each member all that any has said of busy stages so
+   * far, if only at second hand.
+   */
+  boolean informsAll(int stage) {
+    return informingAll.get(stage);
   }
 
   List<Hop> hops(int stage) {

@@ -1,5 +1,6 @@
 package io.tidemark.worker.exchange;
 
+import java.util.BitSet;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
@@ -29,19 +30,19 @@ final class StageSender {
   }
 
   void flush() {
-    send(false);
+    send(false, new BitSet());
   }
 
-  void finish() {
+  void finish(BitSet busyStages) {
     finished = true;
-    send(true);
+    send(true, (BitSet) busyStages.clone());
   }
 
   boolean isFinished() {
     return finished;
   }
 
-  private void send(boolean withBarriers) {
+  private void send(boolean withBarriers, BitSet busyStages) {
     List<NodeId> receivers = hop.receivers();
     // Each sender starts behind itself, so that not all of them turn to one receiver at once.
     int first = receivers.indexOf(network.self()) + 1;
@@ -52,7 +53,7 @@ final class StageSender {
         network.send(
             receivers.get(i),
             Channel.DATA,
-            new DataMessage.Rows(leg, waiting[i].take(), withBarriers ? sent[i] : 0));
+            new DataMessage.Rows(leg, waiting[i].take(), withBarriers ? sent[i] : 0, busyStages));
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.BitSet;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.schedule.StageReach;
@@ -79,6 +80,14 @@ public final class DataflowPlan {
   /** Returns the shards that each stage involves, from stage 0 on. */
   public List<StageReach> reaches() {
     return StageReach.of(schedule, shardCount);
+  }
+
+  /**
+   * Returns the stages after the first that may do anything in some shards without rows, once the
+   * epoch before has run there.
+   */
+  public BitSet pendingStages(int[] shards, Dataflow.EpochContext epoch) {
+    return index.pendingStages(shards, epoch);
   }
 
   /** Returns what shares each epoch among the work that can wait. */

@@ -115,6 +115,19 @@ public final class TaskIndex {
     }
   }
 
+  /** Returns the stages after the first in which some of these shards have pending tasks. */
+  BitSet pendingStages(int[] shards, Dataflow.EpochContext epoch) {
+    BitSet stages = new BitSet();
+    for (int stage = StageSchedule.FIRST_SHARD_STAGE + 1; stage < inStage.length; stage++) {
+      BitSet tasks = new BitSet();
+      for (int i = 0; i < shards.length && tasks.isEmpty(); i++) {
+        addPending(stage, shards[i], epoch, tasks);
+      }
+      stages.set(stage, !tasks.isEmpty());
+    }
+    return stages;
+  }
+
   private boolean wasLeftIdle(int place, Dataflow.EpochContext epoch) {
     Visit last = place < earlierVisits.length() ? earlierVisits.get(place) : null;
     return last != null && last.epoch + 1 == epoch.number() && last.unfinished.isEmpty();
