@@ -81,6 +81,11 @@ public interface SourceReader extends AutoCloseable {
     return false;
   }
 
+  /** Returns whether events come at an even rate, and a poll delivers all that are due and fit. */
+  default boolean isSteady() {
+    return false;
+  }
+
   /** Says when, by the clock's nanos, the caller wants all that the log then has to be at hand. */
   default void aimAt(long nanos) {}
 

@@ -1,5 +1,7 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.worker.sources.Polling;
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -58,6 +60,8 @@ final class SourcePump {
   private long flushedBytes;
   private boolean timerSet;
   private int events;
+  private int eventsBefore;
+  private Duration epochLength = Duration.ZERO;
   private int reservedEvents;
   private long reservedBytes;
   private volatile long generation = -1;
@@ -104,7 +108,9 @@ final class SourcePump {
         finish(closing);
       }
       open = next;
-      events = 0;
+epochLength = length;
+eventsBefore = events;
+events = 0;
       reservedEvents = 0;
       reservedBytes = 0;
       flushedBytes = 0;
@@ -194,7 +200,7 @@ final class SourcePump {
     Dataflow dataflow = epoch.program.forSources(index);
     int read = 0;
     Overruns.Watch watch = lane.overruns().watch();
-    boolean polled;
+    Polling polling;
     int busyEvents;
     try {
       long usedBytes = flushedBytes + dataflow.pendingBytes();
@@ -202,7 +208,7 @@ final class SourcePump {
           Math.min(BUSY_EVENTS, workerSources.smallestBatch(dataflow, roomAfter(usedBytes)));
       read = read(workerSources, epoch, dataflow, usedBytes);
     } finally {
-      polled = lane.workerSources().leave(read);
+      polling = lane.workerSources().leave(read);
     }
     watch.end(dataflow.takeBusiest());
     if (dataflow.pendingBytes() > FLUSH_BYTES) {
@@ -210,20 +216,29 @@ final class SourcePump {
       Dataflow.Output output = dataflow.flush();
       context.scope().onControlLoop(() -> listener.produced(epoch, output));
     }
-    if (read >= (polled ? busyEvents : 1)) {
+    boolean polled = polling != Polling.NEVER;
+if (read >= (polled ? busyEvents : 1)) {
       wake();
     } else if (polled && !timerSet && (index == 0 || !epoch.resting)) {
-      timerSet = true;
-      context
-          .scope()
-          .runLater(
-              lane.loop(),
-              epoch.resting ? RESTING_POLL : epoch.duties.timings().idle(),
-              this::onTimer);
+      pollLater(epoch, polling, busyEvents);
     }
   }
 
-  private int read(WorkerSources workerSources, WorkerEpoch epoch, Dataflow dataflow, long bytes) {
+  private void pollLater(WorkerEpoch epoch, Polling polling, int batchEvents) {
+    Duration pause = epoch.resting ? RESTING_POLL : epoch.duties.timings().idle();
+    if (polling == Polling.BY_RATE && !epoch.resting) {
+      // About half a batch gathers, at the last epoch's rate. The barrier polls in any case.
+      long polls = 2L * eventsBefore / Math.max(1, batchEvents);
+      if (polls <= 1) {
+        return;
+      }
+      pause = Collections.max(List.of(pause, epochLength.dividedBy(polls)));
+    }
+    timerSet = true;
+    context.scope().runLater(lane.loop(), pause, this::onTimer);
+  }
+
+private int read(WorkerSources workerSources, WorkerEpoch epoch, Dataflow dataflow, long bytes) {
     int live = 0;
     if (bytes <= maxEpochBytes && events < epoch.plan.eventBudget()) {
       live = workerSources.poll(dataflow, epoch.plan.eventBudget() - events, roomAfter(bytes));

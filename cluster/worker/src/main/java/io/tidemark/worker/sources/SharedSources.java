@@ -88,8 +88,8 @@ public final class SharedSources {
     return workerSources;
   }
 
-  /** Ends a poll, and returns whether the lane has to poll again even if it is not woken. */
-  public synchronized boolean leave(int events) {
+  /** Ends a poll, and returns when the lane has to poll again even if it is not woken. */
+  public synchronized Polling leave(int events) {
     polls--;
     if (open != null
         && (events == 0
@@ -98,7 +98,7 @@ public final class SharedSources {
       backlog = new Backlog(open.generation(), clock.nanos(), workerSources.oldestUnreadMillis());
     }
     takeTurns();
-    return workerSources.needsPolling();
+    return workerSources.polling();
   }
 
   /** Returns each source's backlog as a recent poll of the generation left it. It takes no lock. */

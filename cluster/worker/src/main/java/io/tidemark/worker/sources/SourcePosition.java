@@ -183,12 +183,15 @@ final class SourcePosition implements AutoCloseable {
     return open.poll(maxEvents, horizonMillis, sink);
   }
 
-  /** Returns whether events may come without a call of the listener. */
-  synchronized boolean needsPolling() {
-    return reader != null && !announces;
+  /** Returns how to find the events that come without a call of the listener. */
+  synchronized Polling polling() {
+    if (reader == null || announces) {
+      return Polling.NEVER;
+    }
+    return reader.isSteady() ? Polling.BY_RATE : Polling.OFTEN;
   }
 
-  synchronized void aimAt(long nanos) {
+synchronized void aimAt(long nanos) {
     if (reader != null) {
       reader.aimAt(nanos);
     }

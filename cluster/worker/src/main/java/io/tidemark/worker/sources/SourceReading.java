@@ -254,9 +254,8 @@ final class SourceReading implements AutoCloseable {
     return events;
   }
 
-  /** Returns whether there may be work that no reader announces, such as the end of a meeting. */
-  synchronized boolean needsPolling() {
-    return live.needsPolling() || !replays.isEmpty();
+  /** Returns how to find work that no reader announces, such as the end of a meeting. */
+  synchronized Polling polling() { return replays.isEmpty() ? live.polling() : Polling.OFTEN;
   }
 
   private synchronized List<RelationId> replayingViews() {

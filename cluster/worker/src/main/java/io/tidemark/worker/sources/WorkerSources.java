@@ -159,9 +159,8 @@ public final class WorkerSources {
     sources.values().forEach(source -> source.aimAt(nanos));
   }
 
-  /** Returns whether there may be work that nobody announces. */
-  boolean needsPolling() {
-    return sources.values().stream().anyMatch(SourceReading::needsPolling);
+  Polling polling() {
+    return sources.values().stream().map(SourceReading::polling).reduce(Polling.NEVER, Polling::atLeast);
   }
 
   public SortedMap<RelationId, Long> oldestUnreadMillis() {

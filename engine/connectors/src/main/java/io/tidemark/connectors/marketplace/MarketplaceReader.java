@@ -68,7 +68,11 @@ final class MarketplaceReader implements SourceReader {
   }
 
   @Override
-  public int poll(int maxEvents, long horizonMillis, Sink sink) {
+public boolean isSteady() {
+return true;
+}
+
+@Override public int poll(int maxEvents, long horizonMillis, Sink sink) {
     Rows rows =
         rowsByLane.computeIfAbsent(
             Thread.currentThread(),
