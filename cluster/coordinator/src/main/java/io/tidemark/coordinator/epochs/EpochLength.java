@@ -34,10 +34,13 @@ final class EpochLength {
     // Epochs that queue behind each other only add their fixed cost and their wait.
     // The last quarter of the time, in which replicas catch up, can overlap the next epoch's
     // stages.
-    stagesNanos = Math.min(timings.longestEpoch().toNanos(), (stagesNanos + tookNanos * 3 / 4) / 2);
+    long wantedNanos = tookNanos * 3 / 4;
+    // Where even an empty epoch costs much, workers get as long between commits as one takes.
+    wantedNanos = Math.max(wantedNanos, Math.min(2 * tookNanos, timings.overhead().toNanos()));
+    stagesNanos = Math.min(timings.longestEpoch().toNanos(), (stagesNanos + wantedNanos) / 2);
   }
 
-  /** Returns the length of an epoch that somebody needs. */
+/** Returns the length of an epoch that somebody needs. */
   long lengthNanos(Timings timings, EpochSizer pacing) {
     return Math.max(stagesNanos, pacing.leastLength(timings).toNanos());
   }
