@@ -49,6 +49,10 @@ add_node_options() {
     ((memory >= ZGC_MIB)); then
     options+=("-Xms${heap}m" -XX:+AlwaysPreTouch)
   fi
+  if grep -qsE '\[(always|madvise)\]' /sys/kernel/mm/transparent_hugepage/enabled; then
+    # Few kernels offer them for ZGC's heap, which is not worth a warning.
+    options+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off)
+  fi
   options+=(-XX:+UseCompactObjectHeaders)
   # Without the shared statistics file, a busy disk cannot stall a collection.
   options+=(-XX:+PerfDisableSharedMem -XX:+ExitOnOutOfMemoryError)
@@ -62,6 +66,8 @@ add_node_options() {
 add_small_worker_options() {
   options+=(-XX:+UseSerialGC -Xms24m -Xmn12m -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1)
   options+=(-XX:ActiveProcessorCount=1)
+  # Code of its own for each field of each message would seldom run, and so stay interpreted.
+  options+=(-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1)
   export MALLOC_ARENA_MAX=1
 }
 
@@ -89,10 +95,6 @@ add_full_options() {
     options+=("-Xms${heap}m" -XX:+UseG1GC -XX:MaxGCPauseMillis=10)
     # Each thread that uses the network would take its buffers from a chunk of 4 MiB, not 1.
     options+=(-Dio.netty.allocator.maxOrder=7)
-  fi
-  if grep -qsE '\[(always|madvise)\]' /sys/kernel/mm/transparent_hugepage/enabled; then
-    # Few kernels offer them for ZGC's heap, which is not worth a warning.
-    options+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off)
   fi
 }
 
