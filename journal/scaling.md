@@ -4,7 +4,8 @@
 coordinator that hears from every worker twenty times a second. At 1,000 workers the first is a million messages a stage.
 
 **Today.** From 96 workers on, N workers form about √N groups, and rows, barriers and reports travel through a relay in each group. This
-page calls that the *grid* (a04b270, 88779c7). It costs a second hop for every row, so smaller clusters still talk in pairs.
+page calls that the *grid* (a04b270, 88779c7). It costs further hops for the rows, so smaller clusters still talk in pairs. [A later page](stages-and-wake-ups.md)
+has today's routes.
 
 [The figures of release 0.1.0](cluster-0.1.0.md) have the results, the machines and the network's limits. Every figure here is from one run,
 made while moving a lead still paused commits. It [no longer does](moving-work.md).

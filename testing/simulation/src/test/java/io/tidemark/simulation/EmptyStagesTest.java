@@ -21,26 +21,31 @@ class EmptyStagesTest {
   @ValueSource(ints = {2, 100})
   void aStageTakesMessagesOnlyInEpochsInWhichItHasWork(int groupedFrom) {
     SimulatedCluster cluster =
-        new SimulatedCluster(simulation, new SimulatedCluster.Shape(9, 14, groupedFrom, 1), bank.logs);
+        new SimulatedCluster(
+            simulation, new SimulatedCluster.Shape(9, 14, groupedFrom, 1), bank.logs);
     simulation.runFor(Duration.ofSeconds(3));
     Session session = cluster.sessionOn(simulation.nodes().getFirst());
-    await(session.define(
-        "CREATE SOURCE cheques (payer BIGINT, payee BIGINT, amount BIGINT) WITH (connector = 'simulated')"));
-    await(session.define(
-        """
-        CREATE MATERIALIZED VIEW v AS SELECT c, count(*) FROM (
-          SELECT count(*) AS c FROM (
-            SELECT count(*) AS b FROM (
-              SELECT max(amount) AS a FROM cheques GROUP BY payer) x GROUP BY a) y GROUP BY b) z
-        GROUP BY c
-        """));
+    await(
+        session.define(
+            "CREATE SOURCE cheques (payer BIGINT, payee BIGINT, amount BIGINT) WITH (connector = 'simulated')"));
+    await(
+        session.define(
+            """
+            CREATE MATERIALIZED VIEW v AS SELECT c, count(*) FROM (
+              SELECT count(*) AS c FROM (
+                SELECT count(*) AS b FROM (
+                  SELECT max(amount) AS a FROM cheques GROUP BY payer) x GROUP BY a) y GROUP BY b) z
+            GROUP BY c
+            """));
     simulation.runFor(Duration.ofSeconds(12));
-    simulation.network().dropIf(envelope -> {
-      if (envelope.message() instanceof DataMessage.Rows rows) {
-        exchanged.add(rows.leg().stage());
-      }
-      return false;
-    });
+    simulation
+        .network()
+        .dropIf(envelope -> {
+          if (envelope.message() instanceof DataMessage.Rows rows) {
+            exchanged.add(rows.leg().stage());
+          }
+          return false;
+        });
 
     assertThat(afterCheque(session, 1, 5)).containsExactly("1 1");
     assertThat(exchanged).containsExactly(0, 1, 2, 3);

@@ -40,7 +40,7 @@ final class EpochLength {
     stagesNanos = Math.min(timings.longestEpoch().toNanos(), (stagesNanos + wantedNanos) / 2);
   }
 
-/** Returns the length of an epoch that somebody needs. */
+  /** Returns the length of an epoch that somebody needs. */
   long lengthNanos(Timings timings, EpochSizer pacing) {
     return Math.max(stagesNanos, pacing.leastLength(timings).toNanos());
   }

@@ -308,8 +308,8 @@ public final class EpochPipeline {
       return;
     }
     int firstStage = epoch.stage + 1;
-epoch.stage = epoch.exchange.stageAfter(epoch.stage);
-if (epoch.stage == 1) {
+    epoch.stage = epoch.exchange.stageAfter(epoch.stage);
+    if (epoch.stage == 1) {
       epoch.program.plan().scheduler().beginEpoch(epoch.plan.deadlineNanos());
     }
 
@@ -317,13 +317,16 @@ if (epoch.stage == 1) {
     epoch.duties.heat().observe(parcels);
     StageRun run =
         new StageRun(
-            context, epoch, firstStage, epoch.duties.shards(),
+            context,
+            epoch,
+            firstStage,
+            epoch.duties.shards(),
             parcels,
             epoch.stage == 1 ? writesFor(epoch) : null);
     epoch.run = run;
-if (epoch.stage == 1) {
-epoch.exchange.addBusyStages(run.pendingStages());
-}
+    if (epoch.stage == 1) {
+      epoch.exchange.addBusyStages(run.pendingStages());
+    }
 
     // The stage ends with its last shard, and waits for no lane that has been busy elsewhere.
     epoch.partsLeft = Math.max(1, run.shardCount());

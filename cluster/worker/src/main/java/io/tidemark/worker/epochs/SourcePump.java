@@ -1,7 +1,5 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.worker.sources.Polling;
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -12,8 +10,10 @@ import io.tidemark.types.Stamp;
 import io.tidemark.worker.context.Lane;
 import io.tidemark.worker.context.Overruns;
 import io.tidemark.worker.context.WorkerContext;
+import io.tidemark.worker.sources.Polling;
 import io.tidemark.worker.sources.WorkerSources;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -108,9 +108,9 @@ final class SourcePump {
         finish(closing);
       }
       open = next;
-epochLength = length;
-eventsBefore = events;
-events = 0;
+      epochLength = length;
+      eventsBefore = events;
+      events = 0;
       reservedEvents = 0;
       reservedBytes = 0;
       flushedBytes = 0;
@@ -217,7 +217,7 @@ events = 0;
       context.scope().onControlLoop(() -> listener.produced(epoch, output));
     }
     boolean polled = polling != Polling.NEVER;
-if (read >= (polled ? busyEvents : 1)) {
+    if (read >= (polled ? busyEvents : 1)) {
       wake();
     } else if (polled && !timerSet && (index == 0 || !epoch.resting)) {
       pollLater(epoch, polling, busyEvents);
@@ -238,7 +238,7 @@ if (read >= (polled ? busyEvents : 1)) {
     context.scope().runLater(lane.loop(), pause, this::onTimer);
   }
 
-private int read(WorkerSources workerSources, WorkerEpoch epoch, Dataflow dataflow, long bytes) {
+  private int read(WorkerSources workerSources, WorkerEpoch epoch, Dataflow dataflow, long bytes) {
     int live = 0;
     if (bytes <= maxEpochBytes && events < epoch.plan.eventBudget()) {
       live = workerSources.poll(dataflow, epoch.plan.eventBudget() - events, roomAfter(bytes));

@@ -1,6 +1,5 @@
 package io.tidemark.worker.epochs;
 
-import java.util.BitSet;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.protocol.ToCoordinator;
@@ -10,6 +9,7 @@ import io.tidemark.types.RelationId;
 import io.tidemark.worker.context.Overruns;
 import io.tidemark.worker.context.WorkerContext;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentNavigableMap;
@@ -26,7 +26,7 @@ final class StageRun {
   private final WorkerContext context;
   private final WorkerEpoch epoch;
   private final int firstStage;
-private final int stage;
+  private final int stage;
   private final int lastStage;
   private final int[] shards;
   private final Map<Integer, List<byte[]>> parcels;
@@ -46,13 +46,15 @@ private final int stage;
 
   StageRun(
       WorkerContext context,
-      WorkerEpoch epoch, int firstStage, int[] shards,
+      WorkerEpoch epoch,
+      int firstStage,
+      int[] shards,
       Map<Integer, List<byte[]>> parcels,
       WriteSequencer.@Nullable Turn writes) {
     this.context = context;
     this.epoch = epoch;
     this.firstStage = firstStage;
-this.stage = epoch.stage;
+    this.stage = epoch.stage;
     lastStage = epoch.exchange.routes().lastStageWith(stage);
     this.shards = shards;
     this.parcels = parcels;
@@ -120,7 +122,7 @@ this.stage = epoch.stage;
         List<byte[]> input = each == stage ? parcels.getOrDefault(shards[i], List.of()) : List.of();
         dataflow.runStage(each, shards[i], input, shard.writer(), epochContext);
       }
-if (lastStage == epoch.program.plan().lastStage()) {
+      if (lastStage == epoch.program.plan().lastStage()) {
         if (epoch.listsStoredRejections) {
           storedRejections.add(dataflow.storedRejections(shard.writer()));
         }

@@ -1,12 +1,12 @@
 package io.tidemark.worker.exchange;
 
-import java.util.BitSet;
 import io.tidemark.dataflow.Dataflow.Parcel;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
@@ -69,7 +69,9 @@ final class Bypass {
       Parcels.Builder rows = new Parcels.Builder();
       share.parcels.forEach(parcel -> rows.add(parcel.stage(), parcel.shard(), parcel.rows()));
       network.send(
-          assignment.leader(shard), Channel.DATA, new DataMessage.Rows(leg, rows.take(), 0, new BitSet()));
+          assignment.leader(shard),
+          Channel.DATA,
+          new DataMessage.Rows(leg, rows.take(), 0, new BitSet()));
       relayed.add(new Parcel(~self, shard, new byte[0]));
     }
     return relayed;

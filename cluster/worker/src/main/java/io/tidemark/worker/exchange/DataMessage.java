@@ -1,9 +1,9 @@
 package io.tidemark.worker.exchange;
 
-import java.util.BitSet;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.storage.Delta;
 import io.tidemark.types.Stamp;
+import java.util.BitSet;
 import java.util.List;
 
 /** What workers send each other within a generation. Anything of another generation is dropped. */

@@ -1,6 +1,5 @@
 package io.tidemark.worker.exchange;
 
-import java.util.BitSet;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.runtime.Network;
@@ -8,6 +7,7 @@ import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,7 @@ public final class Exchange {
   private final Network network;
   private final Routes routes;
   private final Stamp stamp;
-private final BitSet busyStages = new BitSet();
+  private final BitSet busyStages = new BitSet();
   private final Map<Integer, Traffic> trafficByStage = new HashMap<>();
   private final Map<Integer, Map<Integer, List<byte[]>>> parcelsByStage = new HashMap<>();
 
@@ -65,9 +65,10 @@ private final BitSet busyStages = new BitSet();
       if (parcel.stage() <= stage || !routes.leadsTo(stage, parcel.shard())) {
         throw new InvariantViolation(
             "stage %d has made rows for stage %d of shard %d, which does not wait for them"
-                .formatted(stage, parcel.stage(), parcel.shard())); }
-busyStages.set(parcel.stage());
-}
+                .formatted(stage, parcel.stage(), parcel.shard()));
+      }
+      busyStages.set(parcel.stage());
+    }
     traffic(stage).unsent.addAll(parcels);
   }
 
@@ -84,7 +85,7 @@ busyStages.set(parcel.stage());
   public void receive(NodeId sender, DataMessage.Rows rows) {
     Traffic traffic = traffic(rows.leg().stage());
     busyStages.or(rows.busyStages());
-int hop = rows.leg().hop();
+    int hop = rows.leg().hop();
     if (hop == Bypass.HOP) {
       rows.parcels().forEach(this::keep);
       traffic.bypass.arrived(sender);

@@ -27,7 +27,7 @@ public final class Routes {
   private final NodeId self;
   private final Map<NodeId, NodeId> relays = new HashMap<>();
   private final List<StageRoute> stages;
-private final BitSet informingAll = new BitSet();
+  private final BitSet informingAll = new BitSet();
 
   /**
    * This member's part in one hop. Either list may be empty.
@@ -52,7 +52,9 @@ private final BitSet informingAll = new BitSet();
     Map<StageReach, StageRoute> found = new HashMap<>();
     stages = reaches.stream().map(reach -> found.computeIfAbsent(reach, this::route)).toList();
     BitSet informed = reaches.getFirst().fed();
-    for (int stage = 1; stage < reaches.size() && reaches.get(stage).working().intersects(informed); stage++) {
+    for (int stage = 1;
+        stage < reaches.size() && reaches.get(stage).working().intersects(informed);
+        stage++) {
       informed = reaches.get(stage).fed();
       informingAll.set(stage, informed.cardinality() == assignment.leaders().length);
     }

@@ -1,10 +1,10 @@
 package io.tidemark.worker.exchange;
 
-import java.util.BitSet;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /** Sends one stage's rows over one hop, and behind them its barrier. */

@@ -191,7 +191,7 @@ final class SourcePosition implements AutoCloseable {
     return reader.isSteady() ? Polling.BY_RATE : Polling.OFTEN;
   }
 
-synchronized void aimAt(long nanos) {
+  synchronized void aimAt(long nanos) {
     if (reader != null) {
       reader.aimAt(nanos);
     }

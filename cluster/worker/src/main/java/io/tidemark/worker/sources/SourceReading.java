@@ -255,7 +255,8 @@ final class SourceReading implements AutoCloseable {
   }
 
   /** Returns how to find work that no reader announces, such as the end of a meeting. */
-  synchronized Polling polling() { return replays.isEmpty() ? live.polling() : Polling.OFTEN;
+  synchronized Polling polling() {
+    return replays.isEmpty() ? live.polling() : Polling.OFTEN;
   }
 
   private synchronized List<RelationId> replayingViews() {

@@ -160,7 +160,9 @@ public final class WorkerSources {
   }
 
   Polling polling() {
-    return sources.values().stream().map(SourceReading::polling).reduce(Polling.NEVER, Polling::atLeast);
+    return sources.values().stream()
+        .map(SourceReading::polling)
+        .reduce(Polling.NEVER, Polling::atLeast);
   }
 
   public SortedMap<RelationId, Long> oldestUnreadMillis() {

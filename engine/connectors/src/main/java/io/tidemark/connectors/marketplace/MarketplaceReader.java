@@ -68,11 +68,12 @@ final class MarketplaceReader implements SourceReader {
   }
 
   @Override
-public boolean isSteady() {
-return true;
-}
+  public boolean isSteady() {
+    return true;
+  }
 
-@Override public int poll(int maxEvents, long horizonMillis, Sink sink) {
+  @Override
+  public int poll(int maxEvents, long horizonMillis, Sink sink) {
     Rows rows =
         rowsByLane.computeIfAbsent(
             Thread.currentThread(),

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.BitSet;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.schedule.StageReach;
@@ -11,6 +10,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.RelationId;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
