@@ -17,6 +17,10 @@ The log cannot tell two things: that a quiet partition was overtaken, and that a
 only where it changed a verdict. The entries lie in the commit record, because a replay's reader cannot read shards. That is why they
 are bounded, and why a view that needs a forgotten one is refused.
 
+At first a view that began within the log had no watermark there, and counted first events that were late. The watermark at any offset
+would take an entry for each run of late events. A few checkpoints for each partition would cost such a view a large share of the history that is left. So the source
+keeps only the greatest distance from a late event back to the one that set its watermark, and the view reads that far before it counts.
+
 Lanes decode one partition side by side. Locking the partition for a whole poll would have made that serial, so slices draw tickets,
 and only the judging is in order.
 

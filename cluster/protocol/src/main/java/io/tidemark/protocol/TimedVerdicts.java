@@ -28,7 +28,10 @@ public record TimedVerdicts(long[] packed, long[] forgottenBefore) {
     long lastOffset();
   }
 
-  /** The source's watermark had passed the partition's, and holds there from a late event on. */
+  /**
+   * A watermark that holds from a late event on, and that the log does not show. The source's had
+   * passed the partition's, or the event that set it was gone.
+   */
   public record Overtaken(int partition, long lastOffset, long watermarkMicros)
       implements Verdict {}
 

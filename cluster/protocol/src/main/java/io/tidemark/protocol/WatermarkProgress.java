@@ -27,6 +27,7 @@ public record WatermarkProgress(
     SortedMap<RelationId, long[]> cursors,
     SortedMap<RelationId, Long> views,
     TimedVerdicts verdicts,
+    Lookback lookback,
     long lateEvents) {
   public static final WatermarkProgress NONE =
       new WatermarkProgress(
@@ -37,6 +38,7 @@ public record WatermarkProgress(
           Collections.emptySortedMap(),
           Collections.emptySortedMap(),
           TimedVerdicts.NONE,
+          Lookback.NONE,
           0);
 
   /**
@@ -45,7 +47,10 @@ public record WatermarkProgress(
    * @param partitions the watermark of each of its partitions
    */
   public record Report(
-      SortedMap<Integer, Long> partitions, List<TimedVerdicts.Verdict> verdicts, long lateEvents) {}
+      SortedMap<Integer, Long> partitions,
+      List<TimedVerdicts.Verdict> verdicts,
+      SortedMap<Integer, Lookback.Seen> lookbacks,
+      long lateEvents) {}
 
   /** Returns a partition's watermark at the offsets of the source or of a new view. */
   public long at(RelationId cursor, int partition) {
@@ -67,6 +72,7 @@ public record WatermarkProgress(
         cursors,
         views,
         TimedVerdicts.NONE,
+        lookback,
         lateEvents);
   }
 }

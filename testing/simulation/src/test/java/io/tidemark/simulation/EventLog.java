@@ -31,6 +31,7 @@ final class EventLog {
   private final Set<Long> misfits = new HashSet<>();
   private boolean stalled;
   private boolean broken;
+  private boolean compacted;
 
   private EventLog(EventLog original) {
     this.original = original;
@@ -99,6 +100,20 @@ final class EventLog {
   /** Has the log say that it begins where it now ends. */
   void expireAll() {
     starts = ends();
+  }
+
+  void expireBefore(long... offsets) {
+    starts = offsets;
+  }
+
+  /** Removes an event, which the readers then report. */
+  void compact(int partition, long offset) {
+    partitions.get(partition).remove(offset);
+    compacted = true;
+  }
+
+  boolean isCompacted() {
+    return compacted;
   }
 
   long[] starts() {

@@ -4,6 +4,7 @@ import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Sink;
 import io.tidemark.runtime.Clock;
@@ -132,6 +133,11 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
     @Override
     public long position(int partition) {
       return positions.get(partition);
+    }
+
+    @Override
+    public LogHoles holes() {
+      return log.isCompacted() ? LogHoles.COMPACTED : LogHoles.NONE;
     }
 
     @Override

@@ -100,6 +100,23 @@ class WatermarksTest {
   }
 
   @Test
+  void slowClocksHoldTheWatermarkBackButLoseNothing() {
+    send(0, 20);
+    send(1, 20);
+    cluster.simulation.nodes().forEach(node -> node.jumpWallClock(Duration.ofHours(-2)));
+    pass(60);
+    send(0, 3650, 21);
+    send(1, 3650);
+    assertThat(watermark()).isEqualTo("10");
+    cluster.simulation.nodes().forEach(node -> node.jumpWallClock(Duration.ofHours(2)));
+    pass(5);
+    send(0, 3651, 22);
+    send(1, 3651);
+    assertThat(watermark()).isEqualTo("3641");
+    assertInTime(20, 20, 21, 3650, 3650, 3651, 3651);
+  }
+
+  @Test
   void aViewIsRefusedThatNeedsVerdictsWhichWereForgotten() {
     send(0, 100);
     pass(40);
@@ -112,6 +129,57 @@ class WatermarksTest {
     define("CREATE MATERIALIZED VIEW all_events AS SELECT * FROM orders");
     define(
         "CREATE MATERIALIZED VIEW about WITH (late_events = 'skip', history = 'available') AS SELECT * FROM orders");
+    assertThat(cluster.query("SELECT id FROM about")).containsExactly("100");
+  }
+
+  @Test
+  void aViewThatStartsWithinTheLogFindsTheSameEventsLate() {
+    send(0, 100, 50, 95, 60, 91, 120, 70, 121);
+    log.expireBefore(1, 0);
+    define(rest("skip", "id"));
+    assertThat(cluster.query("TABLE rest")).containsExactly("120", "121", "91");
+    assertThat(cluster.query("SELECT first_offset FROM tidemark.view_offsets WHERE view = 'rest'"))
+        .containsExactly("0", "4");
+
+    send(0, 1, 2, 3, 4, 5, 6, 122);
+    cluster.kill(0, 1, 2);
+    cluster.start(0, 1, 2);
+    pass(5);
+    define(rest("skip", "id, amount"));
+    assertThat(cluster.query("SELECT id FROM rest")).containsExactly("120", "121", "122", "91");
+  }
+
+  @Test
+  void anEventStaysLateAfterOneThatWasGoneWhenItCame() {
+    send(0, 100);
+    log.expireAll();
+    pass(5);
+    send(0, 95, 50, 60, 96);
+    define(rest("skip", "id"));
+    assertThat(cluster.query("TABLE rest")).containsExactly("95", "96");
+  }
+
+  @Test
+  void aReplacementIsRefusedThatCouldNotJudgeItsFirstEvents() {
+    send(0, 100, 50, 101);
+    log.expireBefore(1, 0);
+    define(rest("count", "id"));
+    assertThatThrownBy(() -> define(rest("skip", "id")))
+        .hasMessageContaining("no longer knows which");
+    define(rest("skip", "id").replace("available", "discard"));
+    assertThat(cluster.query("TABLE rest")).containsExactly("101");
+  }
+
+  @Test
+  void aViewIsRefusedIfCompactionMayHaveRemovedWhatMadeAnEventLate() {
+    send(0, 40, 100, 50, 101);
+    log.compact(0, 1);
+    assertThatThrownBy(() -> define(rest("skip", "id"))).hasMessageContaining("compaction");
+  }
+
+  private static String rest(String lateEvents, String columns) {
+    return "CREATE OR REPLACE MATERIALIZED VIEW rest WITH (late_events = '%s', history = 'available') AS SELECT %s FROM orders"
+        .formatted(lateEvents, columns);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewOptions;
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.RelationId;
 import java.util.Arrays;
@@ -44,6 +45,7 @@ final class BackfillStarts {
 
   private final Map<RelationId, SortedMap<RelationId, long[]>> starts = new HashMap<>();
   private final Coverage coverage;
+  private final JudgedHistory judged;
   private final SortedMap<RelationId, SourceGaps> gaps = new TreeMap<>();
   private final Set<RelationId> lacking = new LinkedHashSet<>();
   private final Set<String> causes = new LinkedHashSet<>();
@@ -53,12 +55,14 @@ final class BackfillStarts {
       Build build,
       Map<RelationId, SourceProgress> sources,
       Function<RelationId, @Nullable Found> logs,
-      Predicate<RelationId> metCompaction) {
+      Predicate<RelationId> metCompaction,
+      CommittedEpoch latest) {
     this.catalog = catalog;
     this.build = build;
     this.sources = sources;
     this.logs = logs;
     this.metCompaction = metCompaction;
+    judged = new JudgedHistory(catalog, latest);
     coverage = new Coverage(catalog, sources, this::asPlanned);
     viewsOf(catalog, build).forEach(this::plan);
   }
@@ -83,6 +87,24 @@ final class BackfillStarts {
   /** Returns where a view of the build starts in the sources that it has to read for itself. */
   SortedMap<RelationId, long[]> of(Relation.View view) {
     return requireNonNull(starts.get(view.id()));
+  }
+
+  /** Returns where it begins to read them. That is earlier if it must learn their watermarks. */
+  SortedMap<RelationId, long[]> toRead(Relation.View view) {
+    SortedMap<RelationId, long[]> read = new TreeMap<>(of(view));
+    read.replaceAll(
+        (source, first) -> judged.readsFrom(view, source, progress(source).origins(), first));
+    return read;
+  }
+
+  /** Returns whether the starts are void, as no commit allows yet for what a log has just lost. */
+  boolean awaitsCommit() {
+    return !viewsOf(catalog, build).stream()
+        .allMatch(view ->
+            of(view).keySet().stream()
+                .allMatch(source ->
+                    judged.isCurrent(
+                        view, source, progress(source).origins(), logs.apply(source))));
   }
 
   /** Returns those of a view's starts that do not go without saying. */
@@ -185,7 +207,15 @@ final class BackfillStarts {
         earliest(direct.isEmpty() ? ofLog : direct)
             .map(offsets -> Offsets.later(origins, offsets))
             .orElse(origins);
-    return withinLog(view, source, needed);
+    long[] start = withinLog(view, source, needed);
+    long[] known = judged.countsFrom(view, source, origins);
+    if (acceptsLoss(view)) {
+      return Offsets.later(start, known);
+    }
+    if (!lacking.contains(view.id()) && !Offsets.behind(start, known).isEmpty()) {
+      lack(view, judged.doubt(view, source));
+    }
+    return start;
   }
 
   /**

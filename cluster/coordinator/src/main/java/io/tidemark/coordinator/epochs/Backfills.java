@@ -63,6 +63,7 @@ final class Backfills {
   /** One view's way through history. */
   private static final class Course {
     final SortedMap<RelationId, long[]> starts = new TreeMap<>();
+    final SortedMap<RelationId, long[]> countedFrom = new TreeMap<>();
     final SortedMap<RelationId, long[]> auditedFrom = new TreeMap<>();
     final SortedMap<RelationId, long[]> goals = new TreeMap<>();
     final SortedMap<RelationId, Long> watermarks = new TreeMap<>();
@@ -210,10 +211,10 @@ final class Backfills {
   }
 
   /** Returns where a view began in a source. In further partitions that is the source's origin. */
-  private long[] firstOffsets(Relation.View view, RelationId source) {
+  long[] firstOffsets(Relation.View view, RelationId source) {
     Course course = started.get(view.id());
     return course != null && !course.isResumed
-        ? course.starts.getOrDefault(source, new long[0])
+        ? course.countedFrom.getOrDefault(source, new long[0])
         : view.starts().getOrDefault(source, List.of()).stream()
             .mapToLong(Long::longValue)
             .toArray();
@@ -300,7 +301,9 @@ final class Backfills {
         .forEach((view, progress) ->
             buildSources
                 .deadEnd(catalog, (Relation.View) catalog.get(view), progress, epoch)
-                .or(() -> WatermarkPlanner.whyUnjudged(catalog, view, progress.offsets(), epoch))
+                .or(() ->
+                    new JudgedHistory(catalog, epoch)
+                        .whyUnjudged((Relation.View) catalog.get(view), progress.offsets()))
                 .ifPresent(reason -> fail(view, reason)));
     for (ViewError error : epoch.errors()) {
       if (error.lastsForGood() && catalog.buildOf(error.view()).isPresent()) {
@@ -423,21 +426,26 @@ final class Backfills {
       return null;
     }
     BackfillStarts starts =
-        new BackfillStarts(catalog, build, sources, watch::found, this::hasMetCompaction);
+        new BackfillStarts(
+            catalog,
+            build,
+            sources,
+            watch::found,
+            this::hasMetCompaction,
+            state.history().latest());
+    if (starts.awaitsCommit()) {
+      return null;
+    }
     String refusal = starts.refusal();
     if (refusal == null && !BackfillStarts.acceptsLoss(build, view)) {
-      refusal =
-          whyUnchecked(catalog, view, starts.of(view))
-              .or(() ->
-                  WatermarkPlanner.whyUnjudged(
-                      catalog, view.id(), starts.of(view), state.history().latest()))
-              .orElse(null);
+      refusal = whyUnchecked(catalog, view, starts.toRead(view)).orElse(null);
     }
     if (refusal != null) {
       fail(view.id(), refusal);
       return null;
     }
-    course.starts.putAll(starts.of(view));
+    course.countedFrom.putAll(starts.of(view));
+    course.starts.putAll(starts.toRead(view));
     SortedMap<RelationId, List<Long>> recorded = starts.toRecord(view);
     if (!recorded.isEmpty() || !starts.gaps().isEmpty()) {
       log.accept(new CommitLogRecord.StartBuild(view.id(), recorded, starts.gaps()));

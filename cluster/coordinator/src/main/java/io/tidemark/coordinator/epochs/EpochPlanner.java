@@ -60,7 +60,7 @@ final class EpochPlanner {
   private final SourceBacklogs backlogs = new SourceBacklogs();
   private final CostlyViews costly = new CostlyViews(backlogs);
   private final SourceAlignment timeCut = new SourceAlignment(backlogs);
-  private final WatermarkPlanner watermarks = new WatermarkPlanner();
+  private final WatermarkPlanner watermarks;
 
   /** As committed, plus the partitions that were found since. */
   private final SortedMap<RelationId, SourceProgress> sources = new TreeMap<>();
@@ -104,6 +104,7 @@ final class EpochPlanner {
     this.readers = readers;
     this.builds = builds;
     this.log = log;
+    watermarks = new WatermarkPlanner(watch, builds);
     reviewedNanos = clock.nanos();
     readers.generationStarted();
     timeCut.inherit(state.history().newestCatalog(), state.history().latest());

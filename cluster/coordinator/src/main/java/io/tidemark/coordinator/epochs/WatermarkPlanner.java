@@ -17,14 +17,20 @@ import io.tidemark.types.RelationId;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which watermark each view has in the epochs of one generation. */
 final class WatermarkPlanner {
+  private final SourceWatch watch;
+  private final Backfills builds;
   private SortedMap<RelationId, WatermarkPlan> last = Collections.emptySortedMap();
+
+  WatermarkPlanner(SourceWatch watch, Backfills builds) {
+    this.watch = watch;
+    this.builds = builds;
+  }
 
   SortedMap<RelationId, WatermarkPlan> plan(
       ClusterState state, Catalog catalog, List<EpochPlan.Feed> feeds, long timeMicros) {
@@ -36,7 +42,11 @@ final class WatermarkPlanner {
         WatermarkPlan earlier = last.get(source);
         Map<RelationId, Long> before = earlier == null ? committed.views() : earlier.views();
         SortedMap<RelationId, Long> views = new TreeMap<>();
+        SortedMap<RelationId, long[]> firstOffsets = new TreeMap<>();
         for (Relation.View view : LateEvents.skippersOf(source, catalog)) {
+          if (feed.replays().stream().anyMatch(replay -> replay.view().equals(view.id()))) {
+            firstOffsets.put(view.id(), builds.firstOffsets(view, source));
+          }
           views.put(
               view.id(),
               Math.max(
@@ -48,7 +58,10 @@ final class WatermarkPlanner {
             new WatermarkPlan(
                 timeMicros,
                 feed.replays().isEmpty() ? committed.withoutVerdicts() : committed,
-                views));
+                views,
+                new JudgedHistory(catalog, state.history().latest())
+                    .replayableFrom(source, feed.starts().length, watch.found(source)),
+                firstOffsets));
       }
     }
     last = plans;
@@ -118,23 +131,6 @@ final class WatermarkPlanner {
                       ? Math.max(goal.getValue(), progress.micros())
                       : progress.ofView(owner));
             });
-  }
-
-  /** Returns why a new view cannot know which events from some offsets on were late. */
-  static Optional<String> whyUnjudged(
-      Catalog catalog, RelationId id, Map<RelationId, long[]> offsets, CommittedEpoch epoch) {
-    Relation.View view = (Relation.View) catalog.get(id);
-    if (!LateEvents.areSkippedBy(view)
-        || BackfillStarts.acceptsLoss(catalog.buildOf(id).orElseThrow(), view)) {
-      return Optional.empty();
-    }
-    return offsets.entrySet().stream()
-        .filter(own -> !epoch.watermarkOf(own.getKey()).verdicts().areWholeFrom(own.getValue()))
-        .findFirst()
-        .map(own ->
-            "source %s no longer knows which of the events that \"%s\" needs were late; %s"
-                .formatted(
-                    catalog.get(own.getKey()).name(), view.name(), Backfills.TO_WAIVE_AUDIT));
   }
 
   /** Returns whether a watermark needs further epochs to come into force. */

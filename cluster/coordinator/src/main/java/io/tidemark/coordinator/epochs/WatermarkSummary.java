@@ -8,12 +8,15 @@ import io.tidemark.plan.Watermark;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.Lookback;
 import io.tidemark.protocol.TimedVerdicts;
 import io.tidemark.protocol.WatermarkPlan;
 import io.tidemark.protocol.WatermarkProgress;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -44,6 +47,7 @@ record WatermarkSummary(
                 cursor,
                 IntStream.range(0, offsets.length).mapToLong(p -> before.at(cursor, p)).toArray()));
     List<TimedVerdicts.Verdict> verdicts = new ArrayList<>();
+    Map<Integer, Lookback.Seen> lookbacks = new HashMap<>();
     long lateEvents = before.lateEvents();
     for (EpochResult.Reading reading : readings) {
       WatermarkProgress.Report report = requireNonNull(reading.watermark());
@@ -52,6 +56,7 @@ record WatermarkSummary(
           .partitions()
           .forEach((partition, micros) -> own[partition] = Math.max(own[partition], micros));
       verdicts.addAll(report.verdicts());
+      lookbacks.putAll(report.lookbacks());
       lateEvents += report.lateEvents();
     }
     long[] live = requireNonNull(cursors.get(feed.source()));
@@ -86,6 +91,7 @@ record WatermarkSummary(
                 log != null && isOwnLog(log) && feed.replays().isEmpty()
                     ? log.starts()
                     : new long[0]),
+        before.lookback().after(lookbacks, plan.replayableFrom(), offsets),
         lateEvents);
   }
 

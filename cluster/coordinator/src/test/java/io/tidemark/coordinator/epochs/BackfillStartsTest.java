@@ -8,6 +8,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceGaps;
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
@@ -163,7 +164,12 @@ class BackfillStartsTest {
   private BackfillStarts replace(RelationId old, boolean discards, RelationId... inputs) {
     Catalog building = catalog.adding(List.of(definition("v", inputs)), List.of(old), discards);
     return new BackfillStarts(
-        building, building.builds().getLast(), progress, _ -> log, compacted::contains);
+        building,
+        building.builds().getLast(),
+        progress,
+        _ -> log,
+        compacted::contains,
+        CommittedEpoch.ORIGIN);
   }
 
   private RelationId source(String name, long origin) {

@@ -30,6 +30,18 @@ record EventTimes(LongVector times, IntFunction<SourceReader.Position> positions
     return positions.apply(row).recordMillis();
   }
 
+  /** Returns those of the first rows that lie before their partition's offset. */
+  BitSet before(long[] offsets, int rows) {
+    BitSet early = new BitSet();
+    for (int row = 0; row < rows; row++) {
+      SourceReader.Position place = positions.apply(row);
+      if (place.partition() < offsets.length && place.offset() < offsets[place.partition()]) {
+        early.set(row);
+      }
+    }
+    return early;
+  }
+
   void markLate(int row) {
     late.set(row);
   }

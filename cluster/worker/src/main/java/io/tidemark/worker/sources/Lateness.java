@@ -10,6 +10,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.plan.Watermark;
 import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.Lookback;
 import io.tidemark.protocol.TimedVerdicts;
 import io.tidemark.protocol.WatermarkPlan;
 import io.tidemark.protocol.WatermarkProgress;
@@ -21,6 +22,7 @@ import io.tidemark.types.SqlType;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +30,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -43,6 +46,7 @@ final class Lateness {
   private final Watermark rule;
   private final SortedMap<Integer, PartitionJudge> judges = new TreeMap<>();
   private Set<RelationId> skippers = Set.of();
+  private Map<RelationId, long[]> firstOffsets = Map.of();
   private List<SqlType> types = List.of();
   private BitSet decoded = new BitSet();
 
@@ -60,6 +64,7 @@ final class Lateness {
       WantedColumns columns,
       int[] partitions) {
     skippers = plan.views().keySet();
+    firstOffsets = plan.firstOffsets();
     types =
         Stream.concat(
                 current.types().stream(), columns.paths().stream().map(WantedColumns.Path::type))
@@ -99,9 +104,12 @@ final class Lateness {
 
   /** Returns what the live reader has found in the epoch. */
   WatermarkProgress.Report reportLive() {
+    SortedMap<Integer, Lookback.Seen> lookbacks = new TreeMap<>();
+    judges.forEach((partition, judge) -> lookbacks.put(partition, judge.lookback()));
     return new WatermarkProgress.Report(
         watermarksOf(source),
         judges.values().stream().flatMap(judge -> judge.verdictsOfEpoch().stream()).toList(),
+        lookbacks,
         judges.values().stream().mapToLong(PartitionJudge::lateEventsOfEpoch).sum());
   }
 
@@ -115,7 +123,7 @@ final class Lateness {
   }
 
   WatermarkProgress.Report reportReplay(RelationId view) {
-    return new WatermarkProgress.Report(watermarksOf(view), List.of(), 0);
+    return new WatermarkProgress.Report(watermarksOf(view), List.of(), new TreeMap<>(), 0);
   }
 
   private SortedMap<Integer, Long> watermarksOf(RelationId cursor) {
@@ -156,8 +164,18 @@ final class Lateness {
     @Override
     public void events(Batch events, IntFunction<SourceReader.Position> positions) {
       EventTimes times = judge((LongVector) events.column(rule.column()), events.size(), positions);
+      Set<RelationId> served = new HashSet<>();
+      firstOffsets.forEach((view, first) -> {
+        BitSet omitted =
+            target.views().test(view) ? times.before(first, events.size()) : new BitSet();
+        if (!omitted.isEmpty()) {
+          omitted.or(times.late());
+          deliver(view::equals, events, positions, omitted);
+          served.add(view);
+        }
+      });
       if (times.late().isEmpty()) {
-        target.events(events, positions);
+        target.only(view -> !served.contains(view)).events(events, positions);
         return;
       }
       if (cursor.equals(source)) {
@@ -165,14 +183,25 @@ final class Lateness {
       }
       target.only(view -> !skippers.contains(view)).events(events, positions);
       if (!skippers.isEmpty()) {
-        int[] rows =
-            IntStream.range(0, events.size()).filter(row -> !times.late().get(row)).toArray();
-        target
-            .only(skippers::contains)
-            .events(
-                new RowPicker(types, decoded).pick(events, rows, rows.length),
-                row -> positions.apply(rows[row]));
+        deliver(
+            view -> skippers.contains(view) && !served.contains(view),
+            events,
+            positions,
+            times.late());
       }
+    }
+
+    private void deliver(
+        Predicate<RelationId> views,
+        Batch events,
+        IntFunction<SourceReader.Position> positions,
+        BitSet omitted) {
+      int[] rows = IntStream.range(0, events.size()).filter(row -> !omitted.get(row)).toArray();
+      target
+          .only(views)
+          .events(
+              new RowPicker(types, decoded).pick(events, rows, rows.length),
+              row -> positions.apply(rows[row]));
     }
 
     EventTimes judge(LongVector times, int size, IntFunction<SourceReader.Position> positions) {

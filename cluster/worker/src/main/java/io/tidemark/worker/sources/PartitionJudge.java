@@ -1,6 +1,7 @@
 package io.tidemark.worker.sources;
 
 import io.tidemark.plan.Watermark;
+import io.tidemark.protocol.Lookback;
 import io.tidemark.protocol.TimedVerdicts;
 import io.tidemark.protocol.WatermarkPlan;
 import io.tidemark.types.RelationId;
@@ -29,6 +30,12 @@ final class PartitionJudge {
   private long floorMicros;
   private long ceilingMicros;
   private long lateEvents;
+  private long replayableFrom;
+
+  /** See {@link Lookback}. */
+  private long setAt;
+
+  private long distance;
   private final AtomicLong tickets = new AtomicLong();
   private long served;
 
@@ -54,6 +61,14 @@ final class PartitionJudge {
     floorMicros = plan.floorMicros();
     ceilingMicros = plan.clusterMicros() + rule.maxAheadMicros();
     lateEvents = 0;
+    replayableFrom = plan.replayableFrom()[partition];
+    Lookback.Seen seen = lookback().max(plan.committed().lookback().in(partition));
+    setAt = seen.setAt();
+    distance = seen.distance();
+  }
+
+  synchronized Lookback.Seen lookback() {
+    return new Lookback.Seen(setAt, distance);
   }
 
   /** Notes that a new view stands where the live reader does. */
@@ -110,14 +125,22 @@ final class PartitionJudge {
 
   private long judgeFirst(long before, EventTimes events, int from, int to) {
     long watermark = before;
+    int setter = -1;
     for (int row = from; row < to; row++) {
       long time = events.micros(row);
       if (events.hasNoTime(row) || time < Math.max(watermark, floorMicros)) {
         events.markLate(row);
         lateEvents++;
-        if (!events.hasNoTime(row) && time >= watermark) {
-          watermark = floorMicros;
-          verdicts.add(new TimedVerdicts.Overtaken(partition, events.offset(row), watermark));
+        if (!events.hasNoTime(row)) {
+          noteSetter(events, setter);
+          setter = -1;
+          long offset = events.offset(row);
+          if (time >= watermark || setAt < replayableFrom) {
+            watermark = time >= watermark ? floorMicros : watermark;
+            verdicts.add(new TimedVerdicts.Overtaken(partition, offset, watermark));
+            setAt = offset;
+          }
+          distance = Math.max(distance, offset - setAt);
         }
       } else if (raises(watermark, events, row)) {
         if (time > ceilingMicros) {
@@ -125,10 +148,18 @@ final class PartitionJudge {
               new TimedVerdicts.Ahead(partition, events.offset(row), events.offset(row), time));
         } else {
           watermark = time - rule.delayMicros();
+          setter = row;
         }
       }
     }
+    noteSetter(events, setter);
     return watermark;
+  }
+
+  private void noteSetter(EventTimes events, int row) {
+    if (row >= 0) {
+      setAt = events.offset(row);
+    }
   }
 
   /** An epoch has one ceiling, so one verdict covers all of its events. */
