@@ -1,4 +1,5 @@
 package io.tidemark.sql;
+import java.util.regex.Pattern;
 
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Literals {
   private static final int MAX_LENGTH = 16 * 1024;
+  private static final Pattern SMALL_INTEGER = Pattern.compile("-?[0-9]{1,9}");
+  private static final Pattern PLAIN_STRING = Pattern.compile("[A-Za-z ]*'[^'\\\\]*'");
 
   private final String sql;
   private final List<Literal> literals;
@@ -66,6 +69,19 @@ public final class Literals {
       compared.set(i, literals.get(i).compared);
     }
     return compared;
+  }
+
+  /**
+   * Returns where a constant's value stands in the text, if any other digits there would only give
+   * another value of the same type. Otherwise it returns -1.
+   */
+  public int startOfPlainValue(int position) {
+    Literal literal = literals.get(position);
+    String written = sql.substring(literal.start, literal.end);
+    if (!windowed && SMALL_INTEGER.matcher(written).matches()) {
+      return literal.start;
+    }
+    return PLAIN_STRING.matcher(written).matches() ? sql.indexOf('\'', literal.start) + 1 : -1;
   }
 
   public Fingerprint liftAll() {

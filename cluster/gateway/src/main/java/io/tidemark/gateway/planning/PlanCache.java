@@ -1,4 +1,5 @@
 package io.tidemark.gateway.planning;
+import org.jspecify.annotations.Nullable;
 
 import io.tidemark.gateway.admission.SharedWork;
 import io.tidemark.sql.Fingerprint;
@@ -6,7 +7,6 @@ import io.tidemark.sql.Literals;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.SqlType;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -20,7 +20,8 @@ public final class PlanCache {
   private final Executor planners;
   private final RecentValues<Key, CompletableFuture<List<Template>>> texts;
   private final RecentValues<Fingerprint.Template, TextFamily> families;
-  private final UnpaidPlans plans;
+  private final RecentValues<Integer, Lookalike> lookalikes;
+ private final UnpaidPlans plans;
 
   /**
    * Makes a cache that parses and binds on {@code planners}, as that may take long.
@@ -30,7 +31,8 @@ public final class PlanCache {
   public PlanCache(Executor planners, long memoryBytes) {
     this.planners = planners;
     texts = new RecentValues<>(MAX_TEXTS, memoryBytes * 2 / 5);
-    families = new RecentValues<>(MAX_TEXTS, memoryBytes / 5);
+    families = new RecentValues<>(MAX_TEXTS, memoryBytes / 10);
+ lookalikes = new RecentValues<>(MAX_TEXTS, memoryBytes / 10);
     plans = new UnpaidPlans(memoryBytes * 2 / 5);
   }
 
@@ -45,27 +47,39 @@ public final class PlanCache {
     if (known != null) {
       return new SqlText(sql, null, known);
     }
-    Optional<Fingerprint> lifted =
-        declaredTypes.isEmpty() ? Literals.of(sql).map(this::lift) : Optional.empty();
-    if (lifted.isEmpty() || lifted.get().values().isEmpty()) {
+    Fingerprint lifted = declaredTypes.isEmpty() ? split(sql) : null;
+    if (lifted == null || lifted.values().isEmpty()) {
       return parseAsWritten(sql, declaredTypes);
     }
-    Fingerprint.Template shape = lifted.get().template();
-    return new SqlText(sql, lifted.get().values(), lookUp(shape.sql(), shape.parameterTypes()));
+    Fingerprint.Template shape = lifted.template();
+    return new SqlText(sql, lifted.values(), lookUp(shape.sql(), shape.parameterTypes()));
   }
 
   public SqlText parseAsWritten(String sql, List<SqlType> declaredTypes) {
     return new SqlText(sql, null, lookUp(sql, declaredTypes));
   }
 
-  private Fingerprint lift(Literals literals) {
+  private @Nullable Fingerprint split(String sql) {
+    Lookalike known = keeps(sql) ? lookalikes.get(Lookalike.hashOf(sql)) : null;
+    Fingerprint likewise = known == null ? null : known.splitLikewise(sql);
+    return likewise != null ? likewise : Literals.of(sql).map(found -> lift(sql, found)).orElse(null);
+  }
+
+  private Fingerprint lift(String sql, Literals literals) {
     Fingerprint all = literals.liftAll();
     TextFamily family = families.get(all.template());
     if (family == null) {
       family = new TextFamily(literals, all.values());
       families.put(all.template(), family, family.bytes());
     }
-    return family.split(literals, all.values());
+    Fingerprint split = family.split(literals, all.values());
+    if (keeps(sql)) {
+      lookalikes.put(
+          Lookalike.hashOf(sql),
+          new Lookalike(sql, split, family.startsIn(literals)),
+          family.bytes() + 2L * Character.BYTES * sql.length());
+    }
+    return split;
   }
 
   private CompletableFuture<List<Template>> lookUp(String sql, List<SqlType> declaredTypes) {

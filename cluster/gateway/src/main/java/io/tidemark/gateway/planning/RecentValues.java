@@ -22,9 +22,10 @@ public final class RecentValues<K, V> {
     return entry == null ? null : entry.value;
   }
 
-  /** Adds the value of a key that has none. */
+  
   public void put(K key, V value, long bytes) {
-    usedBytes += bytes;
+    Entry<V> replaced = byRecency.remove(key);
+ usedBytes += bytes - (replaced == null ? 0 : replaced.bytes);
     while (!byRecency.isEmpty() && (byRecency.size() >= maxCount || usedBytes > maxBytes)) {
       usedBytes -= byRecency.pollFirstEntry().getValue().bytes;
     }

@@ -29,6 +29,11 @@ final class TextFamily {
         + firstValues.stream().mapToLong(value -> BYTES_PER_CONSTANT + value.length()).sum();
   }
 
+  /** Returns where the values that {@link #split} gives stand, as a {@link Lookalike} has it. */
+  int[] startsIn(Literals member) {
+    return lifted.stream().map(member::startOfPlainValue).toArray();
+  }
+
   /** Splits a member of the family, given the values of all its constants. */
   Fingerprint split(Literals member, List<String> values) {
     List<String> parameters = new ArrayList<>(values.size());

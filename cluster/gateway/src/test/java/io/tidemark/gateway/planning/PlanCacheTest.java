@@ -1,4 +1,12 @@
 package io.tidemark.gateway.planning;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tidemark.sql.Fingerprint;
+import io.tidemark.sql.Literals;
+import java.util.stream.IntStream;
+import java.util.regex.Pattern;
+import java.util.function.Supplier;
+import java.util.Random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +29,35 @@ class PlanCacheTest {
 
     assertThat(cache.parse(ranked.formatted(1800, 5), List.of()).constants())
         .containsExactly("1800");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT c# FROM t# WHERE a = ### AND b > -## AND c = - # LIMIT #",
+        "SELECT 1 FROM t WHERE a = 21474836#7 OR a = #.# OR a = #e# -- #",
+        "SELECT 1 FROM t WHERE a = 's-##' AND b = date '202#-01-1#' AND c = E'#';",
+        "SELECT 1 FROM t WHERE a = E'\\10#' OR a = '#''#' OR a = $t$'#'$t$ OR a = '#'\n'#'",
+        "SELECT * FROM (SELECT rank() OVER (ORDER BY a) FROM t) r WHERE rank <= ### AND b = '#'"
+      })
+  void textsThatDifferInDigitsAreSplitAsTheLexerWould(String pattern) {
+    Random random = new Random(1);
+    Supplier<String> texts =
+        () -> Pattern.compile("#").matcher(pattern).replaceAll(_ -> "" + "1111111074".charAt(random.nextInt(10)));
+    int matches = 0;
+    for (int i = 0; i < 2000; i++) {
+      String known = texts.get();
+      Literals literals = Literals.of(known).orElseThrow();
+      Fingerprint all = literals.liftAll();
+      int[] starts = IntStream.range(0, all.values().size()).map(literals::startOfPlainValue).toArray();
+      String sql = texts.get();
+      Fingerprint likewise = new Lookalike(known, all, starts).splitLikewise(sql);
+      if (likewise != null) {
+        matches++;
+        assertThat(likewise).isEqualTo(Literals.of(sql).orElseThrow().liftAll());
+      }
+    }
+    assertThat(matches).isPositive();
   }
 
   @Test
