@@ -148,7 +148,9 @@ The [bugs](bugs.md) have a short page each.
 
 | Page | What was decided |
 | --- | --- |
-| [Refusing queries](admission.md) | Queries wait in a queue, and are refused only after a second. |
+| [Refusing queries](admission.md) | Why refusing a share of all queries collapsed. |
+| [Shedding a spike](shedding-spikes.md) | Only what exceeds twice the usual rate is refused early. |
+| [Reading ahead](reading-ahead.md) | A short query is read while its epoch is confirmed. |
 | [Containing one input](containing-failures.md) | A row, a write, a view and a session each have a limit, and a view that keeps failing is suspended. |
 | [Bursts of output](bounding-bursts.md) | An operator with far more work than input does a bounded part in each epoch. |
 | [Sizing work before it is read](sizing-by-worst-case.md) | A batch is sized for the most that the views could make of it. |

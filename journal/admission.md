@@ -3,7 +3,7 @@
 **Problem.** After a cold start, a pause or a spike, more queries arrive than a gateway can answer, and clients send each refused query
 again. The overload must end by itself.
 
-**Today.** Each of a gateway's event loops keeps statements in one queue, oldest first, and refuses only one that has waited for a second.
+**In releases 0.2.0 and 0.3.0**, before [spikes were shed](shedding-spikes.md): each of a gateway's event loops keeps statements in one queue, oldest first, and refuses only one that has waited for a second.
 After any error that invites a retry, the session's next query is held back for 10 to 320 ms. This replaced the throttle of release 0.1.0,
 which the last part of this page describes.
 

@@ -1,9 +1,9 @@
-"""A spike of queries on the nodes' own cores makes the tables stale, and its excess waits instead of being refused.
+"""A spike of queries on the nodes' own cores must leave the tables fresh, and its excess be refused quickly.
 
 It measures time, so give it 32 processors and 60 GB of memory that nothing else uses.
 
 Steps: the benchmark `spike`, with six nodes on 12 cores.
-Right: the tables trail by at most 2 s, and the queries that are answered keep a p99 of 50 ms.
+Right: the tables trail by at most 2 s, and each try gets its rows or its refusal within 50 ms at p99.
 """
 import subprocess
 from rig import Short, bar

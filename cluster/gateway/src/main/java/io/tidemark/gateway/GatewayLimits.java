@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.gateway.wire.Readers;
 import io.tidemark.types.NodeMemory;
 import java.util.List;
 
@@ -20,11 +21,6 @@ public record GatewayLimits(
     List<Integer> cpus) {
   private static final int SCANS = 256;
   private static final double FULL_LOOP = 0.8;
-
-  /** The further threads that make short reads for each loop that needs over so much of a CPU. */
-  public record Readers(int count, double fromLoad) {
-    public static final Readers NONE = new Readers(0, 1);
-  }
 
   public GatewayLimits(int threads, double cpuShare, NodeMemory memory, int scans) {
     this(threads, Readers.NONE, cpuShare, memory, scans, List.of());

@@ -3,6 +3,7 @@ package io.tidemark.gateway;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.gateway.wire.Readers;
 import io.tidemark.types.NodeMemory;
 import java.io.IOException;
 import java.util.List;
@@ -13,8 +14,7 @@ import org.junit.jupiter.api.Test;
 class OffloadedReadsTest extends ShortPathTest {
   @Override
   GatewayLimits limits() {
-    return new GatewayLimits(
-        1, new GatewayLimits.Readers(2, 0), 1, NodeMemory.ofProcess(false), 8, List.of());
+    return new GatewayLimits(1, new Readers(2, 0), 1, NodeMemory.ofProcess(false), 8, List.of());
   }
 
   @Test

@@ -1,5 +1,4 @@
 package io.tidemark.sql;
-import java.util.regex.Pattern;
 
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
@@ -7,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**

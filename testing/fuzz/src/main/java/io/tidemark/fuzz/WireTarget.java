@@ -7,7 +7,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.tidemark.gateway.GatewayLimits;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.auth.Security;
@@ -20,6 +19,7 @@ import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.gateway.wire.Connection;
 import io.tidemark.gateway.wire.LoopState;
 import io.tidemark.gateway.wire.OpenSessions;
+import io.tidemark.gateway.wire.Readers;
 import io.tidemark.plan.Password;
 import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.types.MemoryPool;
@@ -116,7 +116,7 @@ final class WireTarget {
                     channel.eventLoop(),
                     false,
                     Runnable::run,
-                    GatewayLimits.Readers.NONE),
+                    Readers.NONE),
                 new OpenSessions(),
                 security))
         .fireChannelActive();

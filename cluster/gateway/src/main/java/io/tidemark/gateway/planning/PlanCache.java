@@ -1,5 +1,4 @@
 package io.tidemark.gateway.planning;
-import org.jspecify.annotations.Nullable;
 
 import io.tidemark.gateway.admission.SharedWork;
 import io.tidemark.sql.Fingerprint;
@@ -9,6 +8,7 @@ import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The texts that one event loop has seen lately. Only that loop uses it. */
 public final class PlanCache {
@@ -21,7 +21,7 @@ public final class PlanCache {
   private final RecentValues<Key, CompletableFuture<List<Template>>> texts;
   private final RecentValues<Fingerprint.Template, TextFamily> families;
   private final RecentValues<Integer, Lookalike> lookalikes;
- private final UnpaidPlans plans;
+  private final UnpaidPlans plans;
 
   /**
    * Makes a cache that parses and binds on {@code planners}, as that may take long.
@@ -32,7 +32,7 @@ public final class PlanCache {
     this.planners = planners;
     texts = new RecentValues<>(MAX_TEXTS, memoryBytes * 2 / 5);
     families = new RecentValues<>(MAX_TEXTS, memoryBytes / 10);
- lookalikes = new RecentValues<>(MAX_TEXTS, memoryBytes / 10);
+    lookalikes = new RecentValues<>(MAX_TEXTS, memoryBytes / 10);
     plans = new UnpaidPlans(memoryBytes * 2 / 5);
   }
 
@@ -62,7 +62,9 @@ public final class PlanCache {
   private @Nullable Fingerprint split(String sql) {
     Lookalike known = keeps(sql) ? lookalikes.get(Lookalike.hashOf(sql)) : null;
     Fingerprint likewise = known == null ? null : known.splitLikewise(sql);
-    return likewise != null ? likewise : Literals.of(sql).map(found -> lift(sql, found)).orElse(null);
+    return likewise != null
+        ? likewise
+        : Literals.of(sql).map(found -> lift(sql, found)).orElse(null);
   }
 
   private Fingerprint lift(String sql, Literals literals) {

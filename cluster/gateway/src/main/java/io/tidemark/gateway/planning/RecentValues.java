@@ -22,10 +22,9 @@ public final class RecentValues<K, V> {
     return entry == null ? null : entry.value;
   }
 
-  
   public void put(K key, V value, long bytes) {
     Entry<V> replaced = byRecency.remove(key);
- usedBytes += bytes - (replaced == null ? 0 : replaced.bytes);
+    usedBytes += bytes - (replaced == null ? 0 : replaced.bytes);
     while (!byRecency.isEmpty() && (byRecency.size() >= maxCount || usedBytes > maxBytes)) {
       usedBytes -= byRecency.pollFirstEntry().getValue().bytes;
     }

@@ -2,8 +2,8 @@ package io.tidemark.gateway.wire;
 
 import io.tidemark.gateway.admission.CostlyCursor;
 import io.tidemark.gateway.session.QueryBatcher;
-import io.tidemark.query.JointRun;
 import io.tidemark.query.planning.PreparedQuery;
+import io.tidemark.query.read.JointRun;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.Batch;
 import io.tidemark.types.WorkLimit;

@@ -2,7 +2,6 @@ package io.tidemark.gateway.wire;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
-import io.tidemark.gateway.GatewayLimits;
 import io.tidemark.gateway.session.Services;
 import java.lang.ref.WeakReference;
 import java.util.Map;
@@ -25,11 +24,7 @@ public final class LoopState {
   private final Map<Object, WeakReference<Object>> shared = new WeakHashMap<>();
 
   public LoopState(
-      Services services,
-      EventLoop loop,
-      boolean epoll,
-      Executor threads,
-      GatewayLimits.Readers readers) {
+      Services services, EventLoop loop, boolean epoll, Executor threads, Readers readers) {
     this.services = services;
     this.loop = loop;
     replies = new ShortReplies(services.rounds(), epoll);

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.gateway.GatewayLimits;
 import io.tidemark.gateway.session.QueryBatcher;
 import io.tidemark.router.Snapshot;
 import io.tidemark.runtime.TimeSlice;
@@ -28,7 +27,7 @@ final class Offloader {
 
   private final QueryBatcher rounds;
   private final Executor threads;
-  private final GatewayLimits.Readers readers;
+  private final Readers readers;
   private final List<ShortRead> gathered = new ArrayList<>();
   private @Nullable Snapshot epoch;
   private int away;
@@ -37,7 +36,7 @@ final class Offloader {
   private long countedCpuNanos;
   private long offloadedNanos;
 
-  Offloader(QueryBatcher rounds, Executor threads, GatewayLimits.Readers readers) {
+  Offloader(QueryBatcher rounds, Executor threads, Readers readers) {
     this.rounds = rounds;
     this.threads = threads;
     this.readers = readers;

@@ -1,21 +1,21 @@
 package io.tidemark.gateway.planning;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidemark.sql.Fingerprint;
-import io.tidemark.sql.Literals;
-import java.util.stream.IntStream;
-import java.util.regex.Pattern;
-import java.util.function.Supplier;
-import java.util.Random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.plan.Catalog;
+import io.tidemark.sql.Fingerprint;
+import io.tidemark.sql.Literals;
 import io.tidemark.types.MemoryPool;
 import io.tidemark.types.text.Zone;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlanCacheTest {
   private final PlanCache cache = new PlanCache(Runnable::run, 1 << 20);
@@ -43,13 +43,17 @@ class PlanCacheTest {
   void textsThatDifferInDigitsAreSplitAsTheLexerWould(String pattern) {
     Random random = new Random(1);
     Supplier<String> texts =
-        () -> Pattern.compile("#").matcher(pattern).replaceAll(_ -> "" + "1111111074".charAt(random.nextInt(10)));
+        () ->
+            Pattern.compile("#")
+                .matcher(pattern)
+                .replaceAll(_ -> "" + "1111111074".charAt(random.nextInt(10)));
     int matches = 0;
     for (int i = 0; i < 2000; i++) {
       String known = texts.get();
       Literals literals = Literals.of(known).orElseThrow();
       Fingerprint all = literals.liftAll();
-      int[] starts = IntStream.range(0, all.values().size()).map(literals::startOfPlainValue).toArray();
+      int[] starts =
+          IntStream.range(0, all.values().size()).map(literals::startOfPlainValue).toArray();
       String sql = texts.get();
       Fingerprint likewise = new Lookalike(known, all, starts).splitLikewise(sql);
       if (likewise != null) {

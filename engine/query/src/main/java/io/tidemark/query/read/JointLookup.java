@@ -8,7 +8,6 @@ import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Expr;
-import io.tidemark.query.JointRun;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.storage.ShardReader;

@@ -1,6 +1,6 @@
-package io.tidemark.query;
+package io.tidemark.query.read;
 
-import io.tidemark.query.read.RemoteKeys;
+import io.tidemark.query.ShardAccess;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Vector;
 import java.util.List;

@@ -1,0 +1,31 @@
+# Shedding a spike of queries
+
+**Problem.** Ten times the queries left the tables 3.8 to 11 s stale, and the excess waited in the clients. [Refusing had collapsed once](admission.md), because
+refused queries come back, and a gateway could not tell a spike from the backlog after a pause. And one `count(DISTINCT)` held a loop for over 600 ms.
+
+**Today.** A backlog is at most the usual rate times the time since the loop last kept up. So `Demand` allows twice that, and calls the rest a spike. Only
+then is a statement refused after 18 ms. Twice the usual rate is always answered, so refusals cannot keep an overload going. [The manual](../docs/overload.md#admission) has the rule.
+
+`RetryPace`, `LongStatementQueue`, the excuse after a futile rest and the refusal of a 65th costly query are gone. Long statements take their turns in `Admission`, and their threads'
+time counts towards the same share. Of twelve classes that throttled queries ten are left, and `Demand` is new. Those for scans, workers and coordinators were not touched.
+
+| option | result |
+| --- | --- |
+| Refuse whenever the queue stands, as CoDel does. | Not built. It refuses a cold start and every backlog. |
+| While ingest is behind, refuse all beyond the usual rate. | Not built. A backlog of events that began at night would keep the morning's queries out. |
+| Late after 12 ms, and a hard third of the CPUs throughout a spike | First row below. The refusals did not fit into the share, and so queued. |
+| **Late after 18 ms, and the share delays no refusal while ingest is fresh** | Second row |
+
+| `bench overload spike`, one run each | worst lag | answered a second | p99 of a try | refused before the spike |
+| --- | --- | --- | --- | --- |
+| The standard load: six nodes on 12 quiet cores, 30,000 queries | 1.2 s | 59,270 | **135 ms** | 0 |
+| One node on two busy cores, 200,000 generated events, 8,000 queries, 900 connections | 0.55 s | 30,620 | 49.4 ms | 0 |
+
+In the second run the loop left the spike whenever waits stayed just under 18 ms, and then took the higher rate for usual. A spike now ends only once waits are under a quarter of that.
+**The present rule has not been run at the standard load**, so B2 stays open. The benchmark used to judge answers from when they were first due, which no refusal can help. It now judges each try.
+
+## Long queries
+
+A query left its loop only if one step reached a limit that expressions check. Merging pages into a hash table checks nothing. Now the time between two batches of rows adds up, and after 1 ms
+the query moves. With 5 million orders on three nodes and four busy CPUs, point queries on the same gateway had a p99 of 6.9 ms beside `count(DISTINCT)` and 6.4 ms beside a median, in one run. The slowest took 22 ms.
+The first, cold query of that run was on another gateway, and beside it they had 11.7 ms and at worst 304. Release 0.3.0 had a p99 of 885 ms with 10 million orders on six CPUs.
