@@ -95,9 +95,10 @@ final class SinkReader {
             values(query, change.get("after"))));
   }
 
+  /** Returns all of a row's values, with those that the query reads first. */
   private static long[] values(Query query, JsonNode row) {
     return row.isNull()
         ? new long[0]
-        : query.columns().stream().map(row::get).mapToLong(JsonNode::longValue).toArray();
+        : Stream.concat(query.columns().stream(), row.propertyNames().stream()).distinct().map(row::get).mapToLong(JsonNode::longValue).toArray();
   }
 }

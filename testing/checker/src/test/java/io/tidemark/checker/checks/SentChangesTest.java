@@ -22,6 +22,14 @@ class SentChangesTest {
   }
 
   @Test
+  void aWrongOldValueIsFoundInAColumnThatNoQueryReads() {
+    story.add(new Entry.Sent(Query.ACCOUNTS, 10, "1", row(), row(1, 5, 3)));
+    story.breaks(
+        "Sinks",
+        () -> story.add(new Entry.Sent(Query.ACCOUNTS, 11, "1", row(1, 5, 4), row(1, 6, 3))));
+  }
+
+  @Test
   void aLostRecordIsFound() {
     story.breaks("Sinks", () -> story.read(Query.GROUPS, 0, 7, row(1, 2, 9)));
   }
