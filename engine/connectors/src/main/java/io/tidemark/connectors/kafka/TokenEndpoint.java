@@ -22,7 +22,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Gets access tokens by OAuth's grant for client credentials, and keeps each for half its life. */
+/** Gets access tokens by OAuth's grant for client credentials, and keeps each for half its life, or five minutes at most. */
 final class TokenEndpoint {
   static final List<String> OPTIONS =
       List.of(
@@ -35,12 +35,14 @@ final class TokenEndpoint {
 
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
   private static final long ASSUMED_LIFE_SECONDS = 60;
+  private static final long LONGEST_LIFE_SECONDS = 600;
 
   private final WebService service;
   private final String form;
   private final Map<String, String> extensions = new TreeMap<>();
   private CompletableFuture<String> token = new CompletableFuture<>();
   private long renewNanos = System.nanoTime();
+  private long expiryNanos = renewNanos;
 
   /** Throws a {@link SqlException} if an option is wrong. It contacts nobody. */
   TokenEndpoint(SourceOptions options) {
@@ -79,19 +81,25 @@ final class TokenEndpoint {
     return extensions;
   }
 
-  /** Returns a token, and blocks if it has to ask for one. */
-  synchronized String token() throws IOException {
-    if (System.nanoTime() - renewNanos >= 0) {
+  /**
+   * Returns a token, and blocks if it has to ask for one. While the endpoint fails, the last one
+   * serves until it expires.
+   */
+  synchronized String token(long nowNanos) throws IOException {
+    if (nowNanos - renewNanos >= 0) {
+      long askedNanos = System.nanoTime();
       try {
         JsonNode answer = ask();
+        long life = answer.path("expires_in").asLong(ASSUMED_LIFE_SECONDS);
         token = CompletableFuture.completedFuture(answer.path("access_token").asString());
-        renewNanos =
-            System.nanoTime()
-                + TimeUnit.SECONDS.toNanos(answer.path("expires_in").asLong(ASSUMED_LIFE_SECONDS))
-                    / 2;
+        expiryNanos = nowNanos + TimeUnit.SECONDS.toNanos(life);
+        // Brokers may stop taking a token early, as when its key is revoked, and nobody tells us.
+        renewNanos = nowNanos + TimeUnit.SECONDS.toNanos(Math.min(life, LONGEST_LIFE_SECONDS)) / 2;
       } catch (IOException e) {
-        token = CompletableFuture.failedFuture(e);
-        renewNanos = System.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
+        if (!token.isDone() || nowNanos - expiryNanos >= 0) {
+          token = CompletableFuture.failedFuture(e);
+        }
+        renewNanos = nowNanos + (System.nanoTime() - askedNanos) + PAUSE_AFTER_FAILURE.toNanos();
       }
     }
     if (token.isCompletedExceptionally()) {
