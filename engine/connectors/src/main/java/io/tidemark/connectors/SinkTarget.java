@@ -14,8 +14,12 @@ public interface SinkTarget {
   /** Checks that the target exists, and reads those positions that some slices have. */
   CompletableFuture<List<String>> positions(List<String> slices);
 
-  /** Makes a writer for the slice with this name, which is unique among all clusters. */
-  SliceWriter writer(String slice);
+  /**
+   * Makes a writer for the slice with this name, which is unique among all clusters.
+   *
+   * @param bufferBytes about how much memory it may take, besides a transaction's records
+   */
+  SliceWriter writer(String slice, long bufferBytes);
 
   /** Sends one slice. It takes one call at a time, and can only be closed once one has failed. */
   interface SliceWriter extends AutoCloseable {

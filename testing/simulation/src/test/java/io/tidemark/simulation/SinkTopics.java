@@ -85,7 +85,7 @@ final class SinkTopics {
       }
 
       @Override
-      public SliceWriter writer(String slice) {
+      public SliceWriter writer(String slice, long bufferBytes) {
         return new Writer(sink, slice);
       }
     };

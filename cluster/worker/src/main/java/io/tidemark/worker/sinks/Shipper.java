@@ -53,6 +53,7 @@ final class Shipper {
 
   private SinkTarget.@Nullable SliceWriter writer;
   private Map<String, String> writersOptions = Map.of();
+  private long writersBytes;
   private boolean isBusy;
   private @Nullable SinkPosition position;
 
@@ -152,6 +153,10 @@ final class Shipper {
     if (isBusy) {
       return;
     }
+    if (writersBytes > now.memoryBytes) {
+      // More slices share the memory by now.
+      closeWriter();
+    }
     if (writer == null) {
       if (mayOpen(now)) {
         open(now, header.deletedKey());
@@ -179,8 +184,9 @@ final class Shipper {
   }
 
   private void open(Order now, byte[] deletedKey) {
+    writersBytes = now.memoryBytes / 2;
     SinkTarget.SliceWriter opened =
-        connectors.target(now.sink).writer(now.progress.identity().sliceName(slice));
+        connectors.target(now.sink).writer(now.progress.identity().sliceName(slice), writersBytes);
     writer = opened;
     await(
         now,

@@ -57,7 +57,8 @@ public final class TokenCallbacks implements AuthenticateCallbackHandler {
         // Only brokers look inside a token.
         case OAuthBearerTokenCallback wanted ->
             wanted.token(
-                new BasicOAuthBearerToken(from.token(System.nanoTime()), Set.of(), Long.MAX_VALUE, "", null));
+                new BasicOAuthBearerToken(
+                    from.token(System.nanoTime()), Set.of(), Long.MAX_VALUE, "", null));
         case SaslExtensionsCallback wanted ->
             wanted.extensions(new SaslExtensions(from.extensions()));
         default -> throw new UnsupportedCallbackException(callback);

@@ -22,7 +22,10 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Gets access tokens by OAuth's grant for client credentials, and keeps each for half its life, or five minutes at most. */
+/**
+ * Gets access tokens by OAuth's grant for client credentials, and keeps each for half its life, or
+ * five minutes at most.
+ */
 final class TokenEndpoint {
   static final List<String> OPTIONS =
       List.of(

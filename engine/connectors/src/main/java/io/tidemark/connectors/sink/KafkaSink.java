@@ -31,6 +31,9 @@ public final class KafkaSink implements SinkTarget {
   static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_RECORD_BYTES = 16 << 20;
 
+  /** About what the compressor takes that each batch has until it is sent. */
+  private static final int COMPRESSOR_BYTES = 256 << 10;
+
   final String topic;
   final String progressTopic;
   private final String brokers;
@@ -76,7 +79,7 @@ public final class KafkaSink implements SinkTarget {
     return run(
         () -> {
           try (ProgressTopic progress = new ProgressTopic(this)) {
-            Uuid target = progress.describeTarget().topicId();
+            Uuid target = progress.awaitTarget().topicId();
             return slices.isEmpty() || !progress.exists()
                 ? List.of()
                 : progress.read(slices, target);
@@ -86,8 +89,8 @@ public final class KafkaSink implements SinkTarget {
   }
 
   @Override
-  public SliceWriter writer(String slice) {
-    SliceWriter writer = new KafkaSliceWriter(this, slice);
+  public SliceWriter writer(String slice, long bufferBytes) {
+    SliceWriter writer = new KafkaSliceWriter(this, slice, bufferBytes);
     onNewWriter.accept(writer);
     return writer;
   }
@@ -107,7 +110,7 @@ public final class KafkaSink implements SinkTarget {
     return settings;
   }
 
-  Map<String, Object> producerSettings(String slice) {
+  Map<String, Object> producerSettings(String slice, long bytesPerPartition) {
     Map<String, Object> settings = clientSettings();
     settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, slice);
     settings.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, TIMEOUT.toMillis());
@@ -115,12 +118,20 @@ public final class KafkaSink implements SinkTarget {
     settings.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, compression);
     settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, MAX_RECORD_BYTES);
     settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, MAX_RECORD_BYTES);
+    // A producer takes a whole batch for each partition that it writes, and keeps it for good.
+    settings.put(ProducerConfig.BATCH_SIZE_CONFIG, Math.clamp(bytesPerPartition, 1, 128 << 10));
     // Each transaction ends with a flush, so only full batches need to leave earlier.
-    settings.put(ProducerConfig.BATCH_SIZE_CONFIG, 128 << 10);
     settings.put(ProducerConfig.LINGER_MS_CONFIG, 100);
     // A broker turns a transaction away until it has written the markers of the one before.
     settings.put(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, 10);
     return settings;
+  }
+
+  /** Returns for how many partitions a producer may fill batches at once. */
+  long openBatches(long bufferBytes) {
+    return compression.equals("none")
+        ? Long.MAX_VALUE
+        : Math.ceilDiv(bufferBytes, COMPRESSOR_BYTES);
   }
 
   /** Runs a blocking call, and sorts its failure. */

@@ -59,6 +59,29 @@ final class ProgressTopic implements AutoCloseable {
             new SinkFailure(SinkFailure.Kind.MISSING, "topic " + sink.topic + " does not exist"));
   }
 
+  /** Allows for a topic that has just been created, of which brokers learn a moment later. */
+  TopicDescription awaitTarget() throws ExecutionException, InterruptedException {
+    long deadline = System.nanoTime() + KafkaSink.TIMEOUT.toNanos() / 3;
+    while (describe(sink.topic).isEmpty() && System.nanoTime() - deadline < 0) {
+      Thread.sleep(100);
+    }
+    return describeTarget();
+  }
+
+  /** Fails unless the sink's topic is still the one with this id. */
+  void requireTarget(Uuid id) throws ExecutionException, InterruptedException {
+    if (!describeTarget().topicId().equals(id)) {
+      throw recreated();
+    }
+  }
+
+  private SinkFailure recreated() {
+    return new SinkFailure(
+        SinkFailure.Kind.LASTING,
+        "topic %s was deleted and created again; drop the sink and create it again"
+            .formatted(sink.topic));
+  }
+
   boolean exists() throws ExecutionException, InterruptedException {
     return describe(partition.topic()).isPresent();
   }
@@ -135,10 +158,7 @@ final class ProgressTopic implements AutoCloseable {
   private String positionIn(String value, Uuid target) {
     String prefix = target + " ";
     if (!value.startsWith(prefix)) {
-      throw new SinkFailure(
-          SinkFailure.Kind.LASTING,
-          "topic %s was deleted and created again; drop the sink and create it again"
-              .formatted(sink.topic));
+      throw recreated();
     }
     return value.substring(prefix.length());
   }

@@ -63,8 +63,9 @@ class TokenEndpointTest {
   private void issue(HttpExchange exchange) throws IOException {
     try (exchange) {
       exchange.sendResponseHeaders(down ? 503 : 200, 0);
-      String answer = "{\"access_token\":\"%d\",\"expires_in\":3600}";
-      exchange.getResponseBody().write(answer.formatted(issued.incrementAndGet()).getBytes(UTF_8));
+      String answer =
+          "{\"access_token\":\"%d\",\"expires_in\":3600}".formatted(issued.incrementAndGet());
+      exchange.getResponseBody().write(answer.getBytes(UTF_8));
     }
   }
 }

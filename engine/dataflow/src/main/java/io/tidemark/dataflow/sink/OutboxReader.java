@@ -150,7 +150,7 @@ public final class OutboxReader {
     cursor =
         row == null
             ? OutboxFormat.endOf(current.last())
-            : OutboxFormat.key(current.first(), OutboxFormat.SUM, last);
+            : OutboxFormat.key(current.first(), OutboxFormat.SUM, between(last, row));
     entries = null;
     return new Page(
         current.last(),
@@ -159,6 +159,21 @@ public final class OutboxReader {
         cursor,
         current.first(),
         storedBytes);
+  }
+
+  /**
+   * Returns a short key that is no less than a row, and less than the next. A position is stored
+   * outside, where a whole row may not fit.
+   */
+  private static byte[] between(byte[] row, byte[] next) {
+    for (int at = Arrays.mismatch(row, next) + 1; at < row.length; at++) {
+      if (row[at] != (byte) 0xff) {
+        byte[] key = Arrays.copyOf(row, at + 1);
+        key[at]++;
+        return key;
+      }
+    }
+    return row;
   }
 
   private SinkProgress.Span enterSpan() {

@@ -40,7 +40,7 @@ final class Sinks {
                   rowsByKey.values().stream()
                       .map(rows -> requireNonNull(rows.floorEntry(read.knownEpoch())).getValue())
                       .filter(row -> row.length > 0)
-.map(row -> Arrays.copyOf(row, query.columns().size()))
+                      .map(row -> Arrays.copyOf(row, query.columns().size()))
                       .toList());
           finding.expect(
               Arrays.deepEquals(read.rows(), topic),

@@ -99,6 +99,10 @@ final class SinkReader {
   private static long[] values(Query query, JsonNode row) {
     return row.isNull()
         ? new long[0]
-        : Stream.concat(query.columns().stream(), row.propertyNames().stream()).distinct().map(row::get).mapToLong(JsonNode::longValue).toArray();
+        : Stream.concat(query.columns().stream(), row.propertyNames().stream())
+            .distinct()
+            .map(row::get)
+            .mapToLong(JsonNode::longValue)
+            .toArray();
   }
 }

@@ -12,6 +12,7 @@ import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -138,6 +139,88 @@ class KafkaSinksTest {
           .containsExactly("{\"id\":0,\"body\":\"" + "x".repeat(5000) + "\"}", null);
       all.run("DROP SINK small");
     }
+  }
+
+  @Test
+  void aSnapshotOfRowsThatJustFitTheTopicIsSent() throws Exception {
+    try (SinkTopic topic = new SinkTopic(all.kafka, "large", Map.of())) {
+      all.kafka.createTopic("large_progress", 1, Map.of("cleanup.policy", "compact"));
+      all.run("CREATE TABLE files (id INT PRIMARY KEY, body TEXT)");
+      all.run("INSERT INTO files SELECT n, repeat('x', 900000) FROM generate_series(1, 7) AS n");
+      all.run(
+          """
+          CREATE SINK large FROM files
+          WITH (%s, envelope = 'upsert', key = 'id', parallelism = 1, progress_topic = 'large_progress')
+          """
+              .formatted(options("large", "json")));
+
+      KafkaCluster.await(() -> topic.read().stream().map(Sent::key).distinct().count(), 7L);
+      assertThat(topic.readToEnd().stream().map(Sent::key)).hasSize(7);
+      all.run("DROP TABLE files CASCADE");
+    }
+  }
+
+  @Test
+  void aSinkStopsIfItsTopicIsCreatedAgainWhileItRuns() throws Exception {
+    all.run("CREATE TABLE cards (id INT PRIMARY KEY); INSERT INTO cards VALUES (1)");
+    try (SinkTopic topic = new SinkTopic(all.kafka, "twice", Map.of())) {
+      all.run(
+          "CREATE SINK twice FROM cards WITH (%s, envelope = 'upsert', key = 'id', parallelism = 1)"
+              .formatted(options("twice", "json")));
+      KafkaCluster.await(() -> topic.read().size(), 1);
+    }
+    all.admin.deleteTopics(List.of("twice")).all().get();
+    Thread.sleep(Duration.ofSeconds(1));
+    try (SinkTopic topic = new SinkTopic(all.kafka, "twice", Map.of())) {
+      all.run("INSERT INTO cards VALUES (3)");
+
+      all.await(
+          "SELECT state, error LIKE '%created again%' FROM tidemark.sinks WHERE name = 'twice'",
+          "stopped|t");
+      assertThat(topic.readToEnd()).isEmpty();
+      all.run("DROP TABLE cards CASCADE");
+    }
+  }
+
+  @Test
+  void manySlicesWriteManyPartitionsWithinTheirMemory() throws Exception {
+    all.kafka.createTopic("wide", 500);
+    try (LocalCluster node =
+            LocalCluster.start(dir.resolve("wide"), LocalCluster.Options.SMALL.withNodes(1));
+        Connection sql = node.connect(0);
+        var statement = sql.createStatement()) {
+      for (String compression : List.of("lz4", "none")) {
+        statement.execute("CREATE TABLE wide (id INT PRIMARY KEY)");
+        for (int sink = 0; sink < 4; sink++) {
+          statement.execute(
+              "CREATE SINK s%d FROM wide WITH (%s, envelope = 'upsert', key = 'id', compression = '%s')"
+                  .formatted(sink, options("wide", "json"), compression));
+        }
+        for (int rows : List.of(100, 20_000)) {
+          statement.execute(
+              "INSERT INTO wide SELECT * FROM generate_series(%d, %d)".formatted(rows, 2 * rows));
+          String sent =
+              "SELECT count(*) FROM tidemark.sinks WHERE sent_epoch >= "
+                  + Rows.of(sql, "SELECT current_epoch()").getFirst();
+          KafkaCluster.await(() -> Rows.of(sql, sent), List.of("4"));
+        }
+        statement.execute("DROP TABLE wide CASCADE");
+      }
+    }
+    all.admin.deleteTopics(List.of("wide")).all().get();
+  }
+
+  @Test
+  void aTopicThatTheBrokersLearnOfAMomentLaterIsNotMissing() throws Exception {
+    all.run("CREATE TABLE early (id INT PRIMARY KEY)");
+    try (var later = Executors.newSingleThreadScheduledExecutor()) {
+      var _ = later.schedule(() -> all.kafka.createTopic("late", 1), 1, TimeUnit.SECONDS);
+      assertDoesNotThrow(() ->
+          all.run(
+              "CREATE SINK late FROM early WITH (%s, envelope = 'upsert', key = 'id', parallelism = 1)"
+                  .formatted(options("late", "json"))));
+    }
+    all.run("DROP TABLE early CASCADE");
   }
 
   @Test
