@@ -50,6 +50,7 @@ The [bugs](bugs.md) have a short page each.
 | [Recovery times](recovery-times.md) | A restarted worker warms up on real events and takes its share in steps, because its return did more harm than its loss. |
 | [Losing a machine under load](losing-a-machine.md) | A recovery deals partitions by their cost, and workers warm up while they load their replicas. |
 | [Placing replicas](placement.md) | Runs of shards share their three workers, and go to the emptiest ones. |
+| [Serving nodes](serving-nodes.md) | A serving node is in no placement. It asks followers for their deltas, and keeps the epochs that it holds by itself. |
 | [Moving work without a pause](moving-work.md) | Leads and partitions move at a barrier, under one rule. |
 | [Moving work off a slow worker](balancing.md) | Release 0.1.0 had four rules for that, which the one rule has replaced. |
 | [From 4 workers to 1,000](scaling.md) | From 96 workers on, rows and barriers travel through groups. |

@@ -17,6 +17,7 @@ import io.tidemark.runtime.Disk;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.worker.exchange.DataMessage;
+import io.tidemark.worker.replicas.FeedMessage;
 import io.tidemark.worker.replicas.ReplicaMessage;
 import java.time.Duration;
 import java.time.Instant;
@@ -164,7 +165,11 @@ class ServingNodesTest {
   }
 
   @Test
-  void movingWorkLeavesNoGapInItsFeed() {
+  void movingWorkLeavesNoGapInItsFeedThoughItHearsOfThatLate() {
+    simulation
+        .network()
+        .delay(
+            sent -> Duration.ofMillis(sent.message() instanceof FeedMessage.Subscribe ? 150 : 0));
     var drained =
         gateway()
             .cluster()

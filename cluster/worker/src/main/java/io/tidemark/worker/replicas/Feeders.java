@@ -80,11 +80,13 @@ public final class Feeders {
     feeders.forEach(this::ask);
   }
 
+  /** A replica that is no longer assigned will stop getting deltas before this node hears of it. */
   private NodeId choose(int shard) {
     ShardPlacement replicas = placement.shards().get(shard);
     List<NodeId> followers =
         replicas.inSync().stream()
             .filter(node -> !node.equals(replicas.leader()) && !isSilent(node))
+            .filter(replicas.assigned()::contains)
             .sorted()
             .toList();
     return followers.isEmpty()
