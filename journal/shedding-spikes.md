@@ -20,6 +20,7 @@ time counts towards the same share. Of twelve classes that throttled queries ten
 | --- | --- | --- | --- | --- |
 | The standard load: six nodes on 12 quiet cores, 30,000 queries | 1.2 s | 59,270 | **135 ms** | 0 |
 | One node on two busy cores, 200,000 generated events, 8,000 queries, 900 connections | 0.55 s | 30,620 | 49.4 ms | 0 |
+| The same with the present rule, on a busier machine | 0.36 s | 17,923 | 47.1 ms | 0 |
 
 In the second run the loop left the spike whenever waits stayed just under 18 ms, and then took the higher rate for usual. A spike now ends only once waits are under a quarter of that.
 **The present rule has not been run at the standard load**, so B2 stays open. The benchmark used to judge answers from when they were first due, which no refusal can help. It now judges each try.
