@@ -21,6 +21,9 @@ At first a view that began within the log had no watermark there, and counted fi
 would take an entry for each run of late events. A few checkpoints for each partition would cost such a view a large share of the history that is left. So the source
 keeps only the greatest distance from a late event back to the one that set its watermark, and the view reads that far before it counts.
 
+The fault test once ended with few windows closed. The leader's clock was an hour slow, and the majority bounded the cluster's time only from
+above, so all events lay in its future. Correcting the clocks in the test only hid that. The majority now bounds it from below too.
+
 Lanes decode one partition side by side. Locking the partition for a whole poll would have made that serial, so slices draw tickets,
 and only the judging is in order.
 

@@ -47,7 +47,7 @@ class EventTimeUnderFaultsTest {
     nemesis.start();
     work(40);
     nemesis.heal();
-    simulation.nodes().forEach(this::setClockRight);
+    leaveOneClockSlow();
     simulation.runFor(Duration.ofSeconds(25));
     work(10);
     // All partitions fall idle, which takes the watermarks to their greatest.
@@ -64,10 +64,19 @@ class EventTimeUnderFaultsTest {
                 .isEqualTo(rows.entrySet()));
   }
 
-  /** While the cluster's time is far behind, all events are from its future. */
-  private void setClockRight(SimulatedNode node) {
-    node.jumpWallClock(
-        simulation.now().plusSeconds(Shop.START).minusMillis(node.platform().clock().wallMillis()));
+  /** Two slow clocks may be the cluster's time, and then all events are from its future. */
+  private void leaveOneClockSlow() {
+    simulation.nodes().stream()
+        .filter(node -> lagOf(node).toSeconds() > 0)
+        .skip(1)
+        .forEach(node -> node.jumpWallClock(lagOf(node)));
+  }
+
+  private Duration lagOf(SimulatedNode node) {
+    return simulation
+        .now()
+        .plusSeconds(Shop.START)
+        .minusMillis(node.platform().clock().wallMillis());
   }
 
   private void work(int seconds) {

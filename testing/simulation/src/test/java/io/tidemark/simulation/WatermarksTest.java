@@ -3,6 +3,7 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.plan.RelationState;
 import io.tidemark.protocol.TimedVerdicts;
 import io.tidemark.router.Snapshot;
@@ -97,6 +98,20 @@ class WatermarksTest {
     pass(5);
     send(0, 23, 3702, 24);
     assertInTime(20, 21, 22, 23, 3700, 3701, 3702);
+  }
+
+  @Test
+  void oneSlowClockHoldsNoWatermarkBack() {
+    long second = 3610;
+    for (SimulatedNode node : cluster.simulation.nodes()) {
+      node.jumpWallClock(Duration.ofHours(-2));
+      pass(30);
+      send(0, second);
+      send(1, second);
+      assertThat(watermark()).isEqualTo(Long.toString(second - 10));
+      node.jumpWallClock(Duration.ofHours(2));
+      second += 30;
+    }
   }
 
   @Test

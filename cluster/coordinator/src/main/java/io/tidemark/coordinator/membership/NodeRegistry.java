@@ -103,9 +103,10 @@ public final class NodeRegistry {
   }
 
   /**
-   * Returns the time of day, unless that is well ahead of what a majority of the coordinators has
-   * reached. An epoch's time never falls, so one clock that jumps would otherwise hold it for good.
-   * A sole coordinator goes by a majority of all nodes instead, once two others can outvote it.
+   * Returns the time of day, unless that is far from what a majority of the coordinators has
+   * reached. An epoch's time never falls, so one clock that jumps would otherwise hold it for good,
+   * and a slow one would keep all windows from closing. A sole coordinator goes by a majority of
+   * all nodes instead, once two others can outvote it.
    */
   public long agreedWallMillis() {
     List<NodeId> voters = voters();
@@ -116,7 +117,8 @@ public final class NodeRegistry {
         .sorted(Comparator.reverseOrder())
         .skip(electors / 2)
         .findFirst()
-        .map(reached -> Math.min(own, reached + TOLERATED_SKEW_MILLIS))
+        .map(reached ->
+            Math.clamp(own, reached - TOLERATED_SKEW_MILLIS, reached + TOLERATED_SKEW_MILLIS))
         .orElse(own);
   }
 
