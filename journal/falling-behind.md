@@ -25,8 +25,9 @@ A new view that could not keep up never finished its `CREATE`, since its sources
 
 Pacing is a mode, and being behind is only its possible outcome. So a wrong suspicion costs one more stage in each epoch for a minute, and seldom a refused read.
 
-A worker cannot tell a costly view from a backlog that all share, so the leader decides, by the lanes' time for each view. It looks for a gap in the sorted costs of a late source's readers.
+A worker cannot tell a costly view from a backlog that all share, so the leader decides, by the lanes' CPU time for each view. It looks for a gap in the sorted costs of a late source's readers.
 A share of the total would not do: of 500 equal views, some 450 together always take nine tenths. The factors of ten and three were chosen, and not tuned.
+Going by elapsed time failed: on a machine with a load of 200, a plain `GROUP BY` was left behind. A quick verdict now also needs 30 µs of CPU for each row.
 
 ## What each change gained
 

@@ -3,7 +3,7 @@ package io.tidemark.plan;
 /**
  * What a view, or the reading of a source, has cost on some lanes.
  *
- * @param nanos the lanes' time, including any in which they waited for a CPU
+ * @param nanos about the lanes' CPU time
  * @param rows how many rows it has taken from other relations
  */
 public record ViewCost(long nanos, long rows) {

@@ -104,6 +104,11 @@ public final class Pipeline implements AutoCloseable {
             "the tables stand still at %d of %d events".formatted(taken, backlog.events()));
       }
     }
+    // Input that a view has only stored is work that has yet to be done.
+    while (System.nanoTime() - startNanos < limit.toNanos()
+        && !"0".equals(Scripts.value(connection, "SELECT count(*) FROM tidemark.relations WHERE state = 'behind'"))) {
+      Thread.sleep(POLL_PERIOD);
+    }
   }
 
   private long eventsTaken() throws SQLException {

@@ -31,6 +31,9 @@ final class CostlyViews {
   /** About what it costs to store a row for later, which leaving a view behind does not save. */
   private static final long STORING_NANOS_PER_ROW = 1000;
 
+  /** An ordinary aggregate or join costs less, even while its code is being compiled. */
+  private static final long DEAR_NANOS_PER_ROW = 30_000;
+
   private final SourceBacklogs backlogs;
 
   /** Those of the last epoch. Code that runs for the first time is slow in any view. */
@@ -100,7 +103,9 @@ final class CostlyViews {
           Math.max(
               Math.max(costOf.apply(readers.get(count)).nanos(), costOf.apply(source).nanos()),
               STORING_NANOS_PER_ROW * least.rows());
-      if (matters(least) && least.nanos() >= (grows ? MORE : FAR_MORE) * others) {
+      boolean costsFarMore = least.nanos() >= Math.max(FAR_MORE * others, DEAR_NANOS_PER_ROW * least.rows());
+      boolean costsMore = grows && fallsBehind && least.nanos() >= MORE * others;
+      if (matters(least) && (costsFarMore || costsMore)) {
         List<RelationId> costly =
             readers.stream().limit(count).filter(catalog::mayLeaveBehind).toList();
         if (delayOthers(catalog, costly, readers)) {
@@ -122,7 +127,7 @@ final class CostlyViews {
   }
 
   private static boolean matters(ViewCost cost) {
-    return cost.nanos() >= Timings.DIRECT.epoch().toNanos() / 2;
+    return cost.rows() > 0 && cost.nanos() >= Timings.DIRECT.epoch().toNanos() / 2;
   }
 
   private static boolean delayOthers(

@@ -208,7 +208,7 @@ final class PacedViews {
       long aimNanos = yields ? Math.min(tookNanos / 2, AIM_NANOS) : AIM_NANOS;
       boolean rewrites = pace.sharesBursts && bursting.contains(view);
       // An epoch that is slow for other reasons must not keep the view from ever catching up.
-      boolean matters = !rewrites && rows > 0 && nanos * paces.size() > tookNanos / 2;
+      boolean matters = !rewrites && rows > 0 && nanos * paces.size() > tookNanos / 4;
       if (matters && tookNanos > aimNanos) {
         pace.limit(Math.min(pace.rows, rows * aimNanos / tookNanos));
       } else if ((rewrites || !bursting.contains(view))

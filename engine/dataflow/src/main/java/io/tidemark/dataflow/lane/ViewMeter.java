@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.runtime.TimeSlice;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.schedule.StageSchedule;
@@ -22,6 +23,8 @@ final class ViewMeter {
   /** A view whose every step is shorter holds up no epoch that is sized by time. */
   private static final long NOTICED_NANOS = 200_000;
 
+  private static final long SAMPLE_NANOS = 1_000_000;
+
   private final LongSupplier clockNanos;
   private final Function<RelationId, HeapGuard.Account> accounts;
   private final StageSchedule schedule;
@@ -33,7 +36,9 @@ final class ViewMeter {
   private final long[] rowsByTask;
   private final BitSet charged = new BitSet();
   private Map<RelationId, ViewCost> costs = new HashMap<>();
-  private long chargedNanos;
+  private long unchargedNanos;
+  private long sampledNanos;
+  private long sampledCpuNanos;
   private final Map<ViewFailure.Culprit, Long> nanosByOperator = new HashMap<>();
   private StageSchedule.@Nullable Task current;
   private long sinceNanos;
@@ -54,11 +59,12 @@ final class ViewMeter {
   StageSchedule.@Nullable Task charge(StageSchedule.@Nullable Task task) {
     StageSchedule.Task before = current;
     long now = clockNanos.getAsLong();
+    long nanos = now - sinceNanos;
+    long worked = withoutWaits(nanos, now);
+    unchargedNanos += before == null ? worked : 0;
     if (before != null) {
-      long nanos = now - sinceNanos;
-      nanosByTask[before.number()] += nanos;
+      nanosByTask[before.number()] += worked;
       charged.set(before.number());
-      chargedNanos += nanos;
       if (nanos > NOTICED_NANOS) {
         nanosByOperator.merge(culprits.get(before.number()), nanos, Long::sum);
       }
@@ -69,6 +75,20 @@ final class ViewMeter {
     return before;
   }
 
+  /**
+   * Returns about how much of a step the lane had a CPU. On a busy machine any view can seem costly
+   * otherwise. The thread's own clock is too slow to read for each step.
+   */
+  private long withoutWaits(long stepNanos, long now) {
+    if (now - sampledNanos <= SAMPLE_NANOS || stepNanos == 0) {
+      return stepNanos;
+    }
+    long used = TimeSlice.cpuNanos() - sampledCpuNanos;
+    sampledNanos = now;
+    sampledCpuNanos += used;
+    return Math.clamp(used, 0, Math.max(0, stepNanos));
+  }
+
   /** Counts rows that a task takes from another relation. */
   void countInput(StageSchedule.Task task, int rows) {
     rowsByTask[task.number()] += rows;
@@ -77,10 +97,12 @@ final class ViewMeter {
 
   /** Works as {@link Dataflow#read} does. */
   int read(RelationId source, IntSupplier poll) {
-    long before = clockNanos.getAsLong() - chargedNanos;
+    charge(null);
+    long before = unchargedNanos;
     int events = poll.getAsInt();
     if (events > 0) {
-      long nanos = clockNanos.getAsLong() - chargedNanos - before;
+      charge(null);
+      long nanos = unchargedNanos - before;
       costs.merge(source, new ViewCost(nanos, 0), ViewCost::plus);
     }
     return events;
