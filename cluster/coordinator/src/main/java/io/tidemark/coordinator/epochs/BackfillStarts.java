@@ -69,7 +69,8 @@ final class BackfillStarts {
 
   /** Returns a build's materialized views and indexes, each after those that it reads. */
   static List<Relation.View> viewsOf(Catalog catalog, Build build) {
-    return catalog.views().filter(view -> build.adds().contains(view.id())).toList();
+    Set<RelationId> added = Set.copyOf(build.adds());
+    return catalog.views().filter(view -> added.contains(view.id())).toList();
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
@@ -53,6 +56,10 @@ final class Backfills {
   private final SourceWatch watch;
   private final Consumer<CommitLogRecord> log;
   private final SortedMap<RelationId, Course> started = new TreeMap<>();
+
+  /** The same, by the relations whose history they read, as of the last plan. */
+  private final Map<RelationId, Map<RelationId, Course>> startedByInput = new HashMap<>();
+
   private final Set<RelationId> finished = new HashSet<>();
 
   private final BuildSources buildSources;
@@ -99,14 +106,21 @@ final class Backfills {
       Catalog catalog, SortedMap<RelationId, SourceProgress> sources, int shardsPerLoad) {
     int shards = state.placement().shards().size();
     List<Relation.View> building = catalog.views().filter(Relation.View::building).toList();
-    started.keySet().retainAll(building.stream().map(Relation::id).toList());
+    started.keySet().retainAll(building.stream().map(Relation::id).collect(Collectors.toSet()));
     List<RelationId> builds = catalog.builds().stream().map(Build::id).toList();
     buildSources.retain(builds);
     handovers.retain(builds);
     List<EpochPlan.Load> loads = new ArrayList<>();
+    Map<RelationId, Optional<BackfillStarts>> startsByBuild = new HashMap<>();
+    startedByInput.clear();
     for (Relation.View view : building) {
-      Course course = started.computeIfAbsent(view.id(), _ -> start(catalog, view, sources));
+      Course course =
+          started.computeIfAbsent(view.id(), _ -> start(catalog, view, build ->
+              startsByBuild.computeIfAbsent(build.id(), _ -> findStarts(catalog, build, view, sources))));
       if (course != null) {
+        for (RelationId input : view.backfills()) {
+          startedByInput.computeIfAbsent(input, _ -> new TreeMap<>()).put(view.id(), course);
+        }
         boolean inherits = view.inheritance() != null;
         boolean readsTables = view.reads().stream().anyMatch(input -> !isReplayed(catalog, input));
         // Users' tables lie in one shard, so there is nothing to spread over epochs.
@@ -129,9 +143,8 @@ final class Backfills {
   List<EpochPlan.Replay> replays(
       Catalog catalog, RelationId source, SourceProgress progress, int budget) {
     List<EpochPlan.Replay> replays = new ArrayList<>();
-    started.forEach((view, build) -> {
-      if (isReplayed(catalog, source)
-          && ((Relation.View) catalog.get(view)).backfills().contains(source)) {
+    startedByInput.getOrDefault(source, Map.of()).forEach((view, build) -> {
+      if (isReplayed(catalog, source)) {
         long[] starts =
             Offsets.extend(build.starts.getOrDefault(source, new long[0]), progress.origins());
         long[] committed = state.history().latest().replayOffsets(view, source);
@@ -268,9 +281,7 @@ final class Backfills {
 
   /** Returns where the started views that read a source begin. Offsets that they lack are 0. */
   List<long[]> startsOf(Catalog catalog, RelationId source) {
-    return started.entrySet().stream()
-        .filter(build -> ((Relation.View) catalog.get(build.getKey())).backfills().contains(source))
-        .map(build -> build.getValue().starts.getOrDefault(source, new long[0]))
+    return startedByInput.getOrDefault(source, Map.of()).values().stream().map(build -> build.starts.getOrDefault(source, new long[0]))
         .toList();
   }
 
@@ -399,8 +410,7 @@ final class Backfills {
     }
   }
 
-  private @Nullable Course start(
-      Catalog catalog, Relation.View view, SortedMap<RelationId, SourceProgress> sources) {
+  private @Nullable Course start(Catalog catalog, Relation.View view, Function<Build, Optional<BackfillStarts>> startsOf) {
     Course course = new Course();
     course.goalsSetNanos = clock.nanos();
     BackfillProgress resumed = state.history().latest().builds().get(view.id());
@@ -414,26 +424,9 @@ final class Backfills {
       return course;
     }
     Build build = catalog.buildOf(view.id()).orElseThrow();
-    if (!Collections.disjoint(build.adds(), finished)) {
-      return null;
-    }
-    Optional<String> silence = buildSources.silence(catalog, build, sources);
-    silence.ifPresent(reason -> fail(view.id(), reason));
-    if (silence.isPresent()
-        || !buildSources.knowsLogs(catalog, build, sources)
-        || state.history().latest().sources().values().stream()
-            .anyMatch(RejectionLists::isMissing)) {
-      return null;
-    }
     BackfillStarts starts =
-        new BackfillStarts(
-            catalog,
-            build,
-            sources,
-            watch::found,
-            this::hasMetCompaction,
-            state.history().latest());
-    if (starts.awaitsCommit()) {
+        build.adds().stream().anyMatch(finished::contains) ? null : startsOf.apply(build).orElse(null);
+    if (starts == null || starts.awaitsCommit()) {
       return null;
     }
     String refusal = starts.refusal();
@@ -451,6 +444,19 @@ final class Backfills {
       log.accept(new CommitLogRecord.StartBuild(view.id(), recorded, starts.gaps()));
     }
     return course;
+  }
+
+  /** Returns where all views of a build start, once that is known. It may fail the given one. */
+  private Optional<BackfillStarts> findStarts(Catalog catalog, Build build, Relation.View view, SortedMap<RelationId, SourceProgress> sources) {
+    Optional<String> silence = buildSources.silence(catalog, build, sources);
+    silence.ifPresent(reason -> fail(view.id(), reason));
+    if (silence.isPresent()
+        || !buildSources.knowsLogs(catalog, build, sources)
+        || state.history().latest().sources().values().stream()
+            .anyMatch(RejectionLists::isMissing)) {
+      return Optional.empty();
+    }
+    return Optional.of(new BackfillStarts(catalog, build, sources, watch::found, this::hasMetCompaction, state.history().latest()));
   }
 
   /** Each view is asked, so that their rounds run side by side. */

@@ -124,7 +124,7 @@ final class BuildSources {
 
   /** Says which source a build has waited for in vain, if it cannot start without that. */
   Optional<String> silence(Catalog catalog, Build build, Map<RelationId, SourceProgress> sources) {
-    List<RelationId> direct = directSources(catalog, build);
+    Set<RelationId> direct = Set.copyOf(directSources(catalog, build));
     Set<RelationId> added = addedSources(catalog, build);
     return catalog.sources().stream()
         .filter(source ->
@@ -183,9 +183,8 @@ final class BuildSources {
   }
 
   static List<RelationId> sourcesOf(Catalog catalog, Relation.View view) {
-    return SourceWatch.sourcesOf(catalog).stream()
-        .map(Relation::id)
-        .filter(view.backfills()::contains)
+    return view.backfills().stream()
+        .filter(id -> id.value() >= Catalog.FIRST_USER_ID && catalog.get(id) instanceof Relation.Source)
         .toList();
   }
 }

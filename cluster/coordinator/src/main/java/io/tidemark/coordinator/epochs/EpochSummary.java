@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class EpochSummary {
   private final EpochPlanner.Planned planned;
   private final List<EpochResult> results;
+  private final Map<RelationId, List<Reading>> readingsBySource;
   private final CommittedEpoch previous;
   private final long timeMicros;
 
@@ -45,6 +47,7 @@ final class EpochSummary {
     this.planned = planned;
     this.timeMicros = timeMicros;
     this.results = results;
+    readingsBySource = readings().collect(Collectors.groupingBy(Reading::source));
     this.previous = previous;
   }
 
@@ -152,9 +155,7 @@ final class EpochSummary {
     LogHoles all =
         Stream.concat(
                 Stream.ofNullable(before == null ? null : before.holes()),
-                readings()
-                    .filter(reading -> reading.source().equals(feed.source()))
-                    .map(Reading::holes))
+                readingsOf(feed.source()).map(Reading::holes))
             .reduce(LogHoles.NONE, LogHoles::plus)
             .after(offsets);
     return all.equals(LogHoles.NONE) ? null : all;
@@ -170,7 +171,7 @@ final class EpochSummary {
     Watermark rule = requireNonNull(Watermark.of((Relation.Source) planned.catalog().get(source)));
     return new WatermarkSummary(feed, plan, rule, previous, watch.found(source))
         .after(
-            readings().filter(each -> each.source().equals(source)).toList(),
+            readingsOf(source).toList(),
             offsets,
             timeMicros,
             wallMillis);
@@ -181,9 +182,11 @@ final class EpochSummary {
   }
 
   private Stream<Reading> readings(EpochPlan.Feed feed, @Nullable RelationId view) {
-    return readings()
-        .filter(reading ->
-            reading.source().equals(feed.source()) && Objects.equals(reading.view(), view));
+    return readingsOf(feed.source()).filter(reading -> Objects.equals(reading.view(), view));
+  }
+
+  private Stream<Reading> readingsOf(RelationId source) {
+    return readingsBySource.getOrDefault(source, List.of()).stream();
   }
 
   /** No CPU time would help a source that stands still, so only those that have advanced count. */

@@ -158,7 +158,7 @@ final class SourceReading implements AutoCloseable {
     Set<RelationId> views = new HashSet<>();
     // An upsert source feeds a table of its own.
     views.add(source.id());
-    catalog.views().filter(view -> !view.building()).map(Relation::id).forEach(views::add);
+    views.addAll(catalog.inputs().readersOf(source.id()));
     liveViews = views;
     joinLevelReplays();
   }
