@@ -106,7 +106,7 @@ public final class Pipeline implements AutoCloseable {
     }
     // Input that a view has only stored is work that has yet to be done.
     while (System.nanoTime() - startNanos < limit.toNanos()
-        && !"0".equals(Scripts.value(connection, "SELECT count(*) FROM tidemark.relations WHERE state = 'behind'"))) {
+        && number("SELECT count(*) FROM tidemark.relations WHERE state = 'behind'") > 0) {
       Thread.sleep(POLL_PERIOD);
     }
   }
@@ -115,6 +115,10 @@ public final class Pipeline implements AutoCloseable {
     String sql =
         "SELECT sum(next_offset) FROM tidemark.source_offsets WHERE source IN ('%s')"
             .formatted(String.join("', '", sources));
+    return number(sql);
+  }
+
+  private long number(String sql) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet sum = statement.executeQuery(sql)) {
       sum.next();
