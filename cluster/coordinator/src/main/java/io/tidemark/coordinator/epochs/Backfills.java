@@ -1,8 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.stream.Collectors;
-import java.util.function.Function;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
@@ -29,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +35,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -115,8 +115,15 @@ final class Backfills {
     startedByInput.clear();
     for (Relation.View view : building) {
       Course course =
-          started.computeIfAbsent(view.id(), _ -> start(catalog, view, build ->
-              startsByBuild.computeIfAbsent(build.id(), _ -> findStarts(catalog, build, view, sources))));
+          started.computeIfAbsent(
+              view.id(),
+              _ ->
+                  start(
+                      catalog,
+                      view,
+                      build ->
+                          startsByBuild.computeIfAbsent(
+                              build.id(), _ -> findStarts(catalog, build, view, sources))));
       if (course != null) {
         for (RelationId input : view.backfills()) {
           startedByInput.computeIfAbsent(input, _ -> new TreeMap<>()).put(view.id(), course);
@@ -143,22 +150,25 @@ final class Backfills {
   List<EpochPlan.Replay> replays(
       Catalog catalog, RelationId source, SourceProgress progress, int budget) {
     List<EpochPlan.Replay> replays = new ArrayList<>();
-    startedByInput.getOrDefault(source, Map.of()).forEach((view, build) -> {
-      if (isReplayed(catalog, source)) {
-        long[] starts =
-            Offsets.extend(build.starts.getOrDefault(source, new long[0]), progress.origins());
-        long[] committed = state.history().latest().replayOffsets(view, source);
-        long[] position = Offsets.later(starts, committed);
-        boolean waits = RejectionLists.isMissing(state.history().latest().sources().get(source));
-        replays.add(
-            new EpochPlan.Replay(
-                view,
-                position,
-                waits ? 0 : budget,
-                wholeBefore(catalog, view, progress),
-                waits ? EpochPlan.Judging.NONE : judging(catalog, view, source, position)));
-      }
-    });
+    startedByInput
+        .getOrDefault(source, Map.of())
+        .forEach((view, build) -> {
+          if (isReplayed(catalog, source)) {
+            long[] starts =
+                Offsets.extend(build.starts.getOrDefault(source, new long[0]), progress.origins());
+            long[] committed = state.history().latest().replayOffsets(view, source);
+            long[] position = Offsets.later(starts, committed);
+            boolean waits =
+                RejectionLists.isMissing(state.history().latest().sources().get(source));
+            replays.add(
+                new EpochPlan.Replay(
+                    view,
+                    position,
+                    waits ? 0 : budget,
+                    wholeBefore(catalog, view, progress),
+                    waits ? EpochPlan.Judging.NONE : judging(catalog, view, source, position)));
+          }
+        });
     return replays;
   }
 
@@ -281,7 +291,8 @@ final class Backfills {
 
   /** Returns where the started views that read a source begin. Offsets that they lack are 0. */
   List<long[]> startsOf(Catalog catalog, RelationId source) {
-    return startedByInput.getOrDefault(source, Map.of()).values().stream().map(build -> build.starts.getOrDefault(source, new long[0]))
+    return startedByInput.getOrDefault(source, Map.of()).values().stream()
+        .map(build -> build.starts.getOrDefault(source, new long[0]))
         .toList();
   }
 
@@ -410,7 +421,8 @@ final class Backfills {
     }
   }
 
-  private @Nullable Course start(Catalog catalog, Relation.View view, Function<Build, Optional<BackfillStarts>> startsOf) {
+  private @Nullable Course start(
+      Catalog catalog, Relation.View view, Function<Build, Optional<BackfillStarts>> startsOf) {
     Course course = new Course();
     course.goalsSetNanos = clock.nanos();
     BackfillProgress resumed = state.history().latest().builds().get(view.id());
@@ -425,7 +437,9 @@ final class Backfills {
     }
     Build build = catalog.buildOf(view.id()).orElseThrow();
     BackfillStarts starts =
-        build.adds().stream().anyMatch(finished::contains) ? null : startsOf.apply(build).orElse(null);
+        build.adds().stream().anyMatch(finished::contains)
+            ? null
+            : startsOf.apply(build).orElse(null);
     if (starts == null || starts.awaitsCommit()) {
       return null;
     }
@@ -447,7 +461,11 @@ final class Backfills {
   }
 
   /** Returns where all views of a build start, once that is known. It may fail the given one. */
-  private Optional<BackfillStarts> findStarts(Catalog catalog, Build build, Relation.View view, SortedMap<RelationId, SourceProgress> sources) {
+  private Optional<BackfillStarts> findStarts(
+      Catalog catalog,
+      Build build,
+      Relation.View view,
+      SortedMap<RelationId, SourceProgress> sources) {
     Optional<String> silence = buildSources.silence(catalog, build, sources);
     silence.ifPresent(reason -> fail(view.id(), reason));
     if (silence.isPresent()
@@ -456,7 +474,14 @@ final class Backfills {
             .anyMatch(RejectionLists::isMissing)) {
       return Optional.empty();
     }
-    return Optional.of(new BackfillStarts(catalog, build, sources, watch::found, this::hasMetCompaction, state.history().latest()));
+    return Optional.of(
+        new BackfillStarts(
+            catalog,
+            build,
+            sources,
+            watch::found,
+            this::hasMetCompaction,
+            state.history().latest()));
   }
 
   /** Each view is asked, so that their rounds run side by side. */

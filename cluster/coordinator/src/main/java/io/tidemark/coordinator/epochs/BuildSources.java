@@ -184,7 +184,8 @@ final class BuildSources {
 
   static List<RelationId> sourcesOf(Catalog catalog, Relation.View view) {
     return view.backfills().stream()
-        .filter(id -> id.value() >= Catalog.FIRST_USER_ID && catalog.get(id) instanceof Relation.Source)
+        .filter(
+            id -> id.value() >= Catalog.FIRST_USER_ID && catalog.get(id) instanceof Relation.Source)
         .toList();
   }
 }

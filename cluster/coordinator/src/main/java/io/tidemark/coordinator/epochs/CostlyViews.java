@@ -6,6 +6,7 @@ import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.ViewPriority;
 import io.tidemark.protocol.Timings;
 import io.tidemark.types.RelationId;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -63,7 +64,7 @@ final class CostlyViews {
     for (RelationId source : sources) {
       List<RelationId> culprits = culprits(catalog, source, costs, paced, isSlow);
       suspects.addAll(culprits);
-      if (!Collections.disjoint(culprits, earlier) || leaveNoDoubt(culprits, costs)) {
+      if (!Collections.disjoint(culprits, earlier) || leaveNoDoubt(culprits, costs, paced)) {
         found.addAll(culprits);
         // The others get their chance to catch up without these.
         backlogs.beginAnew(source);
@@ -103,8 +104,13 @@ final class CostlyViews {
           Math.max(
               Math.max(costOf.apply(readers.get(count)).nanos(), costOf.apply(source).nanos()),
               STORING_NANOS_PER_ROW * least.rows());
-      boolean costsFarMore = least.nanos() >= Math.max(FAR_MORE * others, DEAR_NANOS_PER_ROW * least.rows());
-      boolean costsMore = grows && fallsBehind && least.nanos() >= MORE * others;
+      boolean costsFarMore =
+          least.nanos() >= Math.max(FAR_MORE * others, DEAR_NANOS_PER_ROW * least.rows());
+      boolean costsMore =
+          grows
+              && fallsBehind
+              && least.nanos() >= MORE * others
+              && takeMost(readers.subList(0, count), costs, paced, MORE);
       if (matters(least) && (costsFarMore || costsMore)) {
         List<RelationId> costly =
             readers.stream().limit(count).filter(catalog::mayLeaveBehind).toList();
@@ -119,11 +125,21 @@ final class CostlyViews {
   /**
    * Returns whether some views took seconds, and far more than all else in their epoch together.
    */
-  private static boolean leaveNoDoubt(List<RelationId> views, Map<RelationId, ViewCost> costs) {
-    long own =
-        views.stream().mapToLong(view -> costs.getOrDefault(view, ViewCost.NONE).nanos()).sum();
-    long all = costs.values().stream().mapToLong(ViewCost::nanos).sum();
-    return own >= PlacementLimits.REVIEW.toNanos() && own >= FAR_MORE * (all - own);
+  private static boolean leaveNoDoubt(
+      List<RelationId> views, Map<RelationId, ViewCost> costs, Set<RelationId> paced) {
+    return nanosOf(views, costs) >= PlacementLimits.REVIEW.toNanos()
+        && takeMost(views, costs, paced, FAR_MORE);
+  }
+
+  /** Returns whether some views cost so many times as much as all other work that cannot wait. */
+  private static boolean takeMost(
+      List<RelationId> views, Map<RelationId, ViewCost> costs, Set<RelationId> paced, int times) {
+    long own = nanosOf(views, costs);
+    return own >= times * (nanosOf(costs.keySet(), costs) - nanosOf(paced, costs) - own);
+  }
+
+  private static long nanosOf(Collection<RelationId> ids, Map<RelationId, ViewCost> costs) {
+    return ids.stream().mapToLong(id -> costs.getOrDefault(id, ViewCost.NONE).nanos()).sum();
   }
 
   private static boolean matters(ViewCost cost) {

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -170,11 +170,7 @@ final class EpochSummary {
     }
     Watermark rule = requireNonNull(Watermark.of((Relation.Source) planned.catalog().get(source)));
     return new WatermarkSummary(feed, plan, rule, previous, watch.found(source))
-        .after(
-            readingsOf(source).toList(),
-            offsets,
-            timeMicros,
-            wallMillis);
+        .after(readingsOf(source).toList(), offsets, timeMicros, wallMillis);
   }
 
   Stream<Reading> readings() {

@@ -79,6 +79,23 @@ class CostlyViewsTest {
   }
 
   @Test
+  void theCostliestOfManyOrdinaryViewsStays() {
+    views("normal", 400, 100, 100, 100);
+    backlogs.keepsUp(SOURCE);
+    growBacklog();
+    assertThat(verdict()).isEmpty();
+  }
+
+  @Test
+  void aViewWhoseRowsAreCheapIsNotBlamedForAMomentsDelay() {
+    views("normal", 900, 5);
+    costs.put(FIRST, new ViewCost(900_000_000, 60_000));
+    backlogs.keepsUp(SOURCE);
+    backlogs.trails(SOURCE, 1000, 0);
+    assertThat(verdict()).isEmpty();
+  }
+
+  @Test
   void aViewThatHoldsNoOtherBackStays() {
     views("normal", 900);
     growBacklog();

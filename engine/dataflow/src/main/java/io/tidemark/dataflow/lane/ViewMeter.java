@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.runtime.TimeSlice;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.ViewCost;
+import io.tidemark.runtime.TimeSlice;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;

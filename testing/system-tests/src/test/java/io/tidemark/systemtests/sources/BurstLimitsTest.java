@@ -193,7 +193,8 @@ class BurstLimitsTest {
   void aCriticalJoinThatCannotKeepUpHoldsItsSourceUntilItIsDropped() throws Exception {
     createSource("p", "n BIGINT");
     site.run("CREATE MATERIALIZED VIEW seen AS SELECT count(*) AS n FROM p");
-    site.run("CREATE MATERIALIZED VIEW pairs WITH (priority = 'critical') AS SELECT sum(a.n * b.n) AS n FROM p a, p b");
+    site.run(
+        "CREATE MATERIALIZED VIEW pairs WITH (priority = 'critical') AS SELECT sum(a.n * b.n) AS n FROM p a, p b");
     int events = 0;
     while (!site.query(
             "SELECT staleness > INTERVAL '3 seconds' FROM tidemark.relations WHERE name = 'pairs'")
