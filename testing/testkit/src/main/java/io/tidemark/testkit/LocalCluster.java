@@ -31,6 +31,8 @@ public final class LocalCluster implements AutoCloseable {
   /** The processes that were told to end, or whose deaths have been reported. */
   private final Set<Long> accountedFor = ConcurrentHashMap.newKeySet();
 
+  private final Set<String> died = ConcurrentHashMap.newKeySet();
+
   /**
    * How to start a cluster.
    *
@@ -155,11 +157,18 @@ public final class LocalCluster implements AutoCloseable {
     Commands.run(command("down")).checkedOutput();
   }
 
+  /** Returns the names of the nodes that have ever ended although nothing here stopped them. */
+  public Set<String> deaths() {
+    reportDeaths();
+    return Set.copyOf(died);
+  }
+
   /** Prints the end of the log of each node that has ended although nothing here stopped it. */
   private void reportDeaths() {
     for (Member node : members) {
       long pid = node.pid().orElse(0);
       if (pid != 0 && NodeLogs.hasEnded(pid) && accountedFor.add(pid)) {
+        died.add(node.name());
         NodeLogs.printEnd(node.name(), node.logFile());
       }
     }

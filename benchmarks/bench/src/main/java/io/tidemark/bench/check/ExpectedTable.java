@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What one table must hold. Each possible key has a slot, and each value is a long: money is in
  * cents and time in milliseconds.
  */
-interface ExpectedTable {
+public interface ExpectedTable {
   /** How a column's values are read and written. */
   enum Unit {
     COUNT,
@@ -17,7 +17,7 @@ interface ExpectedTable {
 
   /** A column of the table. */
   record Heading(String name, Unit unit) {
-    static Heading count(String name) {
+    public static Heading count(String name) {
       return new Heading(name, Unit.COUNT);
     }
   }

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The expected {@code fraud_score}. */
 final class FraudScore implements ExpectedTable {
+  static final int UNITS_COLUMN = 3;
   static final int SCORE_COLUMN = 7;
 
   private static final int ORDERS = 0;

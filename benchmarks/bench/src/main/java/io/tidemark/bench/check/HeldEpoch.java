@@ -55,7 +55,7 @@ public final class HeldEpoch implements AutoCloseable {
   }
 
   /** Finds each row that is wrong, repeated, missing or not meant to be there. */
-  void compare(ExpectedTable table, Verdict verdict) throws SQLException {
+  public void compare(ExpectedTable table, Verdict verdict) throws SQLException {
     List<Heading> headings = table.headings();
     String names = headings.stream().map(Heading::name).collect(Collectors.joining(", "));
     String place = "epoch %d, %s (%s): ".formatted(offsets.epoch(), table.name(), names);

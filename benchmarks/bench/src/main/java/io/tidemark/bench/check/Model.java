@@ -82,6 +82,10 @@ final class Model {
         .toList();
   }
 
+  FraudScore buyers() {
+    return buyers;
+  }
+
   long unitsSold() {
     return IntStream.range(0, sellers.slots()).mapToLong(sellers::units).sum();
   }

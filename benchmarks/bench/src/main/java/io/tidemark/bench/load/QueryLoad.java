@@ -44,6 +44,9 @@ public final class QueryLoad implements AutoCloseable {
 
     /** Hears how long after it was sent one try got its rows or its error. */
     default void tried(long nanos) {}
+
+    /** Hears of each query once, after its last try or when it is given up unsent. */
+    default void settled(Query.Kind kind, long latencyNanos, boolean answered) {}
   }
 
   /** Starts to open the connections, spread evenly over the gateways. */
@@ -217,6 +220,7 @@ public final class QueryLoad implements AutoCloseable {
       if (query != null) {
         long latencyNanos = System.nanoTime() - dueNanos(number);
         results.add(query.kind(), number >= plan.firstMeasured(), latencyNanos, error);
+        listener.settled(query.kind(), latencyNanos, error == null);
         Gateway gateway = askedAt.remove(number);
         if (gateway != null) {
           listener.ended(gateway, latencyNanos, error);

@@ -90,6 +90,18 @@ public final class MainJob {
     load.warmupSeconds = Math.max(load.warmupSeconds, seconds);
   }
 
+  /** Adds the dashboards with this many queries a second, unless the options name a rate. */
+  public void addDashboards(long queriesPerSecond) {
+    if (load.dashboards == null) {
+      load.dashboards = queriesPerSecond;
+    }
+  }
+
+  /** Holds no epoch open while the load runs, as a gateway's restart would lose it. */
+  public void checkOnlyAtEnd() {
+    load.samples = 0;
+  }
+
   public void useGenerator() {
     load.generator = true;
   }

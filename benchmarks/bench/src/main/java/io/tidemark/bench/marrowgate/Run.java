@@ -74,6 +74,7 @@ final class Run {
       execute(options.sources(testbed.brokers()));
       if (options.backlog == 0) {
         execute(options.views());
+        scenario.viewsCreated(gateways.getFirst(), testbed.brokers());
       }
     }
     long startMillis =
@@ -187,6 +188,7 @@ final class Run {
             Stream.concat(results.samples().stream(), told.answers().stream()).toList(),
             Stream.concat(audits.stream(), told.audits().stream()).toList(),
             held);
+    scenario.check(sightings, verdict);
     watcher.violations().forEach(verdict::addWrong);
     List<String> failures =
         Stream.concat(

@@ -1,5 +1,6 @@
 package io.tidemark.bench.marrowgate;
 
+import io.tidemark.bench.check.Verdict;
 import io.tidemark.bench.load.Answer;
 import io.tidemark.bench.load.Clients;
 import io.tidemark.bench.load.QueryLoad;
@@ -10,6 +11,7 @@ import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.connectors.marketplace.Marketplace;
 import io.tidemark.connectors.marketplace.Schedule;
 import io.tidemark.testkit.LocalCluster;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,14 @@ public interface Scenario {
   default Duration retention(EventStream stream, Duration usual) {
     return usual;
   }
+
+  /** Is called once the views over Kafka exist, before the first event. */
+  default void viewsCreated(Gateway gateway, String brokers)
+      throws SQLException, InterruptedException {}
+
+  /** Checks what the scenario has added to the job, once the last event is in the tables. */
+  default void check(List<Sighting> sightings, Verdict verdict)
+      throws SQLException, InterruptedException {}
 
   /** Returns the marketplace whose events the job is to use. */
   default Marketplace shape(Marketplace usual) {

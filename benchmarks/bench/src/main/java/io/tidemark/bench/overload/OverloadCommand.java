@@ -178,7 +178,7 @@ public final class OverloadCommand implements Callable<Integer> {
   }
 
   private Script spike() {
-    Spike spike = new Spike(job.isBeside());
+    Spike spike = new Spike(job.isBeside(), Spike.LENGTH);
     return new Script(
         Spike.LENGTH.toSeconds() + AFTERMATH_SECONDS,
         (timeline, start) -> {
@@ -206,7 +206,7 @@ public final class OverloadCommand implements Callable<Integer> {
 
   private Script allAtOnce() {
     List<Trouble> troubles =
-        new ArrayList<>(List.of(new Spike(job.isBeside()), hotItems(MANY_KEYS)));
+        new ArrayList<>(List.of(new Spike(job.isBeside(), Spike.LENGTH), hotItems(MANY_KEYS)));
     if (slowDisk != null) {
       troubles.add(new Slowdown(slowDisk));
     }

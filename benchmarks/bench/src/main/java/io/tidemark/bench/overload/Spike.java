@@ -16,30 +16,35 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
-/** Ten times the queries for a minute, from as many connections again, with twenty full scans. */
-final class Spike implements Trouble {
+/** Ten times the queries for a while, from as many connections again, with twenty full scans. */
+public final class Spike implements Trouble {
   static final Duration LENGTH = Duration.ofMinutes(1);
 
   private static final int FACTOR = 10;
   private static final int SCANS = 20;
-  private static final Duration BETWEEN_SCANS = Duration.ofSeconds(1);
   private static final Duration SCAN_PATIENCE = Duration.ofMinutes(5);
   private static final long P99_MILLIS = 50;
 
   private final Queue<Auditor.Audit> audits = new ConcurrentLinkedQueue<>();
   private final Queue<String> scanFailures = new ConcurrentLinkedQueue<>();
   private final int scans;
+  private final Duration length;
   private @Nullable QueryLoad load;
   private long normalRate;
 
   /** A run that sends queries beside another leaves the scans to that one. */
-  Spike(boolean beside) {
+  public Spike(boolean beside, Duration length) {
+    this.length = length;
     scans = beside ? 0 : SCANS;
   }
 
   @Override
   public void prepare(Stage stage) {
-    Scenario.Job job = stage.job();
+    connect(stage.job(), stage.queries());
+  }
+
+  /** Starts to open the further connections. */
+  public void connect(Scenario.Job job, QueryLoad.Listener listener) {
     normalRate = job.queriesPerSecond();
     load =
         new QueryLoad(
@@ -47,20 +52,25 @@ final class Spike implements Trouble {
             job.gateways(),
             job.clients(),
             new SecureRandom().nextLong(),
-            stage.queries());
+            listener);
   }
 
   @Override
   public void inflict(Stage stage) throws InterruptedException {
-    List<Gateway> gateways = stage.job().gateways();
+    send(stage.job().gateways());
+  }
+
+  /** Sends the queries. The scans begin in the first third of the time. */
+  public void send(List<Gateway> gateways) throws InterruptedException {
+    Duration betweenScans = length.dividedBy(3 * SCANS);
     try (QueryLoad queries = requireNonNull(load)) {
-      queries.start(Duration.ZERO, LENGTH);
+      queries.start(Duration.ZERO, length);
       for (int i = 0; i < scans; i++) {
         Gateway gateway = gateways.get(i % gateways.size());
         Thread.ofPlatform().daemon().start(() -> scan(gateway));
-        Thread.sleep(BETWEEN_SCANS);
+        Thread.sleep(betweenScans);
       }
-      Thread.sleep(LENGTH.minus(BETWEEN_SCANS.multipliedBy(scans)));
+      Thread.sleep(length.minus(betweenScans.multipliedBy(scans)));
       queries.finish();
     }
   }

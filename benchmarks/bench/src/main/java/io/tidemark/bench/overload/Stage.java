@@ -19,18 +19,18 @@ import java.util.function.Supplier;
  * @param queries hears of the trouble's own queries
  * @param timeline gives the seconds so far
  */
-record Stage(
+public record Stage(
     Scenario.Job job,
     Optional<LocalCluster> cluster,
     QueryLoad.Listener queries,
     Supplier<Timeline> timeline) {
   private static final Duration AWAY = Duration.ofSeconds(10);
 
-  static void announce(String what) {
+  public static void announce(String what) {
     System.out.println(Instant.now() + "  " + what);
   }
 
-  static void sleepUntil(long millis) throws InterruptedException {
+  public static void sleepUntil(long millis) throws InterruptedException {
     long remaining = millis - System.currentTimeMillis();
     if (remaining > 0) {
       Thread.sleep(remaining);

@@ -3,8 +3,8 @@ package io.tidemark.bench.overload;
 import java.util.Locale;
 
 /** Something that a scenario is meant to show, and what was measured. */
-record Target(String claim, boolean met, String measured) {
-  static Target atMost(String claim, double value, long limit, String unit) {
+public record Target(String claim, boolean met, String measured) {
+  public static Target atMost(String claim, double value, long limit, String unit) {
     return new Target(claim, value <= (double) limit, figures(value, "at most", limit, unit));
   }
 
@@ -12,7 +12,7 @@ record Target(String claim, boolean met, String measured) {
     return new Target(claim, value >= (double) limit, figures(value, "at least", limit, unit));
   }
 
-  String line() {
+  public String line() {
     return "%-7s %s: %s".formatted(met ? "met" : "MISSED", claim, measured);
   }
 

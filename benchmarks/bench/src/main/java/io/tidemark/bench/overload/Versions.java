@@ -12,7 +12,7 @@ import java.util.Set;
  * Definitions of {@code seller_revenue} that a reader can tell apart. Version n counts each order n
  * times, so version 1 is the main job's own. Its queries read only the other columns.
  */
-final class Versions {
+public final class Versions {
   private static final int TOP_SELLERS = 100;
   private static final String COUNT = "count(*) FILTER (WHERE kind = 'placed')";
 
@@ -28,7 +28,7 @@ final class Versions {
 
   private Versions() {}
 
-  static String definition(int version) {
+  public static String definition(int version) {
     return Scripts.views().stream()
         .filter(sql -> sql.startsWith("CREATE MATERIALIZED VIEW seller_revenue"))
         .findFirst()

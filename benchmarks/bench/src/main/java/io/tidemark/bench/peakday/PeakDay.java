@@ -1,0 +1,143 @@
+package io.tidemark.bench.peakday;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.bench.check.HeldEpoch;
+import io.tidemark.bench.check.Verdict;
+import io.tidemark.bench.load.QueryLoad;
+import io.tidemark.bench.marrowgate.Scenario;
+import io.tidemark.bench.watch.Sighting;
+import io.tidemark.bench.watch.StateWatcher;
+import io.tidemark.bench.wire.Gateway;
+import io.tidemark.connectors.marketplace.EventStream;
+import io.tidemark.connectors.marketplace.Schedule;
+import io.tidemark.testkit.LocalCluster;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
+import org.jspecify.annotations.Nullable;
+
+/** Joins the day's phases and measurements to a run of the main job. */
+final class PeakDay implements Scenario {
+  private static final List<String> CRITICAL =
+      List.of("item_stock", "seller_revenue", "seller_hourly", "top_sellers", "fraud_score");
+  private static final Duration OVERTIME = Duration.ofMinutes(3);
+
+  private final Duration warmUp;
+  private final Duration length;
+  private final RandomGenerator random;
+  private final Latencies latencies = new Latencies();
+  private String brokers = "";
+  private Duration usualRetention = Duration.ZERO;
+  private @Nullable LocalCluster cluster;
+  private @Nullable Running running;
+  private @Nullable DayReport report;
+  private Set<String> deaths = Set.of();
+
+  private record Running(Job job, Day day, Agenda agenda, StateWatcher states) {}
+
+  PeakDay(Duration warmUp, Duration length, long seed) {
+    this.warmUp = warmUp;
+    this.length = length;
+    random = new SplittableRandom(seed);
+  }
+
+  DayReport report() {
+    return requireNonNull(report);
+  }
+
+  Set<String> deaths() {
+    return deaths;
+  }
+
+  @Override
+  public boolean expectsFaults() {
+    return true;
+  }
+
+  @Override
+  public void clusterStarted(LocalCluster started) {
+    cluster = started;
+  }
+
+  /** The replacement reads all orders again. */
+  @Override
+  public Duration retention(EventStream stream, Duration usual) {
+    usualRetention = usual;
+    return stream == EventStream.ORDERS ? usual.plus(warmUp).plus(length).plus(OVERTIME) : usual;
+  }
+
+  @Override
+  public void viewsCreated(Gateway gateway, String kafka)
+      throws SQLException, InterruptedException {
+    brokers = kafka;
+    RetryingClient client = new RetryingClient(List.of(gateway));
+    for (String view : CRITICAL) {
+      client.value("ALTER MATERIALIZED VIEW " + view + " SET (priority = 'critical')");
+    }
+    client.value(PriceList.DEFINITION);
+  }
+
+  @Override
+  public void loadStarts(Job job) {
+    // Latencies are kept by whole seconds of the clock.
+    long startMillis = System.currentTimeMillis() / 1000 * 1000 + warmUp.toMillis();
+    Day day = new Day(job, requireNonNull(cluster), length, random, latencies);
+    Agenda agenda = new Agenda(startMillis, length);
+    running = new Running(job, day, agenda, new StateWatcher(job.gateways(), startMillis));
+    agenda.start(
+        random,
+        phase -> {
+          day.run(phase);
+          if (phase == Phase.REPLACEMENT) {
+            restoreRetention();
+          }
+        });
+  }
+
+  @Override
+  public QueryLoad.Listener queries() {
+    return latencies;
+  }
+
+  @Override
+  public Told loadEnded() {
+    Running run = requireNonNull(running);
+    run.agenda.finish(OVERTIME);
+    run.states.close();
+    deaths = requireNonNull(cluster).deaths();
+    return run.day.told();
+  }
+
+  @Override
+  public void check(List<Sighting> sightings, Verdict verdict)
+      throws SQLException, InterruptedException {
+    Running run = requireNonNull(running);
+    Schedule schedule = run.job.marketplace().schedule();
+    report = new DayReport(run.agenda, schedule, sightings, latencies, run.states);
+    try (HeldEpoch last = HeldEpoch.open(run.job.gateways().getFirst(), schedule.partitions())) {
+      run.day.check(last, verdict);
+    }
+  }
+
+  private void restoreRetention() throws InterruptedException, ExecutionException {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, EventStream.ORDERS.sqlName());
+    var retention = new ConfigEntry("retention.ms", Long.toString(usualRetention.toMillis()));
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", brokers))) {
+      admin
+          .incrementalAlterConfigs(
+              Map.of(topic, List.of(new AlterConfigOp(retention, AlterConfigOp.OpType.SET))))
+          .all()
+          .get();
+    }
+  }
+}
