@@ -5,7 +5,7 @@ A row was interned, and its state copied out, decoded, merged, encoded, compared
 took 0.49 of the time. It had fixed widths, keys of whole words, no NULLs, no retractions and no readers downstream.
 
 **Today.** Rows that travel in blocks are added to [packed groups](../docs/storage.md#packed-groups) where the store has them. The store's inner loops
-are shorter too. The write path takes 0.71 to 0.74 of its former time, so **the prototype's gain is not reached**.
+are shorter too. The write path takes 0.71 to 0.74 of its former time and the whole job about 0.94, so **the prototype's gain is not reached**.
 
 ## The design
 
@@ -33,12 +33,28 @@ at the same time on the same four CPUs. The figures are ns of CPU time for each 
 | In place, with each row's shifts looked up. It had 20 million keys, where the old build took 157, 891 and 334. | 153 | 724 | 328 | 0.89 |
 | One loop for each length, and probes that keep their keys' words | 143 | 514 | 188 | 0.86 |
 | The undo log's next lines fetched ahead, and probes' arrays reused. The old build did not run beside this step and the next. | 158 | 536 | 177 | |
-| Eleven helpers inlined by a JVM option | 147 | 526 | 160 | |
+| Twelve helpers inlined by a JVM option | 147 | 526 | 160 | |
 | The combiner samples keys in place of a trial | 141 | 468 | 145 | **0.71** |
 | The limit: 1.47 overlapped misses a replica, and 2.3 rows scattered | 45 | 25 | 25 | 0.10 |
 
 Memory was the same, and so were deltas. Live bytes, and with them segments, grew by a quarter, since a packed state has whole words. A checkpoint's byte went from 9.4 to 7.9 ns,
 which about makes up for that. A scanned row's copy went from 57 to 49 ns.
+
+### At the full load
+
+The main job ran on 8 cores of an AMD EPYC (family 25), for 20 s after 30 s of warm-up, at 66a4b335 and with these changes alone, in turn. The host
+disturbed all runs but the last, and the old build's more, so the ratios are rough. Only the last run met the goals for freshness and latency. The old build's first run
+did not end within its time. All answers of the others were right.
+
+| | before | after |
+| --- | --- | --- |
+| CPU seconds per million events | 3.03, 3.07 | 2.87, 2.89, 2.82 |
+| The lanes' ns for each event, decoding included | 1,500, 1,530 | 1,330, 1,290, 1,320 |
+| Memory at the end, GiB | 14.5, 13.7 | 14.2, 14.6, 14.3 |
+| Disk at the end, GiB | 4.1, 4.0 | 4.5, 4.8, 5.0 |
+| MB written a second | 201, 187 | 223, 239, 249 |
+
+Checkpoints and scans took about as much time as before.
 
 ## What we learnt
 
