@@ -169,7 +169,7 @@ class WatermarksTest {
     send(0, 100);
     log.expireAll();
     pass(5);
-    send(0, 95, 50, 60, 96);
+    send(0, 50, 95, 60, 96);
     define(rest("skip", "id"));
     assertThat(cluster.query("TABLE rest")).containsExactly("95", "96");
   }
