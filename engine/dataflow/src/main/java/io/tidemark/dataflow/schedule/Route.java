@@ -50,8 +50,8 @@ public record Route(
     }
 
     /**
-     * A node that reads another view's table in place would see rows from its own future. A ranking
-     * that forgets its losers needs a group's old and new row together.
+     * A node that reads another view's table in place would see rows from its own future. Rows that
+     * have waited are sent by their key, so those that must stay in their shard cannot wait either.
      */
     private static boolean canWait(OperatorNode node, Edge edge) {
       if (!(edge.origin() instanceof Edge.Stored)) {
@@ -60,10 +60,9 @@ public record Route(
       return switch (node) {
         case OperatorNode.Joining join ->
             join.sharedSide() < 0 || !join.inputs().get(join.sharedSide()).edges().contains(edge);
-        case OperatorNode.Top top ->
-            !(top.input().placement() instanceof Distribution.Unmoved)
-                && !(top.forgetsLosers() && edge.atOrigin().retractable());
-        default -> true;
+        case OperatorNode.Unary unary ->
+            !(unary.input().placement() instanceof Distribution.Unmoved);
+        case OperatorNode.Bounding _ -> true;
       };
     }
   }
