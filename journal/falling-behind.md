@@ -49,5 +49,8 @@ The costly formula is a regular expression of about 2 ms, at 9,000 events a seco
 A paced inner join pays for the bytes that are left of its pairs after combining, down to a sixteenth, so that time ends its turn. The first poll of a source takes 16 events
 and not 4,096. Neither was measured by itself.
 
-**What is left is the onset.** The cheap view is stale once, until the leader has its verdict: for 1 to 1.8 s, and 2.3 s on nodes that had just started.
+A view's rows for an epoch first grew in every fast epoch, also without input, so a quiet spell lifted the limit. With a formula after an aggregate and 3,200 events every 8 s,
+each batch then left the cheap view 2.2 to 2.8 s stale. Growing only from the rows that the view has taken makes that 0.5 to 1.3 s. These are the worst ages in three batches of one run each.
+
+**What is left is the onset.** The cheap view is stale once, until the leader has its verdict: for 1 to 1.8 s, and 2.3 to 3.5 s on nodes that had just started.
 Without further input, the formula and a self-join caught up on 3.6 of the four CPUs. The main job was not measured.

@@ -75,7 +75,9 @@ class PacedViewsTest {
         pace(engine, random.nextInt(5) > 0, random.nextInt(4)).step();
         if (epoch % 5 == 0) {
           pace(engine, true, random.nextInt(1, 9)).catchUp();
-          assertThat(outcome(engine, "paced")).as("seed %d", seed).isEqualTo(outcome(engine, "prompt"));
+          assertThat(outcome(engine, "paced"))
+              .as("seed %d", seed)
+              .isEqualTo(outcome(engine, "prompt"));
         }
       }
     }
@@ -93,7 +95,8 @@ class PacedViewsTest {
   }
 
   private static Engine pace(Engine engine, boolean stores, int rows) {
-    return engine.pace(List.of(new CatchUp(engine.relation("paced").id(), stores, rows, List.of())));
+    return engine.pace(
+        List.of(new CatchUp(engine.relation("paced").id(), stores, rows, List.of())));
   }
 
   /** Which of several errors a read gets is left open. */

@@ -31,6 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FallingBehindTest {
   private static final String PAIRS =
       "cheques a LEFT JOIN cheques b ON a.payee = b.payee AND a.payer - b.payer < 0";
+  private static final String INSERT =
+      "INSERT INTO t SELECT $1 + n, repeat('p', %d) FROM generate_series(1, %d) n";
   private static final int HOT_EVENTS = 2500;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -103,21 +105,9 @@ class FallingBehindTest {
 
   @Test
   void aRunningTotalTakesItsStoredInputInFewRewrites() {
-    start(1, 3, "normal");
-    define(
-        "CREATE TABLE t (n bigint, pad text)",
-        "CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM t",
-        "CREATE MATERIALIZED VIEW v AS SELECT count(pad), max(s) FROM (SELECT pad, count(*) OVER (ORDER BY n DESC) s FROM t) r");
-    String insert = "INSERT INTO t SELECT $1 + n, repeat('p', %d) FROM generate_series(1, %d) n";
-    await(session().write(insert.formatted(2000, 4000), 0));
-    int rows = 4000;
-    // Each new row is the window's first, and so prolongs the burst.
-    while (latest().errors().stream().noneMatch(error -> error.kind() == RelationState.BEHIND)) {
-      assertThat(rows).isLessThan(4100);
-      await(session().write(insert.formatted(0, 1), rows++));
-    }
+    int rows = putARunningTotalBehind();
     for (int i = 0; i < 4; i++) {
-      await(session().write(insert.formatted(0, 2000), rows));
+      await(session().write(INSERT.formatted(0, 2000), rows));
       rows += 2000;
     }
     long written = latest().epoch();
@@ -127,6 +117,17 @@ class FallingBehindTest {
       simulation.runFor(Duration.ofMillis(100));
     }
     assertThat(query("TABLE v")).containsExactly(rows + " " + rows);
+  }
+
+  @Test
+  void aBatchAfterAQuietSpellIsStillTakenInSteps() {
+    int rows = putARunningTotalBehind();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(latest().errors()).isEmpty();
+
+    await(session().write(INSERT.formatted(0, 1000), rows));
+
+    assertThat(latest().errors()).anyMatch(error -> error.kind() == RelationState.BEHIND);
   }
 
   @Test
@@ -286,6 +287,23 @@ class FallingBehindTest {
           .forEach(node -> node.platform().network().send(node.id(), Channel.COORDINATOR, failure));
       simulation.runFor(Duration.ofSeconds(seconds));
     }
+  }
+
+  /** Returns how many rows its table then has. */
+  private int putARunningTotalBehind() {
+    start(1, 3, "normal");
+    define(
+        "CREATE TABLE t (n bigint, pad text)",
+        "CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM t",
+        "CREATE MATERIALIZED VIEW v AS SELECT count(pad), max(s) FROM (SELECT pad, count(*) OVER (ORDER BY n DESC) s FROM t) r");
+    await(session().write(INSERT.formatted(2000, 4000), 0));
+    int rows = 4000;
+    // Each new row is the window's first, and so prolongs the burst.
+    while (latest().errors().stream().noneMatch(error -> error.kind() == RelationState.BEHIND)) {
+      assertThat(rows).isLessThan(4100);
+      await(session().write(INSERT.formatted(0, 1), rows++));
+    }
+    return rows;
   }
 
   /** Gives the join a burst that lasts, and then more events. */

@@ -196,9 +196,6 @@ final class PacedViews {
       boolean yields) {
     Set<RelationId> bursting = in(RelationState.BURSTING, epoch);
     bursting.removeAll(planned.catalog().suspended().keySet());
-    Map<RelationId, Integer> granted =
-        planned.plan().caution().paced().stream()
-            .collect(Collectors.toMap(CatchUp::view, CatchUp::rows));
     paces.forEach((view, pace) -> {
       List<ViewCost> costs =
           results.stream().map(result -> result.costs().getOrDefault(view, ViewCost.NONE)).toList();
@@ -213,8 +210,8 @@ final class PacedViews {
         pace.limit(Math.min(pace.rows, rows * aimNanos / tookNanos));
       } else if ((rewrites || !bursting.contains(view))
           && !(matters && tookNanos * 3 / 2 > aimNanos)) {
-        // Steps start from the epoch's own budget, or each epoch in flight would repeat the same.
-        pace.limit(Math.max(pace.rows, granted.getOrDefault(view, 0) * 3L / 2));
+        // Only rows that were taken show that there is room. A quiet spell would lift all limits.
+        pace.limit(Math.max(pace.rows, rows * 3 / 2));
       }
     });
   }
