@@ -139,6 +139,40 @@ class PackedGroupsTest {
         .containsExactly("1,22,999958,1.50,2", "2,21,4611686018427387904,NULL,0");
   }
 
+  /** A group that got only the retraction in one pass would look empty, and lose its sum. */
+  @Test
+  void aGroupsBlocksAndRecordsStayTogetherBesideMegabytesOfLongKeys() {
+    Engine engine =
+        new Engine(1, 1)
+            .keepScratch(1 << 30)
+            .create(
+                """
+                CREATE TABLE sales (name text, n int);
+                CREATE MATERIALIZED VIEW totals AS SELECT name, sum(n) FROM sales GROUP BY name;
+                """)
+            .commit();
+    for (int i = 0; i < 20; i++) {
+      engine.insert("sales", "a" + i + ",1", "b" + i + ",1").commit();
+    }
+    // Lanes that have had no rows since a restart combine them, and the others send blocks.
+    engine.restart().insert("sales", "c,1", "d,1").commit();
+
+    for (int i = 0; i < 20; i++) {
+      engine.insert("sales", "a" + i + ",100").delete("sales", "a" + i + ",100");
+    }
+    engine
+        .insert(
+            "sales",
+            IntStream.range(0, 3000)
+                .mapToObj(i -> "x".repeat(3000) + i + ",1")
+                .toArray(String[]::new))
+        .catchUp();
+
+    assertThat(engine.read("totals").stream().filter(row -> row.startsWith("a")))
+        .hasSize(20)
+        .allMatch(row -> row.endsWith(",1"));
+  }
+
   private String script(boolean retracts) {
     String key = any(List.of("id", "id", "'a key that takes more than three words ' || id"));
     String calls =

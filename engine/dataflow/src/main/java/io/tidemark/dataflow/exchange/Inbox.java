@@ -86,6 +86,12 @@ public final class Inbox {
         + Objects.requireNonNullElse(direct.find(channel), none).size();
   }
 
+  /** Returns at least the bytes of those records. */
+  public long bytes(int channel) {
+    return Objects.requireNonNullElse(received.find(channel), none).bytes()
+        + Objects.requireNonNullElse(direct.find(channel), none).bytes();
+  }
+
   /** Returns all of a channel's records, once its senders are done. */
   public Records take(int channel) {
     Records fromParcels = Objects.requireNonNullElse(received.find(channel), none);

@@ -276,7 +276,7 @@ public final class LocalDataflow implements Dataflow {
     }
     Records blocks = wiring.inbox.take(task.blockChannel());
     long rows = BlockDecoder.rowCount(blocks) + wiring.inbox.size(task.firstChannel());
-    if (Passes.isOneEnough(rows) && !queued) {
+    if (Passes.isOneEnough(rows, wiring.inbox.bytes(task.firstChannel())) && !queued) {
       ((GroupingRunner) wiring.runner(task, (int) rows))
           .expect(receiver -> wiring.unload(blocks, receiver));
     } else {

@@ -21,8 +21,8 @@ final class Passes {
 
   private Passes() {}
 
-  static boolean isOneEnough(long records) {
-    return records < 2 * RECORDS_PER_PASS;
+  static boolean isOneEnough(long records, long bytes) {
+    return records < 2 * RECORDS_PER_PASS && bytes < 2 * BYTES_PER_PASS;
   }
 
   static int recordCount(List<Records> inputs) {
