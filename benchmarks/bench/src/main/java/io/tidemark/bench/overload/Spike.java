@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +86,7 @@ public final class Spike implements Trouble {
     long refusedScans = scanFailures.stream().filter(Monitor::isRefusal).count();
     return List.of(
         during.staysFresh(),
-        Target.atMost("p99 of a try's rows or refusal", during.triesP99Millis(), P99_MILLIS, "ms"),
+        Target.atMost("p99 of a try's rows or refusal", during.p99Millis(Point::tries), P99_MILLIS, "ms").noting(waitingInClients(during)),
         Target.atLeast(
             "answered", during.mean(p -> p.answered().getTotalCount()), normalRate, "a second"),
         Target.atMost("errors other than 53000", during.mean(Point::failed), 0, "a second"),
@@ -94,6 +95,17 @@ public final class Spike implements Trouble {
             audits.size() + refusedScans == scans,
             "%d answered, the slowest in %d s; failures: %s"
                 .formatted(audits.size(), slowestScan, scanFailures)));
+  }
+
+  /** A try's time leaves out the waits for a free connection and before a retry. */
+  private String waitingInClients(Timeline during) {
+    return String.format(
+        Locale.ROOT,
+        "from when they were due, answers had a p99 of %,.0f ms; each second had %,d queries due, %,.0f tries and %,.0f refusals",
+        during.p99Millis(Point::answered),
+        FACTOR * normalRate,
+        during.mean(p -> p.tries().getTotalCount()),
+        during.mean(Point::refused));
   }
 
   private void scan(Gateway gateway) {

@@ -12,6 +12,11 @@ public record Target(String claim, boolean met, String measured) {
     return new Target(claim, value >= (double) limit, figures(value, "at least", limit, unit));
   }
 
+  /** Adds what must be read with the figure, but is not judged. */
+  Target noting(String remark) {
+    return new Target(claim, met, measured + "; " + remark);
+  }
+
   public String line() {
     return "%-7s %s: %s".formatted(met ? "met" : "MISSED", claim, measured);
   }

@@ -1,6 +1,7 @@
 package io.tidemark.bench.overload;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
@@ -40,10 +41,11 @@ record Timeline(List<Point> points) {
     return 1e3 * (last.events() - first.events()) / (last.millis() - first.millis());
   }
 
-  double triesP99Millis() {
+  /** Returns NaN, which meets no target, if nothing was timed. */
+  double p99Millis(Function<Point, Histogram> times) {
     Histogram all = new Histogram(2);
-    points.forEach(point -> all.add(point.tries()));
-    return all.getValueAtPercentile(99) / 1e3;
+    points.stream().map(times).forEach(all::add);
+    return all.getTotalCount() == 0 ? Double.NaN : all.getValueAtPercentile(99) / 1e3;
   }
 
   List<String> csv() {
