@@ -24,3 +24,6 @@ A prefix needs a seek in each of 8 shards, and a page of an index in 16, at abou
 | Fetching the leaves of all of a query's seeks first | Nothing: 91 to 100 µs for storefront_group became 99 to 103. One search already fetches a leaf's 16 lines at once. Not kept. |
 
 A template of bytes for Bind was not built. It could save about 5% of a loop's time.
+
+A serving node reads ahead only at an epoch that its replicas hold. At first it did so at any that it had heard of, missed, and waited 30 ms to ask again. Beside repeated updates of 20,000 rows,
+700 point queries a second then had a p99 of 35 to 39 ms, and now have 6.7 to 7.9 ms. Those are three stretches of 6 s after a warm-up, in one run each on four CPUs.

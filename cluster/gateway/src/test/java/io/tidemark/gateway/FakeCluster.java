@@ -79,6 +79,7 @@ final class FakeCluster implements Cluster {
   final AtomicReference<CompletableFuture<Runnable>> interceptor = new AtomicReference<>();
 
   volatile boolean shardsSilent;
+  volatile boolean replicasTrail;
   final Set<String> readingThreads = ConcurrentHashMap.newKeySet();
 
   /** Once this is set, {@code notes} keeps its rows in it. */
@@ -271,6 +272,11 @@ final class FakeCluster implements Cluster {
     @Override
     public int shardCount() {
       return 1;
+    }
+
+    @Override
+    public boolean awaitsReplicas() {
+      return replicasTrail;
     }
 
     @Override

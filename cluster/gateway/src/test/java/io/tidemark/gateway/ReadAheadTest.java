@@ -72,6 +72,18 @@ class ReadAheadTest extends GatewayFixture {
   }
 
   @Test
+  void aServingNodeDoesNotAskReplicasThatLackTheEpoch() throws IOException {
+    cluster.replicasTrail = true;
+    cluster.shardsSilent = true;
+    Runnable confirmation = readAhead();
+    assertThat(cluster.reads).isEmpty();
+    cluster.replicasTrail = false;
+    cluster.shardsSilent = false;
+    confirmation.run();
+    assertThat(client.untilReady()).endsWith("row early", "SELECT 1", "ready I");
+  }
+
+  @Test
   void aCancelDropsTheEarlyRows() throws IOException {
     Runnable confirmation = readAhead();
     client.cancel(client.cancelKey());

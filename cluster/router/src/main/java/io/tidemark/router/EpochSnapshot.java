@@ -27,6 +27,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import io.tidemark.protocol.ServingReplicas;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -178,6 +180,12 @@ final class EpochSnapshot implements Snapshot {
   @Override
   public Hold hold() {
     return client.hold(epoch());
+  }
+
+  @Override
+  public boolean awaitsReplicas() {
+    ServingReplicas serving = client.localShards().serving();
+    return serving != null && serving.reach(stamp).state() != Future.State.SUCCESS;
   }
 
   @Override

@@ -57,6 +57,11 @@ public interface Snapshot extends ShardAccess {
   /** Returns, encoded, what a new cluster's coordinators need to go on from this epoch. */
   byte[] origin();
 
+  /** Returns whether a serving node has heard of this epoch, but its replicas still lack it. */
+  default boolean awaitsReplicas() {
+    return false;
+  }
+
   /** Works as {@link Cluster#gatheringReads} does. */
   default void readTogether(Runnable work) {
     work.run();
