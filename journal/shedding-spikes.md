@@ -4,7 +4,7 @@
 refused queries come back, and a gateway could not tell a spike from the backlog after a pause. And one `count(DISTINCT)` held a loop for over 600 ms.
 
 **Today.** A backlog is at most the usual rate times the time since the loop last kept up. So `Demand` allows twice that, and calls the rest a spike. Only
-then is a statement refused after 18 ms. Twice the usual rate is always answered, so refusals cannot keep an overload going. [The manual](../docs/overload.md#admission) has the rule.
+then is a statement refused after 18 ms. Twice the usual rate is always answered, and so is a sixth of all tries. [The manual](../docs/overload.md#admission) has the rule.
 
 `RetryPace`, `LongStatementQueue`, the excuse after a futile rest and the refusal of a 65th costly query are gone. Long statements take their turns in `Admission`, and their threads'
 time counts towards the same share. Of twelve classes that throttled queries ten are left, and `Demand` is new. Those for scans, workers and coordinators were not touched.
@@ -24,6 +24,10 @@ time counts towards the same share. Of twelve classes that throttled queries ten
 
 In the second run the loop left the spike whenever waits stayed just under 18 ms, and then took the higher rate for usual. A spike now ends only once waits are under a quarter of that.
 **The present rule has not been run at the standard load**, so B2 stays open. The benchmark used to judge answers from when they were first due, which no refusal can help. It now judges each try.
+
+Twice the usual rate was at first the only floor, and its test took a refusal to cost 1 µs. With 15 µs, and 20 µs for an answer, 2,000 clients that retry at once left a loop
+that usually had 100 queries a second with about 300 answers and 39,600 refusals. With the floor of a sixth it has 10,500 answers. These figures are from `AdmissionTest`'s fake clock.
+The price is that tries wait longer than 18 ms once a loop cannot answer a sixth of them. A floor by time was not built, since the queue sees little of what an answer costs.
 
 ## Long queries
 

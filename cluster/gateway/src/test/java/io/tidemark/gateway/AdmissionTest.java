@@ -29,6 +29,7 @@ class AdmissionTest {
       new Admission(new FakeClock(), cluster::pressure, 0.5, () -> 0);
   private final List<Cluster.Confirmation> arriving = new ArrayList<>();
   private long answerNanos = 20 * MICRO;
+  private long refusalNanos = 15 * MICRO;
   private boolean clientsAskAgain;
   private boolean othersFillTheRests;
   private long answered;
@@ -46,6 +47,8 @@ class AdmissionTest {
   @Test
   void aSpikeGetsItsRowsOrItsRefusalsQuicklyAndKeepsToTheShare() {
     answerNanos = 30 * MICRO;
+    // Costlier refusals would not fit into the share.
+    refusalNanos = MICRO;
     offer(5000, 40 * SECOND);
     offer(50_000, 2 * SECOND);
     longestWaitNanos = 0;
@@ -115,6 +118,36 @@ class AdmissionTest {
     assertThat(refused).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 600})
+  void clientsThatRetryAtOnceLeaveMostOfTheLoopToAnswers(int usualSeconds) {
+    answerNanos = MILLI;
+    offer(500, usualSeconds * SECOND);
+    answered = 0;
+    clientsAskAgain = true;
+    arrive(8000);
+    runFor(20 * SECOND);
+    assertThat(refused).isPositive();
+    assertThat(answered).isGreaterThan(16_000);
+    assertThat(refused).isLessThanOrEqualTo(20L * 8000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40})
+  void refusalsEndOnceStatementsAreCheapAgain(int usualSeconds) {
+    offer(30_000, usualSeconds * SECOND);
+    answerNanos = MILLI;
+    clientsAskAgain = true;
+    arrive(8000);
+    runFor(10 * SECOND);
+    assertThat(refused).isPositive();
+    answerNanos = 20 * MICRO;
+    runFor(2 * SECOND);
+    long before = refused;
+    runFor(5 * SECOND);
+    assertThat(refused).isEqualTo(before);
+  }
+
   @Test
   void longStatementsShareTheBudgetAndGoOn() {
     cluster.pressure = Pressure.BEHIND;
@@ -167,9 +200,9 @@ class AdmissionTest {
   void strainedWorkersGetNothingNewAndWhatWaitsTooLongIsRefused() {
     cluster.pressure = Pressure.STRAINED;
     arrive(10);
-    runFor(SECOND / 2);
+    runFor(4900 * MILLI);
     assertThat(answered + refused).isZero();
-    runFor(5 * SECOND);
+    runFor(200 * MILLI);
     assertThat(refused).isEqualTo(10);
   }
 
@@ -239,7 +272,7 @@ class AdmissionTest {
     @Override
     public void failed(SqlException cause) {
       refused++;
-      end(MICRO);
+      end(refusalNanos);
     }
 
     private void end(long costNanos) {

@@ -9,6 +9,7 @@ import io.tidemark.plan.ViewError;
 import io.tidemark.plan.postgres.CatalogRows;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.RestorePoint;
+import io.tidemark.protocol.ServingReplicas;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.ReadCache;
@@ -28,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import io.tidemark.protocol.ServingReplicas;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

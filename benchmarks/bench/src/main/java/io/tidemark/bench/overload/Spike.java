@@ -86,7 +86,9 @@ public final class Spike implements Trouble {
     long refusedScans = scanFailures.stream().filter(Monitor::isRefusal).count();
     return List.of(
         during.staysFresh(),
-        Target.atMost("p99 of a try's rows or refusal", during.p99Millis(Point::tries), P99_MILLIS, "ms").noting(waitingInClients(during)),
+        Target.atMost(
+                "p99 of a try's rows or refusal", during.p99Millis(Point::tries), P99_MILLIS, "ms")
+            .noting(waitingInClients(during)),
         Target.atLeast(
             "answered", during.mean(p -> p.answered().getTotalCount()), normalRate, "a second"),
         Target.atMost("errors other than 53000", during.mean(Point::failed), 0, "a second"),

@@ -15,7 +15,9 @@ class SpikeTest {
   void quickTriesDoNotHideTheWaitingInClients() {
     Target tries = judge(times(40_000_000), times(1000, 1000, 1000));
     assertThat(tries.met()).isTrue();
-    assertThat(tries.line()).containsPattern("p99 of 40,[0-9]{3} ms").contains("3 tries and 2 refusals");
+    assertThat(tries.line())
+        .containsPattern("p99 of 40,[0-9]{3} ms")
+        .contains("3 tries and 2 refusals");
   }
 
   @Test
@@ -25,7 +27,17 @@ class SpikeTest {
 
   private static Target judge(Histogram answered, Histogram tries) {
     long refused = tries.getTotalCount() - answered.getTotalCount();
-    Point second = new Point(new Second(0, 0, 0, 0, new TreeMap<>(), new TreeMap<>()), 0, answered, tries, refused, 0, 0, 0, new StorageWatcher.Stored(0, 0, 0));
+    Point second =
+        new Point(
+            new Second(0, 0, 0, 0, new TreeMap<>(), new TreeMap<>()),
+            0,
+            answered,
+            tries,
+            refused,
+            0,
+            0,
+            0,
+            new StorageWatcher.Stored(0, 0, 0));
     return new Spike(true, Spike.LENGTH).judge(new Timeline(List.of(second))).get(1);
   }
 

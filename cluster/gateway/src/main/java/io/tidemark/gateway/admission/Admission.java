@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While ingest is behind or a {@linkplain Demand spike} is under way, statements keep to a share
  * of the CPU. What does not fit waits, oldest first, and the excess of a spike is refused once it
- * is late. Twice the usual rate is always answered, so refusals cannot crowd answers out.
+ * is late. Twice the usual rate and a sixth of all tries are always answered, so refusals cannot
+ * crowd answers out.
  */
 public final class Admission {
   @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace, and never changes.

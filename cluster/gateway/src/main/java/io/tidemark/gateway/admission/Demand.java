@@ -13,6 +13,9 @@ final class Demand {
 
   private static final int SPIKE_FACTOR = 2;
 
+  /** A refusal costs nearly what a look-up does. A tenfold spike needs four for each answer. */
+  private static final int REFUSALS_PER_ANSWER = 5;
+
   /** So many statements beyond that rate are a burst, which just waits. */
   private static final int BURST = 8192;
 
@@ -38,6 +41,7 @@ final class Demand {
   private long windowNanos;
   private int started;
   private int late;
+  private int refusalsLeft;
 
   Demand(long nowNanos) {
     countedNanos = nowNanos;
@@ -63,10 +67,12 @@ final class Demand {
   boolean admits(long waitedNanos, long nowNanos) {
     boolean isLate = waitedNanos > LATE_NANOS;
     lateNanos = isLate ? nowNanos : lateNanos;
-    if (isLate && excess > BURST) {
+    if (isLate && excess > BURST && refusalsLeft > 0) {
+      refusalsLeft--;
       late = WINDOW;
       return false;
     }
+    refusalsLeft = Math.min(refusalsLeft + REFUSALS_PER_ANSWER, BURST);
     excess = Math.min(excess + 1, BURST + WINDOW);
     // A spike is over only once the queue is short.
     late += waitedNanos > (isSpike() ? LATE_NANOS / 4 : LATE_NANOS) ? 1 : 0;

@@ -64,7 +64,8 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
   @Override
   public void readAhead(Snapshot likely) {
     try {
-      // A replica that lacks the epoch is asked again only after a pause, which the query would wait out.
+      // A replica that lacks the epoch is asked again only after a pause, which the query would
+      // wait out.
       if (over || likely.awaitsReplicas() || !suits(likely) || check(likely) != null) {
         return;
       }
