@@ -125,7 +125,7 @@ class FallingBehindTest {
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(latest().errors()).isEmpty();
 
-    await(session().write(INSERT.formatted(0, 1000), rows));
+    await(session().write(INSERT.formatted(0, 200), rows));
 
     assertThat(latest().errors()).anyMatch(error -> error.kind() == RelationState.BEHIND);
   }
