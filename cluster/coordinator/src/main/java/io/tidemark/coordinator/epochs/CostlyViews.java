@@ -106,12 +106,11 @@ final class CostlyViews {
               STORING_NANOS_PER_ROW * least.rows());
       boolean costsFarMore =
           least.nanos() >= Math.max(FAR_MORE * others, DEAR_NANOS_PER_ROW * least.rows());
-      boolean costsMore =
-          grows
-              && fallsBehind
-              && least.nanos() >= MORE * others
-              && takeMost(readers.subList(0, count), costs, paced, MORE);
-      if (matters(least) && (costsFarMore || costsMore)) {
+      boolean costsMore = costsFarMore || (grows && fallsBehind && least.nanos() >= MORE * others);
+      // In a backlog that all share, leaving a view behind must really free the others.
+      if (matters(least)
+          && ((costsFarMore && fallsBehind)
+              || (costsMore && takeMost(readers.subList(0, count), costs, paced, MORE)))) {
         List<RelationId> costly =
             readers.stream().limit(count).filter(catalog::mayLeaveBehind).toList();
         if (delayOthers(catalog, costly, readers)) {
