@@ -57,7 +57,7 @@ record DayReport(
     Histogram points = latencies.during(agenda.startMillis(), ordinary, false);
     List<String> behind =
         states.during(ordinary).keySet().stream()
-            .filter(seen -> !seen.isBuild() && !MAY_BE_BEHIND.contains(seen.name()))
+            .filter(seen -> seen.refusesReads() && !MAY_BE_BEHIND.contains(seen.name()))
             .map(StateWatcher.Seen::name)
             .toList();
     return List.of(

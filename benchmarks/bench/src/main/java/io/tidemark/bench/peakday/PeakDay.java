@@ -85,6 +85,7 @@ final class PeakDay implements Scenario {
       client.value("ALTER MATERIALIZED VIEW " + view + " SET (priority = 'critical')");
     }
     client.value(PriceList.DEFINITION);
+    FraudRules.create(client, brokers);
   }
 
   @Override
@@ -126,6 +127,7 @@ final class PeakDay implements Scenario {
     report = new DayReport(run.agenda, schedule, sightings, latencies, run.states);
     try (HeldEpoch last = HeldEpoch.open(run.job.gateways().getFirst(), schedule.partitions())) {
       run.day.check(last, verdict);
+      FraudRules.check(run.job, brokers, last.offsets().of(EventStream.ORDERS), verdict);
     }
   }
 

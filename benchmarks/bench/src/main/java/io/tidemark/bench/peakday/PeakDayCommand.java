@@ -16,7 +16,7 @@ import picocli.CommandLine.Model.CommandSpec;
 @Command(
     name = "peak-day",
     description =
-        "Runs the main job and the dashboards through a pin, a hopeless view, a replacement, a COPY,"
+        "Runs the main job, the dashboards and the fraud rules through a pin, a hopeless view, a replacement, a COPY,"
             + " a spike, a kill, a pause and a rolling restart, at times drawn from the seed.",
     footer = {
       "The full day has --rate 2500000 --seconds 1800 --connections 8000. Phases shrink with --seconds,"
@@ -30,7 +30,7 @@ public final class PeakDayCommand implements Callable<Integer> {
   private static final long FULL_DASHBOARD_RATE = 8000;
   private static final int TARGET_MISSED = 3;
   private static final String NOT_RUN =
-      "the fraud rules and their sinks; the continuous backup and its restore";
+      "the views seller_dollars and closed_minutes; the sink ledger; the continuous backup and its restore";
 
   @Mixin private MainJob job = new MainJob();
 

@@ -1,4 +1,6 @@
-/** The peak day: the main job and the dashboards, with all kinds of trouble at random times. */
+/**
+ * The peak day: the main job, the dashboards and the fraud rules, with troubles at random times.
+ */
 @NullMarked
 package io.tidemark.bench.peakday;
 

@@ -13,19 +13,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Notes in which seconds relations were not live, or were being built. */
+/** Notes in which seconds relations were not live or were being built, and sources were stale. */
 public final class StateWatcher implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofMillis(500);
   private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final List<String> QUERIES =
       List.of(
           "SELECT name, state FROM tidemark.relations WHERE state <> 'live'",
+          "SELECT name, 'stale' FROM tidemark.relations WHERE kind = 'source' AND staleness > INTERVAL '2 seconds'",
           "SELECT name, 'building' FROM tidemark.builds");
 
-  /** A relation, and its state in {@code tidemark.relations} or "building". */
+  /** A relation, and its state in {@code tidemark.relations}, "stale" or "building". */
   public record Seen(String name, String state) {
-    public boolean isBuild() {
-      return state.equals("building");
+    public boolean refusesReads() {
+      return !state.equals("building") && !state.equals("stale");
     }
   }
 

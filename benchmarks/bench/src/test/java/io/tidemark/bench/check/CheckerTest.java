@@ -26,6 +26,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -116,6 +117,21 @@ class CheckerTest {
     assertThat(verdict.rows).isGreaterThan(3000);
     assertThat(verdict.answers).isEqualTo(answers.size());
     assertThat(answers.stream().map(answer -> answer.query().kind())).contains(Query.Kind.values());
+  }
+
+  @Test
+  void theAnalystsAnswersAreRightOnlyForTheirOwnEpoch() throws SQLException {
+    List<Analysis.Result> results = new ArrayList<>();
+    for (Analysis query : Analysis.values()) {
+      results.add(query.ask(connection));
+    }
+    Verdict verdict = new Verdict();
+
+    Analysis.check(MARKETPLACE, OFFSETS, results, verdict);
+    assertThat(verdict.examples()).isEmpty();
+
+    Analysis.check(MARKETPLACE, offsetsAt(EPOCH + 1, 41), results, verdict);
+    assertThat(verdict.wrong()).isEqualTo(results.size());
   }
 
   @Test
