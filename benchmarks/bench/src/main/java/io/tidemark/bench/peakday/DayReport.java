@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -60,7 +61,18 @@ record DayReport(
             .filter(seen -> seen.refusesReads() && !MAY_BE_BEHIND.contains(seen.name()))
             .map(StateWatcher.Seen::name)
             .toList();
+    BitSet hopeless = seconds(Phase.HOPELESS_VIEW);
+    long lostSeconds =
+        states.during(hopeless).entrySet().stream()
+            .filter(seen -> seen.getKey().name().equals(HopelessView.NAME))
+            .filter(seen -> seen.getKey().state().matches("building|behind"))
+            .mapToLong(Map.Entry::getValue)
+            .sum();
     return List.of(
+        new Target(
+            "the hopeless view does not keep up",
+            2 * lostSeconds > hopeless.cardinality(),
+            "building or behind in %d of %d s".formatted(lostSeconds, hopeless.cardinality())),
         Target.atMost(
             "p99 of freshness",
             (double) freshness(agenda.wholeDay()).getValueAtPercentile(99),

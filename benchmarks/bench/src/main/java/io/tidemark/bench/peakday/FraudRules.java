@@ -20,12 +20,6 @@ final class FraudRules {
   /** How long the rules may take to catch up once the load has ended. */
   static final Duration PATIENCE = Duration.ofMinutes(5);
 
-  private static final String CAUGHT_UP =
-      """
-      SELECT (SELECT sum(next_offset) FROM tidemark.source_offsets WHERE source = 'timed_orders') = %d
-        AND (SELECT count(*) FROM tidemark.relations WHERE name IN ('buyer_bursts', 'country_hops') AND state = 'live') = 2
-      """;
-
   private FraudRules() {}
 
   static void create(RetryingClient client, String brokers)
@@ -46,7 +40,13 @@ final class FraudRules {
       throws SQLException, InterruptedException {
     RetryingClient client = new RetryingClient(job.gateways());
     FraudTables expected = new FraudTables(job.marketplace(), ends);
-    if (!await(client, CAUGHT_UP.formatted(LongStream.of(ends).sum()))) {
+    String caughtUp =
+        """
+        SELECT (SELECT sum(next_offset) FROM tidemark.source_offsets WHERE source = 'timed_orders') = %d
+          AND (SELECT count(*) FROM tidemark.relations WHERE name IN ('buyer_bursts', 'country_hops') AND state = 'live') = 2
+        """
+            .formatted(LongStream.of(ends).sum());
+    if (!await(client, caughtUp)) {
       verdict.addWrong("the fraud rules did not catch up, so they could not be checked");
       return;
     }

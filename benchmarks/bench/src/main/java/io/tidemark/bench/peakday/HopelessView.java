@@ -20,10 +20,11 @@ final class HopelessView {
   static void keepFor(RetryingClient client, Duration length)
       throws SQLException, InterruptedException, ExecutionException {
     long endMillis = System.currentTimeMillis() + length.toMillis();
+    // A text of over 8,192 characters would make each row fail, which costs nothing.
     String definition =
         """
         CREATE MATERIALIZED VIEW IF NOT EXISTS hopeless WITH (history = 'available') AS
-        SELECT country, sum(length(regexp_replace(repeat(md5(order_id::text), 2000), '[0-9]', '', 'g'))) AS letters
+        SELECT country, sum(length(regexp_replace(repeat(md5(order_id::text), 250), '[0-9]', '', 'g'))) AS letters
         FROM orders WHERE ts > '%s' GROUP BY country
         """
             .formatted(Instant.now());
