@@ -440,7 +440,7 @@ final class Backfills {
         build.adds().stream().anyMatch(finished::contains)
             ? null
             : startsOf.apply(build).orElse(null);
-    if (starts == null || starts.awaitsCommit()) {
+    if (starts == null) {
       return null;
     }
     String refusal = starts.refusal();
@@ -475,13 +475,14 @@ final class Backfills {
       return Optional.empty();
     }
     return Optional.of(
-        new BackfillStarts(
-            catalog,
-            build,
-            sources,
-            watch::found,
-            this::hasMetCompaction,
-            state.history().latest()));
+            new BackfillStarts(
+                catalog,
+                build,
+                sources,
+                watch::found,
+                this::hasMetCompaction,
+                state.history().latest()))
+        .filter(starts -> !starts.awaitsCommit());
   }
 
   /** Each view is asked, so that their rounds run side by side. */
