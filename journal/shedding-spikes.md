@@ -29,6 +29,9 @@ Twice the usual rate was at first the only floor, and its test took a refusal to
 that usually had 100 queries a second with about 300 answers and 39,600 refusals. With the floor of a sixth it has 10,500 answers. These figures are from `AdmissionTest`'s fake clock.
 The price is that tries wait longer than 18 ms once a loop cannot answer a sixth of them. A floor by time was not built, since the queue sees little of what an answer costs.
 
+Quick tries do not empty the clients' queues. In one run on two cores, with 900 connections that retry at once, 80,000 queries were due each second, 40,302 tries ended and 17,010 were answered.
+A try had a p99 of **68 ms**, and an answer **51 s** from when it was due. The lag stayed within 0.4 s.
+
 ## Long queries
 
 A query left its loop only if one step reached a limit that expressions check. Merging pages into a hash table checks nothing. Now the time between two batches of rows adds up, and after 1 ms
