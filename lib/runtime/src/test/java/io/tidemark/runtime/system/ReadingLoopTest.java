@@ -1,0 +1,104 @@
+package io.tidemark.runtime.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Loop;
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.NodeId;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A role's loop that reads its own sockets must be as fair as any other. */
+@Timeout(60)
+class ReadingLoopTest {
+  private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+  private final SystemPlatform sender;
+  private final SystemPlatform receiver;
+  private final Loop loop;
+
+  ReadingLoopTest(@TempDir Path folder) throws InterruptedException {
+    sender = open(folder, "ann");
+    receiver = open(folder, "bob");
+    loop = receiver.newLoop("worker", Channel.WORKER);
+    receiver.network().listen(Channel.WORKER, String.class, loop, (_, text) -> events.add(text));
+    sender.network().introduce(receiver.network().self(), receiver.address());
+    send("connected");
+    assertThat(events.take()).isEqualTo("connected");
+  }
+
+  @AfterEach
+  void close() {
+    sender.close();
+    receiver.close();
+  }
+
+  @Test
+  void aTimeoutDoesNotPassTheMessageThatAvertsIt() throws InterruptedException {
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    loop.execute(() -> {
+      loop.schedule(Duration.ofMillis(900), () -> events.add("timeout"));
+      events.add("busy");
+      released.join();
+    });
+    assertThat(events.take()).isEqualTo("busy");
+    send("answer");
+    Thread.sleep(1000);
+    released.complete(null);
+
+    assertThat(events.take()).isEqualTo("answer");
+  }
+
+  @Test
+  void aQueueThatNeverEmptiesShutsOutNoMessage() throws InterruptedException {
+    loop.execute(() -> {
+      send("message");
+      work(500);
+    });
+
+    assertThat(events.take()).isEqualTo("message");
+  }
+
+  @Test
+  void aQueueThatNeverEmptiesShutsOutNoTimer() throws InterruptedException {
+    loop.execute(() -> {
+      loop.schedule(Duration.ofMillis(1), () -> events.add("heartbeat"));
+      work(500);
+    });
+
+    assertThat(events.take()).isEqualTo("heartbeat");
+  }
+
+  @Test
+  void aTaskThatThrowsHaltsTheNode() throws InterruptedException {
+    loop.execute(() -> {
+      throw new InvariantViolation("broken");
+    });
+
+    assertThat(events.take()).isEqualTo("halted: broken");
+  }
+
+  private void work(int steps) {
+    LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+    loop.execute(steps == 0 ? () -> events.add("done") : () -> work(steps - 1));
+  }
+
+  private void send(String text) {
+    sender.network().send(receiver.network().self(), Channel.WORKER, text);
+  }
+
+  private SystemPlatform open(Path folder, String name) {
+    return new SystemPlatform(
+        new SystemPlatform.Settings(
+            new NodeId(name), "blue", "127.0.0.1:0", "127.0.0.1:0", folder.resolve(name)),
+        failure -> events.add("halted: " + failure.getMessage()));
+  }
+}
