@@ -10,6 +10,7 @@ import io.tidemark.runtime.Loop;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -40,6 +41,26 @@ class HistoryKeeperTest {
 
     new HistoryFiles(disk.root()).write(saved(2, 3));
     assertThat(new HistoryFiles(disk.root()).load()).contains(saved(2, 3));
+  }
+
+  @Test
+  void aTornNoteCostsNoEarlierOrLaterOne() {
+    for (int torn = 1; torn <= 20; torn++) {
+      SimulatedDisk disk = new SimulatedDisk(torn);
+      HistoryFiles files = new HistoryFiles(disk.root());
+      for (int epoch = 1; epoch <= 4; epoch++) {
+        files.write(saved(1, epoch));
+      }
+      byte[] notes = disk.root().readAll("commits");
+      disk.root().replace("commits", Arrays.copyOf(notes, notes.length - torn));
+
+      HistoryFiles restarted = new HistoryFiles(disk.root());
+      assertThat(restarted.load()).contains(saved(1, 3));
+      restarted.write(saved(1, 4));
+      restarted.write(saved(1, 5));
+      disk.losePower();
+      assertThat(new HistoryFiles(disk.root()).load()).contains(saved(1, 5));
+    }
   }
 
   private static HistoryKeeper.Saved saved(long generation, long epoch) {
