@@ -65,6 +65,7 @@ import java.util.stream.Stream;
  */
 final class Engine {
   private static final int LANES = 3;
+  private static final StageReach SKIPPED = new StageReach(new BitSet(), new BitSet());
 
   private record Events(RelationId source, List<List<String>> rows) {}
 
@@ -374,8 +375,14 @@ final class Engine {
     Dataflow.EpochContext context = context();
     List<StageReach> reaches = plan.reaches();
     lanes.forEach(this::flush);
+    BitSet busy = plan.pendingStages(IntStream.range(0, shards.size()).toArray(), context);
+    busy.set(1);
     for (int stage = 1; stage <= plan.lastStage(); stage++) {
-      runStage(stage, reaches.get(stage), context);
+      // A worker that has no part in a stage never looks at its parcels.
+      assertThat(parcels)
+          .allMatch(parcel -> reaches.get(parcel.stage()).working().get(parcel.shard()));
+      parcels.forEach(parcel -> busy.set(parcel.stage()));
+      runStage(stage, busy.get(stage) ? reaches.get(stage) : SKIPPED, context);
     }
     assertThat(parcels).isEmpty();
     count(reported, catalog);
