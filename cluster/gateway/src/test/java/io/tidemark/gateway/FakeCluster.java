@@ -71,6 +71,10 @@ final class FakeCluster implements Cluster {
   volatile Duration staleness = Duration.ZERO;
   volatile Pressure pressure = Pressure.NONE;
   volatile boolean cutOff;
+
+  /** Whether it acts as a serving node that is catching up, and never gets an epoch's rows. */
+  volatile boolean lacksRows;
+
   volatile int unheardEpochs;
   volatile boolean epochRises = true;
   final AtomicInteger refusedConfirmations = new AtomicInteger();
@@ -101,7 +105,8 @@ final class FakeCluster implements Cluster {
     } else {
       catalog = Objects.requireNonNullElse(catalogAtNextConfirmation, catalog);
       Snapshot snapshot = new Epoch(epoch.addAndGet(epochRises ? 1 : 0), catalog);
-      Runnable answer = () -> executor.execute(() -> callback.confirmed(snapshot));
+      Runnable outcome = lacksRows ? callback::awaitsRows : () -> callback.confirmed(snapshot);
+      Runnable answer = () -> executor.execute(outcome);
       CompletableFuture<Runnable> interested = interceptor.getAndSet(null);
       if (interested == null || !interested.complete(answer)) {
         answer.run();

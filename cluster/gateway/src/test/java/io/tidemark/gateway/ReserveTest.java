@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.User;
 import io.tidemark.types.NodeMemory;
 import java.io.IOException;
@@ -170,6 +171,21 @@ class ReserveTest extends GatewayFixture {
     cluster.cutOff = true;
     assertThat(reader.query("SELECT count(*) FROM numbers"))
         .containsExactly("ERROR 57014", "ready E");
+  }
+
+  @Test
+  void anOpenTransactionWaitsOnlyForItsRightsWhileAServingNodeCatchesUp() throws Exception {
+    WireClient reader = reader();
+    reader.query("SET statement_timeout = 10000");
+    reader.query("BEGIN; SELECT count(*) FROM numbers");
+
+    cluster.lacksRows = true;
+    assertThat(reader.value("SELECT count(*) FROM numbers")).isEqualTo("5");
+
+    // The user is dropped.
+    cluster.catalogAtNextConfirmation = new Catalog(100, 1002, List.of(FakeCluster.NUMBERS));
+    assertThat(reader.query("SELECT count(*) FROM numbers"))
+        .containsExactly("ERROR 28000", "ready E");
   }
 
   private static WireClient logIn(WireClient client) {

@@ -159,6 +159,12 @@ public interface Cluster {
 
   /** Gets the outcome of {@link #confirm}. */
   interface Confirmation {
+    /**
+     * Hears that {@link #newest} has all definitions and rights that are confirmed, while a serving
+     * node still waits for the rows. One of the other calls follows.
+     */
+    default void awaitsRows() {}
+
     void confirmed(Snapshot snapshot);
 
     void failed(SqlException cause);

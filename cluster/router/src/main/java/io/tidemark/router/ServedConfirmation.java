@@ -29,6 +29,7 @@ record ServedConfirmation(ServingReplicas replicas, Executor executor, Cluster.C
                 }
               }
             }));
+    queries.awaitsRows();
   }
 
   @Override

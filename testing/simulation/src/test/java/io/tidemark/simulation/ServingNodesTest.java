@@ -7,10 +7,12 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.fakes.SimulatedNetwork;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
+import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.NodeVerb;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.Timings;
 import io.tidemark.query.BackupPages;
+import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Disk;
@@ -88,6 +90,16 @@ class ServingNodesTest {
         .containsExactly("serving catching up 0");
     lost = _ -> false;
     assertCatchesUp();
+  }
+
+  @Test
+  void aNodeWithoutDeltasConfirmsDefinitionsUnlessItIsCutOff() {
+    lost = this::feedsServingNode;
+    await(gateway().define(Bank.LATE_VIEW));
+    assertThat(await(definitionsWithoutRows()).find("payers")).isPresent();
+
+    simulation.network().isolate(List.of(serving.id()));
+    assertFails(definitionsWithoutRows(), SqlState.CANNOT_CONNECT_NOW);
   }
 
   @Test
@@ -205,6 +217,30 @@ class ServingNodesTest {
     assertFails(
         gateway().cluster().administer(NodeVerb.SET_COORDINATORS.name(), List.of(serving.id())),
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+  }
+
+  private CompletableFuture<Catalog> definitionsWithoutRows() {
+    CompletableFuture<Catalog> result = new CompletableFuture<>();
+    Cluster client = served().cluster();
+    client.confirm(
+        Runnable::run,
+        new Cluster.Confirmation() {
+          @Override
+          public void awaitsRows() {
+            result.complete(client.newest().catalog());
+          }
+
+          @Override
+          public void confirmed(Snapshot snapshot) {
+            result.completeExceptionally(new AssertionError("it has the rows"));
+          }
+
+          @Override
+          public void failed(SqlException cause) {
+            result.completeExceptionally(cause);
+          }
+        });
+    return result;
   }
 
   private void assertNeedsNoTransferFor(int seconds) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Confirmations {
   private final QueryBatcher rounds;
   private final Waiter waiter;
-  private @Nullable CompletableFuture<Snapshot> covering;
+  private @Nullable Request covering;
   private long askedNanos;
 
   Confirmations(QueryBatcher rounds, Waiter waiter) {
@@ -27,6 +27,16 @@ public final class Confirmations {
   }
 
   CompletableFuture<Snapshot> next(boolean queued) {
+    return request(queued);
+  }
+
+  /** Completes once the gateway knows the present rights, for which it needs no epoch's rows. */
+  CompletableFuture<?> rights() {
+    Request request = request(false);
+    return CompletableFuture.anyOf(request.lacksOnlyRows, request);
+  }
+
+  private Request request(boolean queued) {
     if (covering != null) {
       return covering;
     }
@@ -39,6 +49,13 @@ public final class Confirmations {
   }
 
   private final class Request extends CompletableFuture<Snapshot> implements Cluster.Confirmation {
+    final CompletableFuture<Void> lacksOnlyRows = new CompletableFuture<>();
+
+    @Override
+    public void awaitsRows() {
+      lacksOnlyRows.complete(null);
+    }
+
     @Override
     public void confirmed(Snapshot snapshot) {
       complete(snapshot);

@@ -207,6 +207,11 @@ public final class QueryBatcher implements Executor {
     }
 
     @Override
+    public void awaitsRows() {
+      prompt.forEach(callback -> runAlone(callback::awaitsRows));
+    }
+
+    @Override
     public void confirmed(Snapshot snapshot) {
       settle();
       prompt.forEach(callback -> runAlone(() -> callback.confirmed(snapshot)));

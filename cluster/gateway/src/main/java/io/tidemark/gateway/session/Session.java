@@ -157,7 +157,7 @@ public final class Session implements AutoCloseable {
    * count at once.
    */
   private CompletableFuture<Snapshot> withPresentRights(CompletableFuture<Snapshot> old) {
-    return principal.isBuiltIn() ? old : confirmations.next(false).thenCompose(_ -> old);
+    return principal.isBuiltIn() ? old : confirmations.rights().thenCompose(_ -> old);
   }
 
   /** Returns a number that changes whenever a block ends. */
