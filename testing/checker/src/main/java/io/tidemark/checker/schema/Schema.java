@@ -146,7 +146,7 @@ public final class Schema {
   }
 
   private static String view(String name, String query) {
-    return "CREATE MATERIALIZED VIEW check_" + name + " WITH (priority = 'critical') AS " + query;
+    return "CREATE MATERIALIZED VIEW check_" + name + " AS " + query;
   }
 
   private static String insert(String table, int rows, IntFunction<String> row) {
