@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +14,7 @@ import org.apache.kafka.clients.ManualMetadataUpdater;
 import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.RequestCompletionHandler;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.memory.MemoryPool;
@@ -26,10 +29,15 @@ import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.slf4j.helpers.NOPLogger;
 
-/** Connections to brokers, driven by one thread. */
+/**
+ * Connections to brokers, driven by one thread. Its first {@link #poll} makes Kafka's client, which
+ * takes too long for a thread that opens hundreds of sources and also runs Raft or a lane.
+ */
 final class Brokers implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Brokers.class);
   private static final String CLIENT_ID = "tidemark";
   private static final int REQUESTS_PER_BROKER = 1;
   private static final long FIRST_RECONNECT_MILLIS = 50;
@@ -55,9 +63,10 @@ final class Brokers implements AutoCloseable {
     }
   }
 
-  private final Metrics metrics = new Metrics();
-  private final Selector selector;
-  private final NetworkClient client;
+  private record Network(Metrics metrics, Selector selector, NetworkClient client) {}
+
+  private final Addresses addresses;
+  private final BrokerLogin login;
   private final ReceiveBuffers buffers;
   private final Map<Node, Awaited> awaited = new HashMap<>();
 
@@ -65,11 +74,39 @@ final class Brokers implements AutoCloseable {
   private final Map<Node, Long> doubtedMillis = new HashMap<>();
 
   private final Set<Node> distrusted = new HashSet<>();
+  private volatile @Nullable Network network;
+  private boolean failedToOpen;
   private boolean lacksMemory;
   private int oversizedBytes;
 
   Brokers(ReceiveBuffers buffers, Addresses addresses, BrokerLogin login) {
     this.buffers = buffers;
+    this.addresses = addresses;
+    this.login = login;
+  }
+
+  /** While this fails, as it does without file descriptors, every broker has {@link #failed}. */
+  private void tryToOpen() {
+    try {
+      network = open();
+    } catch (KafkaException e) {
+      if (!failedToOpen) {
+        LOG.error("Cannot make a client for Kafka", e);
+      }
+      failedToOpen = true;
+      LockSupport.parkNanos(LAST_RECONNECT_MILLIS * 1_000_000);
+    }
+  }
+
+  private NetworkClient client() {
+    return requireNonNull(network).client();
+  }
+
+  private Selector selector() {
+    return requireNonNull(network).selector();
+  }
+
+  private Network open() {
     // Every reader would log each failed connection. The monitor reports an outage once instead.
     LogContext silent =
         new LogContext() {
@@ -78,7 +115,8 @@ final class Brokers implements AutoCloseable {
             return NOPLogger.NOP_LOGGER;
           }
         };
-    selector =
+    Metrics metrics = new Metrics();
+    Selector selector =
         new Selector(
             NetworkReceive.UNLIMITED,
             Selector.NO_IDLE_TIMEOUT_MS,
@@ -91,7 +129,7 @@ final class Brokers implements AutoCloseable {
             login.channels(silent),
             new Pool(),
             silent);
-    client =
+    NetworkClient client =
         new NetworkClient(
             new ManualMetadataUpdater(),
             /* metadata= */ null,
@@ -116,14 +154,19 @@ final class Brokers implements AutoCloseable {
             MetadataRecoveryStrategy.NONE,
             BootstrapConfiguration.DISABLED,
             false);
+    return new Network(metrics, selector, client);
   }
 
   /** Returns whether the broker can take a request now, and starts to connect if need be. */
   boolean ready(Node broker) {
-    boolean ready = client.ready(broker, Time.SYSTEM.milliseconds());
+    if (network == null) {
+      return false;
+    }
+    boolean ready = client().ready(broker, Time.SYSTEM.milliseconds());
     if (ready) {
       awaited.remove(broker);
-    } else if (!failed(broker) && client.throttleDelayMs(broker, Time.SYSTEM.milliseconds()) == 0) {
+    } else if (!failed(broker)
+        && client().throttleDelayMs(broker, Time.SYSTEM.milliseconds()) == 0) {
       awaited.computeIfAbsent(broker, _ -> new Awaited(nowMillis()));
     }
     return ready;
@@ -131,7 +174,7 @@ final class Brokers implements AutoCloseable {
 
   /** Returns whether the last attempt to connect failed and no new one has begun. */
   boolean failed(Node broker) {
-    return client.connectionFailed(broker);
+    return network == null ? failedToOpen : client().connectionFailed(broker);
   }
 
   /** Says why the broker cannot be asked. */
@@ -141,7 +184,8 @@ final class Brokers implements AutoCloseable {
       return "the broker at %s sent %d bytes at once, and a node of this memory takes at most %d"
           .formatted(address, oversizedBytes, buffers.limit());
     }
-    AuthenticationException refusal = client.authenticationException(broker);
+    AuthenticationException refusal =
+        network == null ? null : client().authenticationException(broker);
     return refusal == null
         ? "cannot reach the broker at " + address
         : "cannot log in to the broker at " + address + ": " + refusal.getMessage();
@@ -174,10 +218,12 @@ final class Brokers implements AutoCloseable {
           oversizedBytes = response.hasResponse() && broker.id() >= 0 ? 0 : oversizedBytes;
           handler.onComplete(response);
         };
-    client.send(
-        client.newClientRequest(
-            broker.idString(), request, wallMillis, true, Integer.MAX_VALUE, noting),
-        wallMillis);
+    client()
+        .send(
+            client()
+                .newClientRequest(
+                    broker.idString(), request, wallMillis, true, Integer.MAX_VALUE, noting),
+            wallMillis);
   }
 
   /**
@@ -185,6 +231,11 @@ final class Brokers implements AutoCloseable {
    * handlers of responses. Those may not keep a response's bytes.
    */
   void poll(long nanos) {
+    if (network == null) {
+      // Without a wait on the sockets, since a wake-up may have come before there was a selector.
+      tryToOpen();
+      return;
+    }
     distrusted.forEach(this::hangUp);
     distrusted.clear();
     if (lacksMemory) {
@@ -193,17 +244,19 @@ final class Brokers implements AutoCloseable {
     }
     lacksMemory = false;
     try {
-      client.poll(Math.ceilDiv(Math.max(0, nanos), 1_000_000), Time.SYSTEM.milliseconds());
+      client().poll(Math.ceilDiv(Math.max(0, nanos), 1_000_000), Time.SYSTEM.milliseconds());
     } finally {
-      selector.completedReceives().forEach(receive -> buffers.takeBack(receive.payload()));
-      selector.clearCompletedReceives();
+      selector().completedReceives().forEach(receive -> buffers.takeBack(receive.payload()));
+      selector().clearCompletedReceives();
     }
     awaited.entrySet().removeIf(entry -> isOver(entry.getKey(), entry.getValue()));
   }
 
   /** Ends the current or the next wait in {@link #poll}. Safe from any thread. */
   void wakeUp() {
-    selector.wakeup();
+    if (network != null) {
+      selector().wakeup();
+    }
   }
 
   /**
@@ -219,11 +272,11 @@ final class Brokers implements AutoCloseable {
 
   /** Gives up the request that the broker has, and its connection. */
   void hangUp(Node broker) {
-    client.disconnect(broker.idString());
+    client().disconnect(broker.idString());
   }
 
   private boolean isOver(Node broker, Awaited answer) {
-    KafkaChannel channel = selector.channel(broker.idString());
+    KafkaChannel channel = selector().channel(broker.idString());
     int bytes =
         channel == null || channel.currentReceive() == null
             ? 0
@@ -232,10 +285,10 @@ final class Brokers implements AutoCloseable {
       answer.bytes = bytes;
       answer.heardMillis = nowMillis();
     } else if (nowMillis() - answer.heardMillis > TIMEOUT_MILLIS
-        && client.hasInFlightRequests(broker.idString())) {
+        && client().hasInFlightRequests(broker.idString())) {
       hangUp(broker);
     }
-    return failed(broker) || client.isReady(broker, Time.SYSTEM.milliseconds());
+    return failed(broker) || client().isReady(broker, Time.SYSTEM.milliseconds());
   }
 
   private static long nowMillis() {
@@ -278,7 +331,10 @@ final class Brokers implements AutoCloseable {
 
   @Override
   public void close() {
-    client.close();
-    metrics.close();
+    Network opened = network;
+    if (opened != null) {
+      opened.client().close();
+      opened.metrics().close();
+    }
   }
 }

@@ -1,0 +1,64 @@
+package io.tidemark.connectors.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
+import com.sun.management.ThreadMXBean;
+import io.tidemark.connectors.RealSurroundings;
+import io.tidemark.plan.WantedColumns;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.BitSet;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Kafka's client is made by the link's own thread, which shows in what the caller allocates. */
+class OpeningTest {
+  private static final long FEW_BYTES = 16 << 10;
+
+  private final RealSurroundings surroundings = new RealSurroundings();
+  private final LoopbackBroker broker =
+      new LoopbackBroker(surroundings.clock(), _ -> "{}".getBytes(UTF_8));
+  private final BrokerFront front = new BrokerFront(broker.address());
+  private final KafkaSource source = UnusualBrokersTest.source(front, "");
+
+  OpeningTest() throws IOException {}
+
+  @AfterEach
+  void close() throws IOException {
+    front.close();
+    broker.close();
+    surroundings.close();
+  }
+
+  @Test
+  void aMonitorCostsItsCallerLittle() {
+    assertThat(allocatedBy(() -> source.monitor(surroundings).close())).isLessThan(FEW_BYTES);
+  }
+
+  @Test
+  void aReaderCostsItsCallerLittle() {
+    WantedColumns none = new WantedColumns(new BitSet());
+    assertThat(allocatedBy(() -> source.reader(surroundings, none).close())).isLessThan(FEW_BYTES);
+  }
+
+  @Test
+  void aWakeUpBeforeTheFirstPollEndsIt() {
+    try (TopicLink link = new TopicLink(source, surroundings)) {
+      link.brokers().wakeUp();
+      assertTimeoutPreemptively(
+          Duration.ofMinutes(1), () -> link.brokers().poll(Duration.ofHours(1).toNanos()));
+    }
+  }
+
+  private static long allocatedBy(Runnable work) {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    // The first time loads classes.
+    work.run();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    work.run();
+    return threads.getCurrentThreadAllocatedBytes() - before;
+  }
+}
