@@ -56,6 +56,9 @@ did not end within its time. All answers of the others were right.
 
 Checkpoints and scans took about as much time as before.
 
+Together with the [shorter commit path](stages-and-wake-ups.md) and the gateway's changes, 26f0bf26 took 2.81, 2.33 and 2.56 CPU seconds per million events,
+in turn with release 0.3.0's 2.98, 2.64 and 2.91. The queries' p99.9 was worse in all three pairs, and the cause is not known.
+
 ## What we learnt
 
 - **The loops are bound by instructions, not by misses.** On busy hyperthreads they ran at about four instructions a nanosecond. Waiting for memory is a tenth of the leader's time.
