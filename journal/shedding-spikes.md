@@ -32,6 +32,15 @@ The price is that tries wait longer than 18 ms once a loop cannot answer a sixth
 Quick tries do not empty the clients' queues. In one run on two cores, with 900 connections that retry at once, 80,000 queries were due each second, 40,302 tries ended and 17,010 were answered.
 A try had a p99 of **68 ms**, and an answer **51 s** from when it was due. The lag stayed within 0.4 s.
 
+## Small pools
+
+Rates and waits alone took 32 connections that send 1 ms queries back to back for a spike, if the gateway was usually quiet. But such a pool limits itself: its queue
+cannot grow, and a refusal only fails its job. So a statement now counts as late only if the queue has held over 204 statements, a tenth of `Demand`'s window, within the last second.
+The second is there because shedding itself shortens the queue.
+
+Three other rules were not built. Never refusing while ingest is fresh would shed nothing on a gateway that has its own CPUs. A longer wait would have to exceed the 200 ms of 200
+such connections, which is four times a spike's target. A count of connections would include idle ones.
+
 ## Long queries
 
 A query left its loop only if one step reached a limit that expressions check. Merging pages into a hash table checks nothing. Now the time between two batches of rows adds up, and after 1 ms

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The queue of new statements, on a clock that only their work and the loop's rests advance. */
@@ -99,6 +100,35 @@ class AdmissionTest {
       nanos += 30 * MILLI;
     }
     assertThat(refused).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"32, 1000", "64, 1000", "200, 1000", "200, 100"})
+  void aSmallPoolIsNeitherRefusedNorSlowed(int clients, int answerMicros) {
+    offer(100, 2000 * SECOND);
+    answerNanos = answerMicros * MICRO;
+    answered = 0;
+    clientsAskAgain = true;
+    arrive(clients);
+    runFor(30 * SECOND);
+    assertThat(refused).isZero();
+    assertThat(answered * answerNanos).isGreaterThan(29 * SECOND);
+  }
+
+  @Test
+  void aSmallPoolDoesNotKeepASpikeGoing() {
+    offer(1000, 200 * SECOND);
+    answerNanos = 100 * MICRO;
+    offer(20_000, 5 * SECOND);
+    assertThat(refused).isPositive();
+    runFor(50 * MILLI);
+    clientsAskAgain = true;
+    arrive(200);
+    runFor(SECOND);
+    refused = 0;
+    runFor(5 * SECOND);
+    assertThat(refused).isZero();
+    assertThat(admission.isLimited()).isFalse();
   }
 
   @Test

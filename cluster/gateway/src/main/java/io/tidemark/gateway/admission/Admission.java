@@ -53,6 +53,7 @@ public final class Admission {
   private final Demand demand;
   private final Queue<Group> waiting = new ArrayDeque<>();
   private final Queue<Runnable> longSteps = new ArrayDeque<>();
+  private int queued;
   private @Nullable Snapshot confirmed;
   private Snapshot.@Nullable Hold hold;
 
@@ -86,6 +87,7 @@ public final class Admission {
       hold = epoch.hold();
     }
     waiting.add(new Group(clock.nanos(), statements.iterator()));
+    queued += statements.size();
   }
 
   /** Queues the next step of a long statement, which is never refused. */
@@ -140,10 +142,12 @@ public final class Admission {
           || (onlyLate && !isLate(group, nanos))
           || (strained && waitedNanos <= MAX_WAIT_NANOS)) {
         return;
-      } else if (waitedNanos > MAX_WAIT_NANOS || !demand.admits(waitedNanos, nanos)) {
+      } else if (waitedNanos > MAX_WAIT_NANOS || !demand.admits(waitedNanos, queued, nanos)) {
+        queued--;
         group.statements.next().failed(REFUSAL);
         nanos = clock.nanos();
       } else {
+        queued--;
         group.statements.next().confirmed(requireNonNull(confirmed));
         long endNanos = clock.nanos();
         leftNanos -= endNanos - nanos;

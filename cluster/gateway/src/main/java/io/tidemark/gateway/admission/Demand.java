@@ -22,6 +22,9 @@ final class Demand {
   /** The loop has kept up with so many statements if under a tenth were late, and none refused. */
   private static final int WINDOW = 2048;
 
+  /** A queue no longer than this is a pool's, which limits itself by waiting for its answers. */
+  private static final int POOL = WINDOW / 10;
+
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** A higher rate takes this long to become usual, so a spike that is nearly met stays one. */
@@ -37,6 +40,7 @@ final class Demand {
   private double excess;
 
   private long countedNanos;
+  private long crowdedNanos;
   private long lateNanos;
   private long windowNanos;
   private int started;
@@ -45,6 +49,7 @@ final class Demand {
 
   Demand(long nowNanos) {
     countedNanos = nowNanos;
+    crowdedNanos = nowNanos;
     lateNanos = nowNanos;
     windowNanos = nowNanos;
   }
@@ -63,9 +68,12 @@ final class Demand {
     return excess > BURST - WINDOW;
   }
 
-  /** Counts a statement whose turn has come, and returns whether it may start. */
-  boolean admits(long waitedNanos, long nowNanos) {
-    boolean isLate = waitedNanos > LATE_NANOS;
+  /** Counts the first of {@code queued} statements, and returns whether it may start. */
+  boolean admits(long waitedNanos, int queued, long nowNanos) {
+    crowdedNanos = queued > POOL ? nowNanos : crowdedNanos;
+    // Refusals shorten the queue, so a crowd is remembered for a while.
+    boolean crowded = nowNanos - crowdedNanos < SECOND_NANOS;
+    boolean isLate = crowded && waitedNanos > LATE_NANOS;
     lateNanos = isLate ? nowNanos : lateNanos;
     if (isLate && excess > BURST && refusalsLeft > 0) {
       refusalsLeft--;
@@ -75,7 +83,7 @@ final class Demand {
     refusalsLeft = Math.min(refusalsLeft + REFUSALS_PER_ANSWER, BURST);
     excess = Math.min(excess + 1, BURST + WINDOW);
     // A spike is over only once the queue is short.
-    late += waitedNanos > (isSpike() ? LATE_NANOS / 4 : LATE_NANOS) ? 1 : 0;
+    late += crowded && waitedNanos > (isSpike() ? LATE_NANOS / 4 : LATE_NANOS) ? 1 : 0;
     if (++started == WINDOW) {
       endWindow(nowNanos);
     }
