@@ -38,6 +38,9 @@ Rates and waits alone took 32 connections that send 1 ms queries back to back fo
 cannot grow, and a refusal only fails its job. So a statement now counts as late only if the queue has held over 204 statements, a tenth of `Demand`'s window, within the last second.
 The second is there because shedding itself shortens the queue.
 
+With `pgbench -c 200` and look-ups of 0.13 ms on a node with one CPU, 142 clients ended with `53000` before, and none after, in one run each. The case of 32 connections was seen only
+on `AdmissionTest`'s fake clock. The price is that a pool's rate becomes usual: after 23 s of that load, 2,000 connections with the same query were no spike, and waited 325 ms on average.
+
 Three other rules were not built. Never refusing while ingest is fresh would shed nothing on a gateway that has its own CPUs. A longer wait would have to exceed the 200 ms of 200
 such connections, which is four times a spike's target. A count of connections would include idle ones.
 
