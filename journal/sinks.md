@@ -57,3 +57,12 @@ So a million a second should take 3.5 cores for `append`, and 5.5 with the view.
 
 Debezium's envelope in JSON did not read back: a source took `"\x00ff"` for base64 and rejected it. Writing base64 would not have helped, since
 some of it also looks hexadecimal, and is rejected as ambiguous. New sources now take PostgreSQL's form there, which is never base64.
+
+## A commit without its position
+
+In a run of the fault checker, two sinks stopped after their slices had moved, because the brokers lacked the last position. We first suspected the outbox.
+The broker's log files showed otherwise: both transactions had committed their changes, and had no record in the progress topic. The position was the only record
+that had not been flushed, and `commitTransaction` had succeeded without it. Had the worker died before it reported, its successor would have sent those changes again.
+
+The likely cause, not confirmed, is that the producer's sending thread looks for unsent batches just before it takes the request that ends the transaction.
+The position is now acknowledged before the commit begins, which needs no further round trip. `KafkaSliceWriterTest` holds that order.

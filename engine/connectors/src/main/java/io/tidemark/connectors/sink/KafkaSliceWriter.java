@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.apache.kafka.common.KafkaException;
@@ -94,14 +95,15 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
         thread);
   }
 
-  private void transact(
-      KafkaProducer<byte[], byte[]> out, Iterator<Changes> changes, String position) {
+  void transact(Producer<byte[], byte[]> out, Iterator<Changes> changes, String position) {
     try {
       out.beginTransaction();
       send(out, changes);
       // An open transaction in the progress topic holds up all slices that are starting.
       out.flush();
       var _ = out.send(ProgressTopic.record(sink, slice, topicId, position));
+      // Left to the commit, a record can be overtaken by it, and so miss its transaction.
+      out.flush();
       // This fails if any record has.
       out.commitTransaction();
     } catch (TimeoutException e) {
@@ -121,7 +123,7 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
   }
 
   /** Goes through the partitions in rounds, if there is no room to fill a batch for each. */
-  private void send(KafkaProducer<byte[], byte[]> out, Iterator<Changes> changes) {
+  private void send(Producer<byte[], byte[]> out, Iterator<Changes> changes) {
     long perRound = sink.openBatches(bufferBytes);
     Map<Long, List<ProducerRecord<byte[], byte[]>>> rounds = new HashMap<>();
     Consumer<ProducerRecord<byte[], byte[]>> send =
