@@ -49,3 +49,16 @@ such connections, which is four times a spike's target. A count of connections w
 A query left its loop only if one step reached a limit that expressions check. Merging pages into a hash table checks nothing. Now the time between two batches of rows adds up, and after 1 ms
 the query moves. With 5 million orders on three nodes and four busy CPUs, point queries on the same gateway had a p99 of 6.9 ms beside `count(DISTINCT)` and 6.4 ms beside a median, in one run. The slowest took 22 ms.
 The first, cold query of that run was on another gateway, and beside it they had 11.7 ms and at worst 304. Release 0.3.0 had a p99 of 885 ms with 10 million orders on six CPUs.
+
+## At the standard load, beside release 0.3.0
+
+`bench overload spike --rate 1500000 --connections 4800 --nodes 6 --engine-cores 12`, on a disturbed host. There was time for only three runs, and all answers were right.
+
+| | Release 0.3.0 | abbd3d86 |
+| --- | --- | --- |
+| Worst lag, s | 12.9 | 1.0, 0.8 |
+| Answered a second | 86,745 | 62,917 and 62,726 |
+| A try's p99, ms | not printed | **94, 82** |
+| The ordinary clients' p99, with retries, ms | 119 | **4,362 and 4,190** |
+
+So freshness is paid for by the ordinary clients, which are refused like the spike's. Shedding should go by each connection's usual rate.
