@@ -32,6 +32,7 @@ class StoredGraphTest {
   private static String queryFor(Optimization optimization) {
     return switch (optimization) {
       case EAGER_AGGREGATION -> "SELECT g, sum(q) FROM e JOIN t USING (k) GROUP BY g";
+      case WIDENED_UNIQUE_KEYS -> "SELECT g, sum(q) FROM e JOIN t ON e.k::bigint = t.k GROUP BY g";
       case MOVING_BOUNDS -> "SELECT k, q FROM e WHERE q > (SELECT avg(g) FROM t)";
       case WIDE_CROSS_JOINS ->
           "SELECT sum(q * n) FROM e, (VALUES %s) c (n)"

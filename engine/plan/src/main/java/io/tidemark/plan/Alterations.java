@@ -1,9 +1,10 @@
 package io.tidemark.plan;
 
+import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Adds columns. Relations keep their ids, and so their rows and their state. */
+/** Adds and widens columns. Relations keep their ids, and so their rows and their state. */
 final class Alterations {
   private Alterations() {}
 
@@ -21,6 +22,29 @@ final class Alterations {
     for (Relation.View view : catalog.views().toList()) {
       if (view.isIndex() && view.reads().contains(wide.id())) {
         after = after.updating(fitted(view, after));
+      }
+    }
+    return after;
+  }
+
+  static Catalog widenColumns(Catalog catalog, Statement.WidenColumns change) {
+    Relation.Source wide = change.source();
+    List<Relation> readers = catalog.withDependents(wide.id()).stream().skip(1).toList();
+    CatalogChanges.refuseIfBuilding(readers);
+    if (catalog.find(wide.id()).orElse(null) instanceof Relation.Source now
+        && now.columns().equals(change.earlier())
+        && readers.stream().map(Relation::id).toList().equals(change.readers())) {
+      return catalog.updating(now.widened(wide.columns(), wide.defaults()));
+    }
+    throw CatalogChanges.changedMeanwhile(wide);
+  }
+
+  /** Returns the later catalog, unless one of its new views was bound before a column widened. */
+  static Catalog requireCurrentTypes(Catalog before, Catalog after) {
+    for (int id = before.nextId(); id < after.nextId(); id++) {
+      if (after.get(new RelationId(id)) instanceof Relation.View view
+          && !Rels.scansAsDeclared(view.plan(), after)) {
+        throw CatalogChanges.changedMeanwhile(view);
       }
     }
     return after;

@@ -171,9 +171,14 @@ public record Catalog(
 
   /** Returns a relation and all that depends on it, directly or not, in the catalog's order. */
   public List<Relation> withDependents(RelationId id) {
+    return withDependents(Set.of(id));
+  }
+
+  /** Returns the same for several relations, with each dependent once. */
+  public List<Relation> withDependents(Set<RelationId> ids) {
     Map<RelationId, Relation> found = new LinkedHashMap<>();
     for (Relation relation : userRelations) {
-      if (relation.id().equals(id)
+      if (ids.contains(relation.id())
           || relation.dependencies().stream().anyMatch(found::containsKey)) {
         found.put(relation.id(), relation);
       }

@@ -29,6 +29,7 @@ public final class CatalogChanges {
       case Statement.Drop drop -> drop(catalog, drop);
       case Statement.Rename rename -> rename(catalog, rename);
       case Statement.AddColumns change -> Alterations.addColumns(catalog, change);
+      case Statement.WidenColumns change -> Alterations.widenColumns(catalog, change);
       case Statement.AcceptState(ObjectKind kind, String name) ->
           catalog.updating(
               CostlyRetractions.accepting(require(catalog, name, kind).withDefects(List.of())));
@@ -63,7 +64,8 @@ public final class CatalogChanges {
     if (existing == null) {
       refuseIfBeingReplaced(catalog, relation.dependencies());
       refuseIfSuspended(catalog, List.of(relation));
-      return catalog.adding(Alterations.fitted(relation, catalog));
+      return Alterations.requireCurrentTypes(
+          catalog, catalog.adding(Alterations.fitted(relation, catalog)));
     }
     if (create.ifNotExists()) {
       // Nobody can query it yet, and its build may still fail.
@@ -151,12 +153,8 @@ public final class CatalogChanges {
           .map(priority -> withPriority(catalog, catalog.get(old), priority))
           .orElse(catalog);
     }
-    List<Relation> affected = catalog.withDependents(old);
-    for (Relation relation : affected) {
-      if (relation.building()) {
-        throw stillBuilding(relation);
-      }
-    }
+    List<Relation> affected = catalog.withDependents(Set.copyOf(replace.replaced()));
+    refuseIfBuilding(affected);
     if (!affected.stream().map(Relation::id).toList().equals(replace.replaced())
         || !affected.stream()
             .map(Relation::name)
@@ -178,7 +176,7 @@ public final class CatalogChanges {
                 .toList(),
             replace.replaced(),
             replace.discards());
-    return added.withInheritedSuspensions();
+    return Alterations.requireCurrentTypes(catalog, added).withInheritedSuspensions();
   }
 
   /** The state of a view that was suspended meanwhile is out of date. */
@@ -221,6 +219,14 @@ public final class CatalogChanges {
             throw ViewError.suspended(id, reason).in(catalog.get(id).name());
           }
         });
+  }
+
+  static void refuseIfBuilding(List<Relation> relations) {
+    for (Relation relation : relations) {
+      if (relation.building()) {
+        throw stillBuilding(relation);
+      }
+    }
   }
 
   private static SqlException stillBuilding(Relation relation) {

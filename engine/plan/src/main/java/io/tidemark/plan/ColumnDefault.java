@@ -32,6 +32,16 @@ public record ColumnDefault(
     return new ColumnDefault(column, value, earlier, mayBeUnread, names);
   }
 
+  /** Returns a source's default, which is a constant, in a type that holds its own. */
+  public ColumnDefault widenedTo(SqlType type) {
+    return new ColumnDefault(
+        column,
+        value.withType(type),
+        earlier == null ? null : new Expr.Literal(earlier.text(), type),
+        mayBeUnread,
+        aliases);
+  }
+
   /** Returns the default of one column, for a session in the given zone. */
   public static Expr of(Relation relation, int column, Zone zone) {
     return relation.defaults().stream()

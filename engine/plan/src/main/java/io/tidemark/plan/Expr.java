@@ -41,6 +41,19 @@ public sealed interface Expr {
     };
   }
 
+  /** Returns this expression with another type for its result, and no conversion. */
+  default Expr withType(SqlType other) {
+    return switch (this) {
+      case ColumnRef(int index, _) -> new ColumnRef(index, other);
+      case Literal(var text, _) -> new Literal(text, other);
+      case Parameter(int index, _) -> new Parameter(index, other);
+      case Call(var function, var arguments, _) -> new Call(function, arguments, other);
+      case Cast(var operand, _) -> new Cast(operand, other);
+      case Case(var conditions, var results, var otherwise, _) ->
+          new Case(conditions, results, otherwise, other);
+    };
+  }
+
   /** Replaces each reference to a column with the expression at its index. */
   default Expr substitute(List<Expr> columns) {
     return this instanceof ColumnRef column

@@ -50,7 +50,22 @@ public final class Rels {
 
   /** Returns the same operator over other inputs with the same types. */
   public static Rel withInputs(Rel operator, List<Rel> inputs) {
-    return rebuilt(operator, inputs, UnaryOperator.identity(), UnaryOperator.identity());
+    return withInputs(operator, inputs, UnaryOperator.identity());
+  }
+
+  /** Returns the same operator over other inputs, with its own expressions fitted to those. */
+  public static Rel withInputs(Rel operator, List<Rel> inputs, UnaryOperator<Expr> fit) {
+    return rebuilt(operator, inputs, UnaryOperator.identity(), fit);
+  }
+
+  /**
+   * Returns whether the sources' columns that a plan scans still have the types that it expects.
+   */
+  static boolean scansAsDeclared(Rel plan, Catalog catalog) {
+    return plan instanceof Rel.Scan(var id, var types)
+        ? !(catalog.find(id).orElse(null) instanceof Relation.Source source)
+            || source.types().stream().limit(types.size()).toList().equals(types)
+        : plan.inputs().stream().allMatch(input -> scansAsDeclared(input, catalog));
   }
 
   private static Rel rebuilt(

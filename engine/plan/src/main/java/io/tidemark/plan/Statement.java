@@ -46,6 +46,7 @@ public sealed interface Statement {
         case PauseSource pause -> List.of(pause.name());
         case AlterSink alter -> List.of(alter.name());
         case AddColumns change -> List.of(change.widened().name());
+        case WidenColumns change -> List.of(change.source().name());
         case ReconnectSource change -> List.of(change.source().name());
         case ChangeRights change ->
             change.scope() == ChangeRights.Scope.RELATIONS ? change.names() : List.of();
@@ -298,6 +299,21 @@ public sealed interface Statement {
     @Override
     public Ddl renumbered(UnaryOperator<RelationId> ids) {
       return new AddColumns(widened.renumbered(ids), earlierWidth);
+    }
+  }
+
+  /**
+   * ALTER SOURCE with ALTER COLUMN … TYPE. The next step of its transaction replaces the readers.
+   *
+   * @param source has the new types
+   * @param earlier the columns that it had when the statement was bound
+   * @param readers all that depended on it then
+   */
+  record WidenColumns(Relation.Source source, List<Column> earlier, List<RelationId> readers)
+      implements Ddl {
+    @Override
+    public Ddl renumbered(UnaryOperator<RelationId> ids) {
+      return new WidenColumns(source.renumbered(ids), earlier, readers.stream().map(ids).toList());
     }
   }
 

@@ -8,6 +8,7 @@ import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceGaps;
+import io.tidemark.plan.Statement;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewOptions;
 import io.tidemark.protocol.CommittedEpoch;
@@ -143,6 +144,12 @@ final class BackfillStarts {
 
   /** Returns why a replacement fails in which some views would lose events. */
   static String refusal(Catalog catalog, Build build, Set<RelationId> views, String cause) {
+    if (build.transaction() != null
+        && build.transaction().steps().stream()
+            .anyMatch(step -> step.ddl() instanceof Statement.WidenColumns)) {
+      return "cannot widen the column because %s would have to count again: %s; commit other replacements apart, or else drop those views first, which loses their totals"
+          .formatted(quoted(catalog, views.stream()), cause);
+    }
     Relation replaced = catalog.get(build.id());
     boolean hasDiscarded =
         replaced instanceof Relation.View view && ViewOptions.haveDiscarded(view.options());

@@ -33,7 +33,8 @@ final class Definitions {
       case Statement.Replace replace ->
           "CREATE " + Statement.ObjectKind.of(replace.versions().getFirst()).keywords();
       case Statement.Drop drop -> "DROP " + drop.kind().keywords();
-      case Statement.PauseSource _, Statement.ReconnectSource _ -> "ALTER SOURCE";
+      case Statement.PauseSource _, Statement.ReconnectSource _, Statement.WidenColumns _ ->
+          "ALTER SOURCE";
       case Statement.SetPriority _ -> "ALTER MATERIALIZED VIEW";
       case Statement.AlterSink _ -> "ALTER SINK";
       case Statement.AcceptState accept -> "ALTER " + accept.kind().keywords();
@@ -41,7 +42,7 @@ final class Definitions {
       case Statement.AddColumns change ->
           "ALTER " + Statement.ObjectKind.of(change.widened()).keywords();
       case Statement.FinalizeUpgrade _ -> "ALTER CLUSTER";
-      case Statement.Steps _ -> "COMMIT";
+      case Statement.Steps steps -> tag(steps.parts().getFirst());
       case Statement.ChangeRights rights -> rights.grants() ? "GRANT" : "REVOKE";
       case Statement.ChangeUser user -> user.verb() + " ROLE";
     };

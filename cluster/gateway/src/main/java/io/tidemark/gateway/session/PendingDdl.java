@@ -44,6 +44,10 @@ public final class PendingDdl {
 
   /** Adds a statement, or throws what the cluster would say to it at the transaction's epoch. */
   void add(Statement.Ddl ddl) {
+    ddl.parts().forEach(this::addPart);
+  }
+
+  private void addPart(Statement.Ddl ddl) {
     if (!(ddl instanceof Statement.ChangeUser || ddl instanceof Statement.ChangeRights)
         && ++changesOfRelations > MAX_CHANGES_OF_RELATIONS) {
       throw new SqlException(
@@ -92,10 +96,12 @@ public final class PendingDdl {
 
   /** Describes a statement that needs these to have taken effect, and returns null for others. */
   @Nullable String whyMustPrecede(Plan plan) {
-    if (needsNewColumns(plan.statement())) {
+    List<? extends Statement> parts =
+        plan.statement() instanceof Statement.Ddl ddl ? ddl.parts() : List.of(plan.statement());
+    if (parts.stream().anyMatch(this::needsNewColumns)) {
       return "the use of a relation after its ADD COLUMN";
     }
-    if (meetsAlteredSource(plan.statement())) {
+    if (parts.stream().anyMatch(this::meetsAlteredSource)) {
       return "a view beside ALTER SOURCE";
     }
     return readsCluster(plan) ? "a query after CREATE, ALTER or DROP" : null;

@@ -67,6 +67,10 @@ public final class NewViews {
         known.put(widened.id(), widened);
         yield ddl;
       }
+      case Statement.WidenColumns(Relation.Source source, _, _) -> {
+        known.put(source.id(), source);
+        yield ddl;
+      }
       default -> ddl;
     };
   }

@@ -313,7 +313,8 @@ public final class ViewCompiler {
         Optional.of(rel)
             .filter(_ -> uses(Optimization.MOVING_BOUNDS))
             .flatMap(plan ->
-                MovingBound.of(plan, new UniqueKeys(others::uniqueKeyOfView), view.defersErrors()))
+                MovingBound.of(
+                    plan, new UniqueKeys(others::uniqueKeyOfView, false), view.defersErrors()))
             .map(this::bounding)
             .or(() ->
                 Optional.of(rel)
@@ -338,7 +339,9 @@ public final class ViewCompiler {
               .flatMap(_ ->
                   EagerAggregation.apply(
                       aggregate,
-                      new UniqueKeys(id -> others.scan(id).traits().uniqueKey()),
+                      new UniqueKeys(
+                          id -> others.scan(id).traits().uniqueKey(),
+                          uses(Optimization.WIDENED_UNIQUE_KEYS)),
                       view.defersErrors()))
               .map(this::edges)
               .orElseGet(() -> List.of(grouping(aggregate)));

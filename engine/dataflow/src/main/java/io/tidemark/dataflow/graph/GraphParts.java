@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Rewrites the parts of a graph. It goes through all components of their records, so that no new
  * kind of node can be overlooked.
  */
-final class GraphParts {
+public final class GraphParts {
   private record Shape(List<Method> accessors, Constructor<?> constructor) {}
 
   private static final ClassValue<Shape> SHAPES =
@@ -41,9 +41,10 @@ final class GraphParts {
         map(graph, part -> type.isInstance(part) ? change.apply(type.cast(part)) : part);
   }
 
-  private static Object map(Object part, UnaryOperator<Object> change) {
+  /** Changes all parts of one, the inner ones first. Expressions and types are not entered. */
+  public static Object map(Object part, UnaryOperator<Object> change) {
     return switch (part) {
-      case Expr _, SqlType _ -> part;
+      case Expr _, SqlType _ -> change.apply(part);
       case List<?> list -> list.stream().map(item -> map(item, change)).toList();
       case Record whole -> change.apply(withComponents(whole, change));
       default -> part;

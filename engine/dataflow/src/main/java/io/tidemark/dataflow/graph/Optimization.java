@@ -9,6 +9,8 @@ import java.util.List;
 public enum Optimization {
   /** Adds rows up before a join. */
   EAGER_AGGREGATION,
+  /** Does so also where the other side's unique key is cast to a wider type. */
+  WIDENED_UNIQUE_KEYS,
   /** Keeps the rows that are compared with a changing value in that order, in place of a join. */
   MOVING_BOUNDS,
   /** Joins with many constant rows without storing either side. */

@@ -33,11 +33,15 @@ import org.jspecify.annotations.Nullable;
  * overlooked.
  *
  * @param earlier for each new node that is kept, the position of the old one
+ * @param widens whether the new version is the old one over wider types
  */
-record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> earlier) {
+record NodeLikeness(
+    Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> earlier, boolean widens) {
   /** Returns whether they do the same to the same rows, wherever they keep their state. */
-  boolean computeAlike(OperatorNode fresh, OperatorNode old) {
+  boolean computeAlike(OperatorNode freshNode, OperatorNode oldNode) {
     WorkLimit.current().check();
+    OperatorNode fresh = comparable(freshNode);
+    OperatorNode old = comparable(oldNode);
     // Lists that find their losers in an aggregate are compiled as such only once they are kept.
     if (fresh instanceof OperatorNode.Ranking ranking
         && old instanceof OperatorNode.SmallTopN lists
@@ -51,7 +55,15 @@ record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> ea
 
   /** Returns whether they also have the same tables, in the same shards and the same form. */
   boolean storeAlike(OperatorNode fresh, OperatorNode old) {
-    return alike(fresh, old, true);
+    return alike(comparable(fresh), comparable(old), true);
+  }
+
+  private OperatorNode comparable(OperatorNode node) {
+    return widens ? WidthErasure.of(node, OperatorNode.class) : node;
+  }
+
+  private Pipeline comparable(Pipeline pipeline) {
+    return widens ? WidthErasure.of(pipeline, Pipeline.class) : pipeline;
   }
 
   /**
@@ -167,12 +179,17 @@ record NodeLikeness(Catalog catalog, ViewGraphs graphs, Map<Integer, Integer> ea
         && SkippedRows.areKept(view) == SkippedRows.areKept(oldView)
         && fallible(graph.output()).equals(fallible(oldGraph.output()))
         && pipelinesAlike(
-            graph.output().then(fresh.pipeline()), oldGraph.output().then(old.pipeline()));
+            comparable(graph.output()).then(fresh.pipeline()),
+            comparable(oldGraph.output()).then(old.pipeline()));
   }
 
   /** A row that fails in any column reaches other views as an error. */
-  private static List<Expr> fallible(Pipeline output) {
-    return output.expressions().filter(expr -> !EagerAggregation.isTotal(expr)).toList();
+  private List<Expr> fallible(Pipeline output) {
+    return output
+        .expressions()
+        .filter(expr -> !EagerAggregation.isTotal(expr))
+        .map(expr -> widens ? WidthErasure.of(expr, Expr.class) : expr)
+        .toList();
   }
 
   private static boolean pipelinesAlike(Pipeline fresh, Pipeline old) {

@@ -61,6 +61,9 @@ public final class StateReuse {
   /** Whether to leave alone the nodes that are {@linkplain KeptFailures#isRisky risky}. */
   private final boolean cautious;
 
+  /** Whether the new version is the old one over wider types. */
+  private final boolean widens;
+
   private boolean tookRisks;
 
   private StateReuse(
@@ -68,7 +71,9 @@ public final class StateReuse {
       int shardCount,
       Relation.View old,
       List<ViewError> errors,
-      boolean cautious) {
+      boolean cautious,
+      boolean widens) {
+    this.widens = widens;
     this.catalog = catalog;
     this.shardCount = shardCount;
     this.old = old;
@@ -114,12 +119,12 @@ public final class StateReuse {
     if (ddl.parts().stream().noneMatch(Statement.Replace.class::isInstance)) {
       return ddl;
     }
-    Catalog catalog = CatalogChanges.apply(before, ddl, errors);
-    if (catalog.builds().size() <= before.builds().size()
-        || catalog.builds().getLast().discards()) {
+    Catalog staged = CatalogChanges.apply(before, ddl, errors);
+    if (staged.builds().size() <= before.builds().size() || staged.builds().getLast().discards()) {
       return ddl;
     }
-    Build build = catalog.builds().getLast();
+    Build build = staged.builds().getLast();
+    Catalog catalog = StagedWidenings.apply(build, staged);
     Heirs heirs =
         safestHeirs(catalog.givingUp(build.replaces()), build, shardCount, errors, cautious);
     // Building a held operator again is better if it takes no history: its cause may have gone.
@@ -153,7 +158,14 @@ public final class StateReuse {
       RelationId oldId = build.predecessorOf(view.id()).orElse(null);
       if (oldId != null && catalog.runsOperatorsOf(oldId) && !view.isSink()) {
         Relation.View old = (Relation.View) catalog.get(oldId);
-        StateReuse reuse = new StateReuse(catalog, shardCount, old, errors, cautious);
+        StateReuse reuse =
+            new StateReuse(
+                catalog,
+                shardCount,
+                old,
+                errors,
+                cautious,
+                StagedWidenings.causeAllReplacementsOf(build));
         Heir heir = reuse.heirOf(view);
         replays += replaysOf(heir.view, heir.graph);
         tookRisks |= reuse.tookRisks;
@@ -209,24 +221,21 @@ public final class StateReuse {
       return afresh(view);
     }
     ReusePruning disarming = new ReusePruning(view.reads(), this::retracts);
+    Rel oldPlan = WidenedPlans.of(old.plan(), catalog);
     Heir best = null;
     long leastReplays = Long.MAX_VALUE;
     Set<PlanFitter.Fit> fits =
         new LinkedHashSet<>(
-            PlanFitter.fits(view.plan(), old.plan(), storedPlans(), disarming, cautious));
+            PlanFitter.fits(view.plan(), oldPlan, storedPlans(oldPlan), disarming, cautious));
     if (skips && old.layoutVersion() > 0) {
       fits.addAll(
           PlanFitter.fits(
-              addingUpFirst(view.plan()),
-              addingUpFirst(old.plan()),
-              List.of(),
-              disarming,
-              cautious));
+              addingUpFirst(view.plan()), addingUpFirst(oldPlan), List.of(), disarming, cautious));
     }
     if (stopped.hasPartlySoundNodes()) {
-      fits.addAll(PlanFitter.withLeftSides(view.plan(), old.plan(), disarming));
+      fits.addAll(PlanFitter.withLeftSides(view.plan(), oldPlan, disarming));
     }
-    RightSides.fit(view.plan(), old.plan(), catalog.suspended().containsKey(old.id()), disarming)
+    RightSides.fit(view.plan(), oldPlan, catalog.suspended().containsKey(old.id()), disarming)
         .ifPresent(fits::add);
     List<Style> styles =
         Stream.of(
@@ -273,7 +282,10 @@ public final class StateReuse {
    * by itself.
    */
   private Rel addingUpFirst(Rel rel) {
-    UniqueKeys unique = new UniqueKeys(id -> graphs.scan(id).traits().uniqueKey());
+    UniqueKeys unique =
+        new UniqueKeys(
+            id -> graphs.scan(id).traits().uniqueKey(),
+            oldGraph.optimizations().contains(Optimization.WIDENED_UNIQUE_KEYS));
     Rel top =
         rel instanceof Rel.Aggregate aggregate
             ? EagerAggregation.apply(aggregate, unique, old.defersErrors()).orElse(rel)
@@ -303,10 +315,10 @@ public final class StateReuse {
   }
 
   /** Returns the plans whose rows the old version stores apart from any operator's state. */
-  private List<Rel> storedPlans() {
+  private List<Rel> storedPlans(Rel oldPlan) {
     return Stream.concat(
-            KeptRows.in(old.plan()),
-            oldNodes.getLast().holdsOnlyRows() ? Stream.of(old.plan()) : Stream.empty())
+            KeptRows.in(oldPlan),
+            oldNodes.getLast().holdsOnlyRows() ? Stream.of(oldPlan) : Stream.empty())
         .toList();
   }
 
@@ -321,7 +333,7 @@ public final class StateReuse {
       Relation.View view, List<Optimization> optimizations, boolean onlyUnfailed) {
     SortedMap<Integer, Integer> kept = new TreeMap<>();
     Set<List<Integer>> refused = new HashSet<>();
-    NodeLikeness likeness = new NodeLikeness(catalog, graphs, kept);
+    NodeLikeness likeness = new NodeLikeness(catalog, graphs, kept, widens);
     // Each node that is kept can change how those above it are compiled.
     while (true) {
       PhysicalGraph graph =
@@ -402,7 +414,7 @@ public final class StateReuse {
         graphs.compile(keeping(view, kept, List.of(), List.of(), List.of()), optimizations);
     Set<Edge.Origin> read =
         edgesOfNewNodes(graph.nodes(), kept).map(Edge::origin).collect(Collectors.toSet());
-    NodeLikeness likeness = new NodeLikeness(catalog, graphs, kept);
+    NodeLikeness likeness = new NodeLikeness(catalog, graphs, kept, widens);
     List<ReuseCondition> provisos =
         kept.entrySet().stream()
             .flatMap(pair ->

@@ -6,6 +6,7 @@ import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.Widenings;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -15,11 +16,21 @@ import org.jspecify.annotations.Nullable;
  * Tells from a plan, before it is compiled, in which columns no two of its rows are equal.
  *
  * @param ofRelation returns such columns of a relation, or null
+ * @param throughCasts whether a key is still known once it is cast to a wider type
  */
-public record UniqueKeys(Function<RelationId, @Nullable List<Integer>> ofRelation) {
+public record UniqueKeys(
+    Function<RelationId, @Nullable List<Integer>> ofRelation, boolean throughCasts) {
   boolean identifies(List<Integer> columns, Rel rel) {
     List<Integer> key = of(rel);
     return key != null && columns.containsAll(key);
+  }
+
+  private Expr bare(Expr output) {
+    return throughCasts
+            && output instanceof Expr.Cast(Expr operand, var type)
+            && Widenings.holds(type, operand.type())
+        ? operand
+        : output;
   }
 
   private @Nullable List<Integer> of(Rel rel) {
@@ -31,7 +42,7 @@ public record UniqueKeys(Function<RelationId, @Nullable List<Integer>> ofRelatio
       case Rel.Filter filter -> of(filter.input());
       case Rel.Project(Rel input, List<Expr> outputs) ->
           new Traits(new Distribution.Scattered(), of(input), true)
-              .after(Pipeline.identity(input.types()).project(outputs))
+              .after(Pipeline.identity(input.types()).project(Expr.map(outputs, this::bare)))
               .uniqueKey();
       default -> null;
     };

@@ -47,6 +47,8 @@ definition
       ('if' exists='exists')? 'only'? qualifiedName 'rename' 'to' name        # rename
   | 'alter' (kind='source' | kind='table') ('if' exists='exists')? 'only'? qualifiedName
       addColumn (',' addColumn)*                                              # addColumns
+  | 'alter' 'source' ('if' exists='exists')? qualifiedName
+      newType (',' newType)*                                                  # widenColumns
   | verb=('create' | 'alter') ('user' | 'role') name 'with'? userOption*      # defineUser
   | 'drop' ('user' | 'role') ('if' exists='exists')? name                     # dropUser
   | (verb='grant' granted 'to' | verb='revoke' granted 'from') grantee (',' grantee)*
@@ -72,6 +74,7 @@ tableElement: ('constraint' name)? 'primary' 'key' nameList | watermark | column
 watermark: 'watermark' 'for' name 'as' expression;
 columnDefinition: name type columnConstraint*;
 addColumn: 'add' 'column'? ifNotExists? columnDefinition;
+newType: 'alter' 'column'? name ('set' 'data')? word=NAME type;
 
 columnConstraint
   : ('constraint' name)? (primaryKey='primary' 'key' | not='not'? 'null' | 'default' expression)

@@ -31,6 +31,7 @@ import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.sql.grammar.SqlParser.ReconnectSourceContext;
 import io.tidemark.sql.grammar.SqlParser.RenameContext;
 import io.tidemark.sql.grammar.SqlParser.ResumeViewContext;
+import io.tidemark.sql.grammar.SqlParser.WidenColumnsContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -118,6 +119,7 @@ final class DefinitionBinder {
               rename.exists != null,
               outsideSystemSchemas(rename.name().getText()));
       case AddColumnsContext alter -> AlterBinder.bind(alter, kindOf(alter.kind), binding);
+      case WidenColumnsContext alter -> WideningBinder.bind(alter, binding);
       case AlterSourceContext alter ->
           new Statement.PauseSource(
               userName(alter.qualifiedName()), alter.pause != null, skipsGaps(alter.withOptions()));

@@ -17,6 +17,7 @@ import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -61,15 +62,9 @@ final class Replacements {
         with(
             catalog.removing(replaced),
             sameText || samePlan ? rememberingDiscards(before, version) : version);
-    Map<RelationId, RelationId> successors = new HashMap<>();
-    successors.put(old.id(), after.userRelations().getLast().id());
-    for (Relation dependent : affected.subList(1, affected.size())) {
-      Relation.Derived moved =
-          (Relation.Derived) dependent.renumbered(id -> successors.getOrDefault(id, id));
-      after = with(after, rememberingDiscards(moved, bindAgain(moved, after, old)));
-      successors.put(dependent.id(), after.userRelations().getLast().id());
-    }
-    List<Relation> all = after.userRelations();
+    Relation first = after.userRelations().getLast();
+    List<Relation> versions = new ArrayList<>(List.of(first));
+    versions.addAll(nextVersions(affected.subList(1, affected.size()), after, old, first.id()));
     boolean discards = ViewOptions.discardHistory(Options.of(with));
     // The option asks to start afresh, but a script that has it loses nothing when it runs again.
     boolean hasDiscarded =
@@ -83,12 +78,32 @@ final class Replacements {
             && shaping(before).equals(shaping(version))
             && (!discards || hasDiscarded);
     return new Statement.Replace(
-        List.copyOf(all.subList(all.size() - replaced.size(), all.size())),
+        List.copyOf(versions),
         replaced,
         discards && !hasDiscarded,
         repeats,
         // The same text asks to build a failed operator again, unless it only comes from a script.
         !repeats || discards);
+  }
+
+  /**
+   * Binds all that depends on a changed relation again.
+   *
+   * @param changed a catalog without the dependents, and with {@code successor} for {@code old}
+   */
+  static List<Relation> nextVersions(
+      List<Relation> dependents, Catalog changed, Relation old, RelationId successor) {
+    Map<RelationId, RelationId> successors = new HashMap<>(Map.of(old.id(), successor));
+    List<Relation> versions = new ArrayList<>();
+    Catalog after = changed;
+    for (Relation dependent : dependents) {
+      Relation.Derived moved =
+          (Relation.Derived) dependent.renumbered(id -> successors.getOrDefault(id, id));
+      after = with(after, rememberingDiscards(moved, bindAgain(moved, after, old)));
+      versions.add(after.userRelations().getLast());
+      successors.put(dependent.id(), versions.getLast().id());
+    }
+    return List.copyOf(versions);
   }
 
   /** Replaces a view with its own definition, which does nothing unless the view has stopped. */

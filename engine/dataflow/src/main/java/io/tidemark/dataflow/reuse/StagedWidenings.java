@@ -1,0 +1,46 @@
+package io.tidemark.dataflow.reuse;
+
+import io.tidemark.plan.Build;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import java.util.List;
+
+/**
+ * The sources whose columns widen when a build ends. Its views have the wide types already, which
+ * read the narrow values as they are.
+ */
+final class StagedWidenings {
+  private StagedWidenings() {}
+
+  /** Returns the catalog in which to compile a build's views. */
+  static Catalog apply(Build build, Catalog staged) {
+    Catalog catalog = staged;
+    for (Statement.WidenColumns change : statementsOf(build, Statement.WidenColumns.class)) {
+      Relation.Source wide = change.source();
+      if (catalog.find(wide.id()).orElse(null) instanceof Relation.Source now && !now.building()) {
+        catalog = catalog.updating(now.widened(wide.columns(), wide.defaults()));
+      }
+    }
+    return catalog;
+  }
+
+  /** Returns whether no query's text changes, so that no type can have become narrower. */
+  static boolean causeAllReplacementsOf(Build build) {
+    return build.transaction() != null
+        && statementsOf(build, Statement.Replace.class).size()
+            == statementsOf(build, Statement.WidenColumns.class).stream()
+                .filter(change -> !change.readers().isEmpty())
+                .count();
+  }
+
+  private static <T> List<T> statementsOf(Build build, Class<T> kind) {
+    return build.transaction() == null
+        ? List.of()
+        : build.transaction().steps().stream()
+            .map(Statement.Step::ddl)
+            .filter(kind::isInstance)
+            .map(kind::cast)
+            .toList();
+  }
+}

@@ -1,0 +1,94 @@
+package io.tidemark.sql.bind.statement;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.ColumnDefault;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.Transactions;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.TypeBinder;
+import io.tidemark.sql.grammar.SqlParser.NewTypeContext;
+import io.tidemark.sql.grammar.SqlParser.WidenColumnsContext;
+import io.tidemark.types.Column;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.TypeNames;
+import io.tidemark.types.Widenings;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Binds ALTER COLUMN … TYPE, to a transaction that also replaces all that reads the source. */
+final class WideningBinder {
+  private WideningBinder() {}
+
+  static Statement bind(WidenColumnsContext alter, Binding binding) {
+    Statement nothing = new Statement.Nothing("ALTER SOURCE");
+    Catalog catalog = binding.catalog();
+    String name = DefinitionBinder.userName(alter.qualifiedName());
+    if (alter.exists != null && catalog.find(name).isEmpty()) {
+      return nothing;
+    }
+    Relation relation = binding.relation(alter.qualifiedName());
+    Statement.ObjectKind.SOURCE.require(relation);
+    Relation.Source source = (Relation.Source) relation;
+    List<Column> columns = new ArrayList<>(source.columns());
+    alter.newType().forEach(change -> widen(columns, change, name));
+    if (columns.equals(source.columns())) {
+      return nothing;
+    }
+    List<ColumnDefault> defaults =
+        source.defaults().stream()
+            .map(each -> each.widenedTo(columns.get(each.column()).type()))
+            .toList();
+    return withReaders(source, source.widened(List.copyOf(columns), defaults), catalog);
+  }
+
+  private static void widen(List<Column> columns, NewTypeContext change, String source) {
+    if (!change.word.getText().equals("type")) {
+      throw Errors.syntax("expected TYPE or SET DATA TYPE after the column's name");
+    }
+    String name = change.name().getText();
+    int position = columns.stream().map(Column::name).toList().indexOf(name);
+    if (position < 0) {
+      throw Errors.of(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" of relation \"%s\" does not exist",
+          name,
+          source);
+    }
+    SqlType old = columns.get(position).type();
+    SqlType type = TypeBinder.bind(change.type());
+    if (!Widenings.holds(type, old)) {
+      throw Errors.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "column \"%s\" cannot change from %s to %s, but only to a larger integer, to more digits with the same scale, or to longer text; for another type, create a source with it and move the views there",
+          name,
+          TypeNames.declared(old),
+          TypeNames.declared(type));
+    }
+    columns.set(position, new Column(name, type));
+  }
+
+  private static Statement.Ddl withReaders(
+      Relation.Source old, Relation.Source wide, Catalog catalog) {
+    List<Relation> readers = catalog.withDependents(old.id()).stream().skip(1).toList();
+    List<RelationId> ids = readers.stream().map(Relation::id).toList();
+    Statement.Ddl widen = new Statement.WidenColumns(wide, old.columns(), ids);
+    if (readers.isEmpty()) {
+      return widen;
+    }
+    Catalog widened = Transactions.applyAtOnce(catalog, widen, List.of());
+    List<Relation> versions =
+        Replacements.nextVersions(readers, widened.removing(ids), old, old.id());
+    Statement.Ddl replace = new Statement.Replace(versions, ids, false, false, true);
+    Catalog replaced = Transactions.applyAtOnce(widened, replace, List.of());
+    return new Statement.Steps(
+        0,
+        List.of(
+            Transactions.step(catalog, widen, widened),
+            Transactions.step(widened, replace, replaced)),
+        false);
+  }
+}
