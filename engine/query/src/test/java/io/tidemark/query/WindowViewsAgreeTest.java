@@ -79,6 +79,11 @@ class WindowViewsAgreeTest {
         "SELECT id, rank() OVER (ORDER BY g, k DESC), row_number() OVER (ORDER BY g) FROM m",
         "SELECT id, row_number() OVER (PARTITION BY g) FROM (SELECT id, g FROM m UNION ALL SELECT k, g FROM m) u",
         "SELECT id, lag(id) OVER (ORDER BY g) FROM (SELECT * FROM m ORDER BY k DESC) s",
+        "SELECT n, lag(n) OVER (ORDER BY n), max(n) OVER (ORDER BY n) FROM m",
+        "SELECT n, row_number() OVER (PARTITION BY n) FROM m",
+        "SELECT * FROM (SELECT n, row_number() OVER (PARTITION BY n) AS place FROM m) s WHERE place < 4",
+        "SELECT z, lag(z) OVER (ORDER BY z), count(*) OVER (ORDER BY z ROWS 99 PRECEDING) FROM (SELECT (k - 50) * 0::float8 AS z FROM m) s",
+        "SELECT a, row_number() OVER () FROM (SELECT ARRAY[n] AS a FROM m) s",
         "SELECT id, e, lag(e) OVER (PARTITION BY g) FROM m, unnest(ARRAY[k, id]) e",
         "WITH w AS (SELECT id, lag(id) OVER (ORDER BY k) FROM m) SELECT a.id, b.lag FROM w a JOIN w b ON a.lag = b.id",
         "SELECT id, sum(k * 0.1::float8) OVER (ORDER BY d ROWS 30 PRECEDING), max(n) OVER (ORDER BY d) FROM m"

@@ -37,6 +37,7 @@ final class CatalogFunctions {
     registry.add(
         "(look up each)", List.of(TEXTS, TEXTS, TEXTS), TEXTS, CatalogFunctions::lookUpEach);
     ObjectNames.register(registry);
+    WrittenForm.register(registry);
     registry.addGeneric("(sort key)", CatalogFunctions::sortKey);
   }
 
