@@ -92,6 +92,8 @@ class ClosingTest {
   static Stream<String> framed() {
     return Stream.of(
         "SELECT n, lag(n) OVER (PARTITION BY k ORDER BY ts, n) FROM a",
+        "SELECT a.n, b.n AS m FROM a ASOF LEFT JOIN b ON a.k = b.k AND a.ts >= b.ts",
+        "SELECT date_trunc('minute', a.ts), sum(b.n) FROM a ASOF JOIN b ON a.ts > b.ts WHERE a.n > 99 GROUP BY 1",
         "SELECT DISTINCT ON (n) * FROM a ORDER BY n, ts, k");
   }
 
@@ -143,6 +145,28 @@ class ClosingTest {
     assertThat(engine.storedRows()).isLessThanOrEqualTo(nodes * engine.shardCount());
     engine.create("CREATE MATERIALIZED VIEW open AS " + total);
     assertThat(engine.catchUp().read("v")).isEqualTo(engine.read("open"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {">= b.ts", "> b.ts", "<= b.ts", "< b.ts", ">= b.ts AND b.ts < '2026-10-24 00:01'"})
+  void anAsOfJoinKeepsOneEntryForEachKey(String rest) {
+    String query =
+        "SELECT count(*), sum(a.n * b.n) FROM a ASOF LEFT JOIN b ON a.k / 4 = b.k / 4 AND a.ts " + rest;
+    engine.create(SKIP + query);
+    assertThat(run(100).storedRows()).isLessThan(30);
+    engine.insert("b", START.plusSeconds(second + 99) + ",0,1", START.plusSeconds(second + 99) + ",4,1");
+    advance(START.plusSeconds(second + 1000));
+    assertThat(engine.storedRows()).isLessThanOrEqualTo(3 + engine.shardCount());
+    second += 1000;
+    run(1).create("CREATE MATERIALIZED VIEW open AS " + query);
+    assertThat(engine.catchUp().read("v")).isEqualTo(engine.read("open"));
+  }
+
+  @Test
+  void anAsOfJoinDoesNotStoreWhatItsViewFiltersOut() {
+    engine.create(
+        "CREATE MATERIALIZED VIEW v AS SELECT b.n FROM a ASOF JOIN b USING (k, ts) WHERE a.n < 0 AND k = 99");
+    assertThat(run(5).insert("a", START + ",99,1").catchUp().storedRows()).isZero();
   }
 
   @Test

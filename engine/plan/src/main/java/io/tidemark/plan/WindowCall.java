@@ -1,5 +1,6 @@
 package io.tidemark.plan;
 
+import java.util.Optional;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.List;
@@ -22,6 +23,13 @@ public record WindowCall(Function function, List<Expr> arguments, Frame frame, S
     FIRST_VALUE,
     LAST_VALUE,
     NTH_VALUE,
+    /**
+     * Takes a value and whether its row is marked, which is also the last key that tells peers
+     * apart. A row without a mark gets the value of the nearest marked one before it, and other
+     * rows get NULL. {@link #NEXT_MARKED} looks the other way. As-of joins are made of these.
+     */
+    PREVIOUS_MARKED,
+    NEXT_MARKED,
     COUNT,
     SUM,
     MIN,
@@ -93,7 +101,15 @@ public record WindowCall(Function function, List<Expr> arguments, Frame frame, S
       // Of 1.0 and 1.00, the later one is the result.
       case MIN, MAX -> frame.splitsPeers() || !KeyCodec.isLossless(arguments.getFirst().type());
       case ROW_NUMBER, NTILE, LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE, COLLECT -> true;
+      case PREVIOUS_MARKED, NEXT_MARKED -> true;
     };
+  }
+
+  /** Returns the column that marks rows, if only the marked ones affect the results of others. */
+  public Optional<Expr> mark() {
+    return function == Function.PREVIOUS_MARKED || function == Function.NEXT_MARKED
+        ? Optional.of(arguments.getLast())
+        : Optional.empty();
   }
 
   public Stream<Expr> expressions() {

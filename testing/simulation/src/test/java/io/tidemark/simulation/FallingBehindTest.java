@@ -120,6 +120,26 @@ class FallingBehindTest {
   }
 
   @Test
+  void anAsOfJoinThatRevisesAHotKeyFallsBehindAlone() {
+    start(1, 3, "normal");
+    define(
+        "CREATE TABLE t (n bigint, pad text)",
+        "CREATE TABLE r (n bigint)",
+        "CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM r",
+        "CREATE MATERIALIZED VIEW v AS SELECT count(pad), sum(r.n) FROM t ASOF JOIN r USING (n)");
+    await(session().write(INSERT.formatted(2000, 4000), 1000));
+    int rates = 0;
+    while (latest().errors().stream().noneMatch(error -> error.kind() == RelationState.BEHIND)) {
+      assertThat(rates).isLessThan(100);
+      await(session().write("INSERT INTO r VALUES ($1)", ++rates));
+    }
+    await(session().write("INSERT INTO r VALUES ($1)", ++rates));
+    assertThat(query("TABLE other")).containsExactly(Integer.toString(rates));
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(query("TABLE v")).containsExactly("4000 " + 4000 * rates);
+  }
+
+  @Test
   void aBatchAfterAQuietSpellIsStillTakenInSteps() {
     int rows = putARunningTotalBehind();
     simulation.runFor(Duration.ofSeconds(10));

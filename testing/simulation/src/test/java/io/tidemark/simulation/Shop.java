@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.Catalog;
@@ -49,6 +50,11 @@ final class Shop {
           """
           SELECT payer, count(*) OVER (w RANGE '5 seconds' PRECEDING), sum(payer) OVER w, $ AS version
           FROM wires WINDOW w AS (PARTITION BY payer / 10 ORDER BY ts)
+          """,
+          """
+          SELECT w.payer, c.payer AS earlier, coalesce(d.payer, -1) AS later, $ AS version FROM wires w
+          ASOF JOIN cheques c ON c.payer / 10 = w.payer / 10 AND w.ts >= c.ts
+          ASOF LEFT JOIN cheques d ON d.payer / 10 = w.payer / 10 AND w.ts < d.ts
           """);
 
   private final SortedMap<String, EventLog> logs;
@@ -135,7 +141,8 @@ final class Shop {
             case 'b' -> Stream.of(wires.stream().distinct().count());
             case 'c' -> Stream.of(wires.stream().mapToLong(wire -> matches(wire, cheques)).sum());
             case 'f' -> wires.stream().map(wire -> framed(wire, wires));
-            case 'd' ->
+            case 'g' -> wires.stream().flatMap(wire -> withNearest(wire, cheques));
+case 'd' ->
                 wires.stream()
                     .map(wire -> (wire.time / WINDOW + 1) * WINDOW)
                     .filter(end -> end <= wiresDone)
@@ -171,6 +178,14 @@ final class Shop {
             wire.payer,
             soFar.stream().filter(other -> other.time >= wire.time - WINDOW).count(),
             soFar.stream().mapToLong(Event::payer).sum());
+  }
+
+  private static Stream<String> withNearest(Event wire, List<Event> cheques) {
+    Comparator<Event> order = Comparator.comparingLong(Event::time).thenComparingLong(Event::payer);
+    List<Event> own = cheques.stream().filter(cheque -> cheque.payer / 10 == wire.payer / 10).toList();
+    long later = own.stream().filter(cheque -> cheque.time > wire.time).min(order).map(Event::payer).orElse(-1L);
+    return own.stream().filter(cheque -> cheque.time <= wire.time).max(order).stream()
+        .map(earlier -> wire.payer + " " + earlier.payer + " " + later);
   }
 
   private static long matches(Event wire, List<Event> cheques) {

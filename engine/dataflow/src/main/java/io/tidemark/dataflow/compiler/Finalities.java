@@ -200,7 +200,7 @@ record Finalities(
   private static int lastSeen(WindowCall call, int time, boolean limitsRise) {
     WindowCall.Bound end = call.frame().end();
     return switch (call.function()) {
-      case ROW_NUMBER, RANK, DENSE_RANK -> time;
+      case ROW_NUMBER, RANK, DENSE_RANK, PREVIOUS_MARKED -> time;
       case LAG ->
           call.arguments().get(1) instanceof Expr.Literal(String rows, _)
                   && rows != null

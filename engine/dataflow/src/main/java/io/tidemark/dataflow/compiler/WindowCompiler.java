@@ -80,14 +80,14 @@ final class WindowCompiler {
   }
 
   /**
-   * Returns the finality of the order's first key, unless whole partitions can be freed instead.
+   * Returns the finality of the order's first key, unless whole partitions can be freed instead. A key with a finality is never NULL.
    */
   private @Nullable Finality timeOf(Rel.Window plan, List<Edge> rows) {
     if (plan.peerKeys() == 0 || compiler.finalityOf(rows, plan.partition()) != null) {
       return null;
     }
     SortKey key = plan.order().getFirst();
-    return isTimestamp(plan.types().get(key.column())) && !key.descending() && !key.nullsFirst()
+    return isTimestamp(plan.types().get(key.column())) && !key.descending()
         ? compiler.finalityOf(rows, List.of(key.column()))
         : null;
   }
@@ -117,7 +117,7 @@ final class WindowCompiler {
               given.getFirst() instanceof Expr.Literal literal && literal.text() != null
                   ? given
                   : Expr.map(given, this::column);
-          case SUM, MIN, MAX -> Expr.map(given, this::column);
+          case SUM, MIN, MAX, PREVIOUS_MARKED, NEXT_MARKED -> Expr.map(given, this::column);
           case COLLECT, PERCENTILE_CONT, PERCENTILE_DISC, MODE ->
               throw refusal("a window function that collects its frame's values");
         };

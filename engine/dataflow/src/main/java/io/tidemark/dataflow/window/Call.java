@@ -21,6 +21,16 @@ interface Call {
     return 0;
   }
 
+  /** As {@link Frames#firstOpen}. */
+  default long firstOpen(long settled, Sweeper.Watermark watermark) {
+    return frames().firstOpen(settled, watermark);
+  }
+
+  /** As {@link Frames#spanMicros}. */
+  default long spanMicros(long position) {
+    return frames().spanMicros(position);
+  }
+
   /** Returns the first other row that it may read for the rows from a position on. */
   default long firstRead(long open, Sweeper.Watermark watermark) {
     return frames().leastBound(open, watermark);

@@ -13,7 +13,22 @@ import java.util.function.LongFunction;
 
 /** Makes the calls of one window. The measures that they add to its tree are stored, in order. */
 record Calls(RowTree tree, List<Field> order, boolean limitsRise) {
-  Call of(WindowCall call) {
+  List<Call> of(List<WindowCall> calls) {
+    WindowCall first = calls.getFirst();
+    if (first.mark().isEmpty()) {
+      return calls.stream().map(this::of).toList();
+    }
+    // An as-of join's calls differ only in their columns.
+    int mark = columnOf(first.mark().get());
+    Matches matches =
+        new Matches(
+            tree,
+            order.stream().filter(field -> field.column() == mark).findFirst().orElseThrow(),
+            first.function() == WindowCall.Function.PREVIOUS_MARKED);
+    return calls.stream().map(call -> matches.column(columnOf(call.arguments().getFirst()))).toList();
+  }
+
+  private Call of(WindowCall call) {
     List<Expr> arguments = call.arguments();
     return switch (call.function()) {
       case ROW_NUMBER, RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST ->
@@ -26,8 +41,8 @@ record Calls(RowTree tree, List<Field> order, boolean limitsRise) {
       case LAST_VALUE -> new FrameValue.Last(tree, framesOf(call), columnOf(arguments.getFirst()));
       case COUNT, SUM -> new FrameSum(tree, framesOf(call), call);
       case MIN, MAX -> new FrameExtreme(tree, framesOf(call), call);
-      case COLLECT, PERCENTILE_CONT, PERCENTILE_DISC, MODE ->
-          throw new InvariantViolation("a view has no " + call.function());
+      case COLLECT, PERCENTILE_CONT, PERCENTILE_DISC, MODE, PREVIOUS_MARKED, NEXT_MARKED ->
+ throw new InvariantViolation("this window of a view cannot have " + call.function());
     };
   }
 

@@ -54,11 +54,15 @@ final class RowColumns {
 
   byte[] peerKey(Item.Row row) {
     if (row.peerKey == null) {
-      cursor[0] = 0;
-      peers.decodeAt(row.key, cursor, 1, skipped);
-      row.peerKey = Arrays.copyOf(row.key, cursor[0]);
+      row.peerKey = Arrays.copyOf(row.key, peerLength(row));
     }
     return row.peerKey;
+  }
+
+  int peerLength(Item.Row row) {
+    cursor[0] = 0;
+    peers.decodeAt(row.key, cursor, 1, skipped);
+    return cursor[0];
   }
 
   private Vector[] columnsOf(Item.Row row) {

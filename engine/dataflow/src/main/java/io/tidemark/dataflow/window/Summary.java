@@ -3,7 +3,7 @@ package io.tidemark.dataflow.window;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Measure} makes of a run of rows. */
-sealed interface Summary permits Total, Extreme, PeerGroups {
+sealed interface Summary permits Total, Extreme, PeerGroups, Marks {
   /** Returns the summary of these rows and then some later ones, by the same measure. */
   Summary then(Summary later);
 

@@ -71,7 +71,7 @@ final class Sweeper {
   private long finish(long settled) {
     long open = settled;
     for (Call call : calls) {
-      open = Math.min(open, call.frames().firstOpen(settled, watermark));
+      open = Math.min(open, call.firstOpen(settled, watermark));
     }
     return tree.finishBefore(open);
   }
@@ -92,7 +92,7 @@ final class Sweeper {
     }
     long span = 0;
     for (Call call : calls) {
-      span = Math.max(span, call.frames().spanMicros(oldest));
+      span = Math.max(span, call.spanMicros(oldest));
     }
     if (span == 0) {
       // One row more than is needed is not worth a visit.

@@ -105,7 +105,7 @@ public final class WindowOperator {
     partitions = KeyCodec.of(types, plan.partition());
     store = new NodeTable(tables.nodes);
     tree = new RowTree(store, new RowColumns(types, key, order.subList(0, plan.peerKeys())));
-    calls = plan.calls().stream().map(new Calls(tree, order, limitsRise)::of).toList();
+    calls = new Calls(tree, order, limitsRise).of(plan.calls());
     results = new WindowOutput(plan, key, failures);
     sweeper = frees ? new Sweeper(tree, calls, order.getFirst().column()) : null;
   }

@@ -60,6 +60,8 @@ public interface WindowFunction {
       case FIRST_VALUE -> pick(frame, arguments.getFirst(), () -> 0);
       case LAST_VALUE -> pick(frame, arguments.getFirst(), () -> frame.size() - 1);
       case NTH_VALUE -> pick(frame, arguments.getFirst(), () -> nth(rows, arguments.getLast()));
+      case PREVIOUS_MARKED -> new NearestMarked(rows, arguments)::appendPrevious;
+      case NEXT_MARKED -> new NearestMarked(rows, arguments)::appendNext;
       case COUNT, SUM, MIN, MAX -> FrameAggregate.of(call, arguments.getFirst(), frame, meter);
       case COLLECT -> new FrameArray(call.type(), arguments, frame, meter);
       case PERCENTILE_CONT, PERCENTILE_DISC, MODE -> new OrderedSet(call, arguments, rows);

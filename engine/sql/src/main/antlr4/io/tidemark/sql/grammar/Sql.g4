@@ -186,17 +186,18 @@ from: fromPrimary join*;
 join
   : cross='cross' 'join' fromPrimary
   | natural='natural' joinKind? 'join' fromPrimary
-  | joinKind? 'join' from ('on' expression | 'using' nameList)
+  | asof='asof'? joinKind? 'join' from ('on' expression | 'using' nameList)
   ;
 
 joinKind: side='inner' | side=('left' | 'right' | 'full') 'outer'?;
 
+// ASOF is not reserved, so a word is an alias only if it can be nothing else.
 fromPrimary
-  : qualifiedName alias?                                                      # namedTable
-  | lateral='lateral'? '(' query ')' alias?                                   # derivedTable
-  | '(' from ')' alias?                                                       # nestedJoin
+  : qualifiedName alias??                                                     # namedTable
+  | lateral='lateral'? '(' query ')' alias??                                  # derivedTable
+  | '(' from ')' alias??                                                      # nestedJoin
   | 'lateral'? functionName '(' expressions? ')' ('with' ordinality='ordinality')?
-      (alias | ('as'? name | 'as') '(' columnDefinition (',' columnDefinition)* ')')? # tableFunction
+      (alias | ('as'? name | 'as') '(' columnDefinition (',' columnDefinition)* ')')?? # tableFunction
   ;
 
 alias: 'as'? name nameList?;
@@ -328,7 +329,7 @@ bareLabel
   | 'conflict' | 'continue' | 'identity' | 'nothing' | 'restart' | 'truncate'
   | 'database' | 'privileges' | 'revoke' | 'schema' | 'tables'
   | 'current' | 'exclude' | 'following' | 'groups' | 'no' | 'others' | 'preceding' | 'range' | 'ties'
-  | 'unbounded'
+  | 'unbounded' | 'asof'
   ;
 
 reserved

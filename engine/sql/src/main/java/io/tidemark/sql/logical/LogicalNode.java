@@ -8,6 +8,7 @@ import io.tidemark.plan.WindowCall;
 import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,11 @@ public sealed interface LogicalNode {
       implements LogicalNode {
     public Window with(LogicalNode newInput, List<ColumnRef> newPartition) {
       return new Window(newInput, newPartition, order, peerKeys, calls);
+    }
+
+    /** If this is an as-of join, returns the column that marks the rows of its right side. */
+    public Optional<Expr> mark() {
+      return calls.values().stream().findFirst().flatMap(WindowCall::mark);
     }
   }
 

@@ -40,7 +40,10 @@ final class PredicatePushdown {
           through(node, conditions, c -> Exprs.readsOnly(c, LogicalNodes.columns(unnest.input())));
       case LogicalNode.Sort sort -> through(node, conditions, _ -> !sort.dropsRows());
       case LogicalNode.Window window ->
-          through(node, conditions, c -> Exprs.readsOnly(c, window.partition()));
+          window.mark()
+              .filter(mark -> conditions.contains(Exprs.not(mark)))
+              .map(mark -> throughAsOfJoin(window, mark, conditions))
+              .orElseGet(() -> through(node, conditions, c -> Exprs.readsOnly(c, window.partition())));
       case LogicalNode.Rank rank ->
           through(
               PlaceBounds.tighten(rank, conditions),
@@ -63,6 +66,19 @@ final class PredicatePushdown {
     List<Expr> passing = Exprs.take(staying, passes);
     return LogicalNodes.filter(
         LogicalNodes.mapInputs(node, input -> push(input, passing)), staying);
+  }
+
+  /** No row of the left side affects another, so they can be filtered first. */
+  private static LogicalNode throughAsOfJoin(LogicalNode.Window window, Expr isRight, List<Expr> conditions) {
+    Set<ColumnRef> inputs = LogicalNodes.columns(window.input());
+    List<Expr> staying = new ArrayList<>(conditions);
+    List<Expr> passing =
+        Exprs.take(staying, c -> Exprs.readsOnly(c, inputs) && !c.equals(Exprs.not(isRight)));
+    passing.replaceAll(c ->
+        Implications.restrictedColumn(c).filter(window.partition()::contains).isPresent()
+            ? c
+            : Exprs.or(List.of(isRight, c)));
+    return LogicalNodes.filter(LogicalNodes.mapInputs(window, input -> push(input, passing)), staying);
   }
 
   /**

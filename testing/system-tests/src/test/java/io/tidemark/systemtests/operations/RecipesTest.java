@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.operations;
 
+import java.util.stream.IntStream;
 import static io.tidemark.systemtests.operations.Sql.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,6 +88,31 @@ class RecipesTest {
     }
   }
 
+  @Test
+  void aRateThatComesChangesOrGoesCorrectsItsSales() throws Exception {
+    try (KafkaBroker kafka = KafkaBroker.start(dir.resolve("kafka"));
+        LocalCluster cluster = LocalCluster.start(dir.resolve("nodes"), LocalCluster.Options.SMALL.withNodes(3));
+        Connection sql = cluster.connect(0)) {
+      kafka.createTopic("foreign_sales", 1);
+      for (String recipe : recipesOver("foreign_sales")) {
+        run(sql, recipe.replace("localhost:9092", kafka.address()));
+      }
+      produce(kafka, "foreign_sales",
+          IntStream.rangeClosed(1, 4)
+              .mapToObj("{\"seller_id\": 1, \"currency\": \"EUR\", \"amount\": 100, \"ts\": \"2027-01-0%dT00:00:00Z\"}"::formatted)
+              .toList());
+      run(sql, "SELECT wait_for_offset('foreign_sales', 0, 3)");
+      String total = "SELECT concat(dollars, '/', without_rate) FROM seller_dollars";
+      assertThat(run(sql, total)).isEqualTo("/4");
+      run(sql, "INSERT INTO rates VALUES ('EUR', '2027-01-02 00:00Z', 1.1), ('EUR', '2027-01-04 00:00Z', 1.3)");
+      assertThat(run(sql, total)).isEqualTo("350.00/1");
+      run(sql, "UPDATE rates SET rate = 1.2 WHERE rate = 1.1");
+      assertThat(run(sql, total)).isEqualTo("370.00/1");
+      run(sql, "DELETE FROM rates WHERE rate = 1.3");
+      assertThat(run(sql, total)).isEqualTo("360.00/1");
+    }
+  }
+
   /** Returns the page's blocks of SQL that mention a source. */
   static List<String> recipesOver(String source) throws IOException {
     return Pattern.compile("(?s)```sql\n(.*?)```")
@@ -118,19 +144,23 @@ class RecipesTest {
                   random.nextInt(3),
                   Instant.parse("2027-01-01T00:00:00Z").plusSeconds(30L * random.nextInt(2000))));
     }
+    produce(kafka, "card_uses", events);
+    run(
+        postgres,
+        "INSERT INTO card_uses SELECT * FROM json_populate_recordset(NULL::card_uses, '%s')"
+            .formatted(events));
+  }
+
+  private static void produce(KafkaBroker kafka, String topic, List<String> events) {
     try (var producer =
         new KafkaProducer<>(
             Map.<String, Object>of("bootstrap.servers", kafka.address()),
             new StringSerializer(),
             new StringSerializer())) {
       for (String event : events) {
-        var _ = producer.send(new ProducerRecord<>("card_uses", event));
+        var _ = producer.send(new ProducerRecord<>(topic, event));
       }
     }
-    run(
-        postgres,
-        "INSERT INTO card_uses SELECT * FROM json_populate_recordset(NULL::card_uses, '%s')"
-            .formatted(events));
   }
 
   private List<List<String>> assertAgree(Connection sql, Connection postgres) throws SQLException {

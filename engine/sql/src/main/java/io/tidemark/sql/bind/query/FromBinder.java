@@ -267,13 +267,16 @@ final class FromBinder {
     if (join.expression() == null) {
       List<String> names =
           join.natural != null ? commonNames(left, right) : Names.of(join.nameList());
-      return using(side, left, right, names);
+      return using(side, left, right, names, join.asof != null);
     }
     Namespace names = left.names().plus(right.names());
     Expr on =
         queries
             .expressions(scope.nest(names), Clause.plain("JOIN/ON"))
             .condition(join.expression());
+    if (join.asof != null) {
+      return new Bound(asOf(side, left, right, List.of(on)), names);
+    }
     if (!Subqueries.occurIn(on)) {
       return new Bound(join(side, left, right, List.of(on)), names);
     }
@@ -283,10 +286,20 @@ final class FromBinder {
     return new Bound(binding.subqueries().over(cross(left, right).node()).where(on), names);
   }
 
+  private LogicalNode asOf(String side, Bound left, Bound right, List<Expr> on) {
+    if (side.equals("right") || side.equals("full") || isLateral(left, right)) {
+      throw SqlException.unsupported("an ASOF JOIN that is RIGHT, FULL or LATERAL");
+    }
+    return new AsOfJoin(left.node(), right.node(), side.equals("left"), binding).on(on);
+  }
+
+  private boolean isLateral(Bound left, Bound right) {
+    return hasLateral
+        && !Collections.disjoint(LogicalNodes.correlations(right.node()), LogicalNodes.columns(left.node()));
+  }
+
   private LogicalNode join(String side, Bound left, Bound right, List<Expr> on) {
-    if (hasLateral
-        && !Collections.disjoint(
-            LogicalNodes.correlations(right.node()), LogicalNodes.columns(left.node()))) {
+    if (isLateral(left, right)) {
       if (side.equals("right") || side.equals("full")) {
         throw Errors.of(
             SqlState.INVALID_COLUMN_REFERENCE,
@@ -311,14 +324,14 @@ final class FromBinder {
         .toList();
   }
 
-  /** Each named pair of columns becomes one column, and those come first. */
-  private Bound using(String side, Bound left, Bound right, List<String> names) {
+  /** Each named pair of columns becomes one column, and those come first. In an as-of join, the last is the time. */
+  private Bound using(String side, Bound left, Bound right, List<String> names, boolean isAsOf) {
     List<Expr> on = new ArrayList<>();
     List<OutputColumn> merged = new ArrayList<>();
     for (String name : names) {
       List<Expr> pair = List.of(usingColumn(left, name, "left"), usingColumn(right, name, "right"));
       List<Expr> unified = binding.typing().unify(pair, "JOIN/USING");
-      on.add(binding.typing().call("=", pair));
+      on.add(binding.typing().call(isAsOf && on.size() == names.size() - 1 ? ">=" : "=", pair));
       Expr value =
           switch (side) {
             case "right" -> unified.getLast();
@@ -328,7 +341,8 @@ final class FromBinder {
       merged.add(new OutputColumn(name, value));
     }
     Names.requireDistinct(names);
-    BoundQuery joined = new BoundQuery(join(side, left, right, on), merged).materialized(binding);
+    LogicalNode pairs = isAsOf ? asOf(side, left, right, on) : join(side, left, right, on);
+    BoundQuery joined = new BoundQuery(pairs, merged).materialized(binding);
     Namespace both = left.names().plus(right.names());
     Stream<OutputColumn> others = both.columns().stream().filter(c -> !names.contains(c.name()));
     return new Bound(
