@@ -66,6 +66,7 @@ class ClosingTest {
             + ") c",
         "SELECT window_end, count(DISTINCT md5(n::text)) FROM HOP(a, ts, '20 s', '60 s') GROUP BY 1",
         "SELECT window_start, k, count(*) FROM HOP(a, ts, '20 s', '50 s') GROUP BY 1, 2",
+"SELECT window_end, approx_count_distinct(n), approx_percentile(0.5) WITHIN GROUP (ORDER BY n) FROM HOP(a, ts, '20 s', '60 s') GROUP BY 1",
         "SELECT window_start, count(*) FROM HOP(a, ts, '2 s', '70 s') WHERE k = 0 GROUP BY 1",
         "SELECT window_start, max(n) FROM HOP(a, ts, '2 s', '71 s') WHERE k = 0 GROUP BY 1",
         "SELECT date_trunc('minute', ts), k, count(*) FROM (TABLE a UNION ALL TABLE b) u GROUP BY 1, 2",

@@ -22,6 +22,13 @@ public record AggregateCall(
      * Gathers texts into an array, in queries only. Each argument is a key without spaces to sort
      * by, and then, unless the element is NULL, a space and the element.
      */
-    COLLECT
+    COLLECT,
+    /** Estimates the number of distinct values. Without any, it gives 0 or NULL. */
+    APPROX_COUNT,
+    /**
+     * Rounds doubles by under 1%, and gives an array in which each rounded value, in rising order,
+     * is followed by its count.
+     */
+    HISTOGRAM
   }
 }

@@ -34,7 +34,9 @@ public final class Accumulators {
             ? new HashedExtreme(type, maximum)
             : extreme(type, maximum, retractable);
       }
-      case COLLECT -> new Collect(call.distinct());
+      case APPROX_COUNT -> new ApproxDistinct(type, retractable);
+case HISTOGRAM -> new Histogram();
+case COLLECT -> new Collect(call.distinct());
     };
   }
 

@@ -31,6 +31,10 @@ abstract class BoxedAccumulator<S> extends Accumulator {
    */
   abstract void appendResult(S state, Vector out);
 
+  final @Nullable S stateIfAny(int group) {
+    return states.get(group);
+  }
+
   private S stateOf(int group) {
     S state = states.get(group);
     if (state == null) {

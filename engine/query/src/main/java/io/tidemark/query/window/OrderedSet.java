@@ -1,5 +1,6 @@
 package io.tidemark.query.window;
 
+import io.tidemark.expression.function.Percentiles;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.expression.Evaluator;
@@ -73,13 +74,7 @@ final class OrderedSet implements WindowFunction {
       out.addNull();
       return;
     }
-    double fraction = ((DoubleVector) given).values[row];
-    if (!(fraction >= 0 && fraction <= 1)) {
-      throw new SqlException(
-          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-          "percentile value %s is not between 0 and 1"
-              .formatted(TextFormat.format(SqlType.DOUBLE, given, row)));
-    }
+    double fraction = Percentiles.fraction(given, row);
     if (call.function() == WindowCall.Function.PERCENTILE_DISC) {
       value.copy(rows.start() + Math.max(0, (int) Math.ceil(fraction * count) - 1), out);
       return;

@@ -1,5 +1,8 @@
 package io.tidemark.sql.bind.scalar;
 
+import io.tidemark.sql.optimize.ConstantFolding;
+import io.tidemark.expression.Evaluator;
+import io.tidemark.expression.function.Percentiles;
 import com.google.common.base.Ascii;
 import io.tidemark.expression.function.CastContext;
 import io.tidemark.expression.function.Functions;
@@ -19,11 +22,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Binds the aggregates with WITHIN GROUP. A window over each group finds the result before the rows
+ * Binds the aggregates with WITHIN GROUP. A window over each group finds an exact result before the rows
  * are grouped.
  */
 final class OrderedSets {
-  static final Set<String> NAMES = Set.of("percentile_cont", "percentile_disc", "mode");
+  private static final String APPROXIMATE = "approx_percentile";
+ static final Set<String> NAMES = Set.of(APPROXIMATE, "percentile_cont", "percentile_disc", "mode");
 
   private OrderedSets() {}
 
@@ -34,7 +38,8 @@ final class OrderedSets {
       @Nullable Expr filter,
       Aggregates into,
       Binding binding) {
-    if (!NAMES.contains(name) || binding.definesView()) {
+    boolean isApproximate = name.equals(APPROXIMATE);
+ if (!NAMES.contains(name) || (binding.definesView() && !isApproximate)) {
       throw SqlException.unsupported(
           name + " WITHIN GROUP" + (binding.definesView() ? " in a materialized view" : ""));
     }
@@ -46,7 +51,7 @@ final class OrderedSets {
     }
     Typing typing = binding.typing();
     Expr value = order.getFirst().value();
-    if (name.equals("percentile_cont") && !value.type().equals(SqlType.INTERVAL)) {
+    if (isApproximate || (name.equals("percentile_cont") && !value.type().equals(SqlType.INTERVAL))) {
       value = convertible(value, SqlType.DOUBLE) ? typing.implicit(value, SqlType.DOUBLE) : null;
     }
     boolean several = !direct.isEmpty() && direct.getFirst().type().element() != null;
@@ -54,12 +59,16 @@ final class OrderedSets {
     if (value == null
         || order.size() != 1
         || direct.size() != (name.equals("mode") ? 0 : 1)
-        || (several && value.type().element() != null)
+        || (several && (isApproximate || value.type().element() != null))
         || !direct.stream().allMatch(each -> convertible(each, fraction))) {
       throw Aggregates.undefined(name, Exprs.concat(direct, SortItem.values(order)));
     }
     Expr counted = filter == null ? value : Exprs.when(filter, value);
     List<Expr> fractions = Expr.map(direct, each -> typing.implicit(each, fraction));
+    into.requireGrouped(fractions);
+    if (isApproximate) {
+      return approximate(counted, fractions.getFirst(), order.getFirst().descending(), into);
+    }
     SqlType type = several ? SqlType.arrayOf(value.type()) : value.type();
     Expr result =
         into.beforeGrouping()
@@ -72,8 +81,18 @@ final class OrderedSets {
                     Exprs.concat(List.of(counted), fractions),
                     WindowCall.Frame.DEFAULT,
                     type));
-    into.requireGrouped(fractions);
+    
     return into.add(LogicalNode.Aggregation.of(AggregateCall.Function.MIN, result), type);
+  }
+
+  private static Expr approximate(Expr value, Expr fraction, boolean descending, Aggregates into) {
+    if (ConstantFolding.fold(fraction) instanceof Expr.Literal constant && constant.text() != null) {
+      // A bad constant must fail the statement, and not each read of a view.
+      var _ = Percentiles.fraction(Evaluator.valueOf(constant), 0);
+    }
+    Expr histogram =
+        into.add(LogicalNode.Aggregation.of(AggregateCall.Function.HISTOGRAM, value), SqlType.arrayOf(SqlType.DOUBLE));
+    return Percentiles.ofHistogram(histogram, fraction, Exprs.bool(descending));
   }
 
   private static boolean convertible(Expr value, SqlType type) {

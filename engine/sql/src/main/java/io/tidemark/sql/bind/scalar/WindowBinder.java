@@ -138,6 +138,9 @@ final class WindowBinder {
 
   /** A row that FILTER leaves out has NULL, which every such aggregate ignores. */
   private static WindowCall aggregate(LogicalNode.Aggregation part, Frame frame, SqlType type) {
+    if (part.distinct()) {
+      throw SqlException.unsupported("a window function that counts distinct values");
+    }
     Expr value = part.argument() == null ? Exprs.TRUE : part.argument();
     return new WindowCall(
         Function.valueOf(part.function().name()),
