@@ -9,6 +9,7 @@ import io.tidemark.bench.largestate.LargeStateCommand;
 import io.tidemark.bench.marrowgate.MarrowgateCommand;
 import io.tidemark.bench.nexmark.NexmarkCommand;
 import io.tidemark.bench.overload.OverloadCommand;
+import io.tidemark.bench.peakday.FraudCommand;
 import io.tidemark.bench.peakday.PeakDayCommand;
 import io.tidemark.bench.queries.QueriesCommand;
 import io.tidemark.bench.reading.SourcesCommand;
@@ -29,6 +30,7 @@ import picocli.CommandLine.Command;
       ElasticCommand.class,
       OverloadCommand.class,
       PeakDayCommand.class,
+      FraudCommand.class,
       ReplaceCommand.class,
       LargeStateCommand.class,
       QueriesCommand.class,

@@ -66,7 +66,7 @@ class ClosingTest {
             + ") c",
         "SELECT window_end, count(DISTINCT md5(n::text)) FROM HOP(a, ts, '20 s', '60 s') GROUP BY 1",
         "SELECT window_start, k, count(*) FROM HOP(a, ts, '20 s', '50 s') GROUP BY 1, 2",
-"SELECT window_end, approx_count_distinct(n), approx_percentile(0.5) WITHIN GROUP (ORDER BY n) FROM HOP(a, ts, '20 s', '60 s') GROUP BY 1",
+        "SELECT window_end, approx_count_distinct(n), approx_percentile(0.5) WITHIN GROUP (ORDER BY n) FROM HOP(a, ts, '20 s', '60 s') GROUP BY 1",
         "SELECT window_start, count(*) FROM HOP(a, ts, '2 s', '70 s') WHERE k = 0 GROUP BY 1",
         "SELECT window_start, max(n) FROM HOP(a, ts, '2 s', '71 s') WHERE k = 0 GROUP BY 1",
         "SELECT date_trunc('minute', ts), k, count(*) FROM (TABLE a UNION ALL TABLE b) u GROUP BY 1, 2",
@@ -149,13 +149,16 @@ class ClosingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {">= b.ts", "> b.ts", "<= b.ts", "< b.ts", ">= b.ts AND b.ts < '2026-10-24 00:01'"})
+  @ValueSource(
+      strings = {">= b.ts", "> b.ts", "<= b.ts", "< b.ts", ">= b.ts AND b.ts < '2026-10-24 00:01'"})
   void anAsOfJoinKeepsOneEntryForEachKey(String rest) {
     String query =
-        "SELECT count(*), sum(a.n * b.n) FROM a ASOF LEFT JOIN b ON a.k / 4 = b.k / 4 AND a.ts " + rest;
+        "SELECT count(*), sum(a.n * b.n) FROM a ASOF LEFT JOIN b ON a.k / 4 = b.k / 4 AND a.ts "
+            + rest;
     engine.create(SKIP + query);
     assertThat(run(100).storedRows()).isLessThan(30);
-    engine.insert("b", START.plusSeconds(second + 99) + ",0,1", START.plusSeconds(second + 99) + ",4,1");
+    engine.insert(
+        "b", START.plusSeconds(second + 99) + ",0,1", START.plusSeconds(second + 99) + ",4,1");
     advance(START.plusSeconds(second + 1000));
     assertThat(engine.storedRows()).isLessThanOrEqualTo(3 + engine.shardCount());
     second += 1000;

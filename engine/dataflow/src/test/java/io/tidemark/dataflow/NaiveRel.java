@@ -173,7 +173,8 @@ record NaiveRel(Engine engine) {
         .forEach(values::add);
     return switch (call.function()) {
       case COUNT -> Integer.toString(values.size());
-      case COLLECT, APPROX_COUNT, HISTOGRAM -> throw new IllegalArgumentException("no model of " + call);
+      case COLLECT, APPROX_COUNT, HISTOGRAM ->
+          throw new IllegalArgumentException("no model of " + call);
       case MIN -> values.stream().min(order).orElse(null);
       case MAX -> values.stream().max(order).orElse(null);
       case SUM -> values.isEmpty() ? null : sum(call.type(), values);

@@ -1,9 +1,9 @@
 package io.tidemark.plan;
 
-import java.util.Optional;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 

@@ -1,5 +1,7 @@
 package io.tidemark.query;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.testkit.PostgresServer;
 import io.tidemark.types.SqlState;
 import java.io.IOException;
@@ -17,7 +19,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** As-of joins, in views and queries, equal a LATERAL subquery on PostgreSQL. */
 @Tag("slow")
@@ -64,24 +65,49 @@ class AsOfJoinsTest {
     random.setSeed(seed * 7919L);
     random.nextInt();
     String operator = pick(">=", ">", "<=", "<");
-    String[] times = pick("a.ts,b.ts", "a.ts,b.ts", "a.n,b.n", "a.id,b.id", "a.ts::date,b.ts", "a.id / 9,b.n * 9").split(",", -1);
+    String[] times =
+        pick(
+                "a.ts,b.ts",
+                "a.ts,b.ts",
+                "a.n,b.n",
+                "a.id,b.id",
+                "a.ts::date,b.ts",
+                "a.id / 9,b.n * 9")
+            .split(",", -1);
     String on =
-        pick("", "a.k = b.k AND ", "b.g = a.g AND a.k = b.k AND ", "a.g IS NOT DISTINCT FROM b.g AND ", "a.n = b.n AND ")
+        pick(
+                "",
+                "a.k = b.k AND ",
+                "b.g = a.g AND a.k = b.k AND ",
+                "a.g IS NOT DISTINCT FROM b.g AND ",
+                "a.n = b.n AND ")
             + pick("", "", "a.id % 3 > 0 AND ", "b.id % 3 > 0 AND ")
             + pick(
                 times[0] + operator + times[1],
-                times[1] + (operator.startsWith(">") ? "<" : ">") + operator.substring(1) + times[0]);
+                times[1]
+                    + (operator.startsWith(">") ? "<" : ">")
+                    + operator.substring(1)
+                    + times[0]);
     String kind = pick("", "LEFT");
     String shape =
         pick(
             "SELECT a.*, b.id AS i, b.k AS l, b.g AS h, b.n AS m, b.ts AS t FROM @",
-            "SELECT a.id, b.id AS i FROM @ WHERE " + pick("a.k = 1", "a.g = 'a'", "b.id IS NULL", "b.id % 2 = 0", "a.n::text LIKE '%.0'", "a.id < b.id", "a.ts > '2027-01-28'"),
+            "SELECT a.id, b.id AS i FROM @ WHERE "
+                + pick(
+                    "a.k = 1",
+                    "a.g = 'a'",
+                    "b.id IS NULL",
+                    "b.id % 2 = 0",
+                    "a.n::text LIKE '%.0'",
+                    "a.id < b.id",
+                    "a.ts > '2027-01-28'"),
             "SELECT a.g, count(*), sum(b.id) FROM @ GROUP BY 1",
             "SELECT a.id FROM @",
             "SELECT id, (SELECT sum(b.id) FROM @ WHERE a.id / 50 = o.id / 50) FROM b o WHERE id % 9 = 0");
     String query = shape.replace("@", "a ASOF %s JOIN b ON %s".formatted(kind, on));
     String lateral =
-        shape.replace("@",
+        shape.replace(
+            "@",
             "a %s JOIN LATERAL (SELECT * FROM b WHERE %s ORDER BY %s %s, b.id %4$s LIMIT 1) b ON true"
                 .formatted(kind, on, times[1], operator.startsWith(">") ? "DESC" : ""));
     Client client = new Client(database.create("CREATE MATERIALIZED VIEW v AS " + query));
@@ -103,16 +129,18 @@ class AsOfJoinsTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock =
-      """
-      SELECT concat(k, id, b.id) FROM a ASOF JOIN b USING (k, id)                          | 154
-      SELECT concat(b.id, c.id) FROM a ASOF JOIN b USING (id) ASOF LEFT OUTER JOIN b c ON a.id < c.id | 46
-      SELECT b.id FROM (TABLE a) x ASOF INNER JOIN b ON x.id > b.id                        | 4
-      SELECT b.id FROM generate_series(3, 3) ASOF JOIN b ON generate_series > b.id         | 2
-      SELECT (SELECT b.id FROM a ASOF JOIN b ON a.id - o.k > b.id AND b.k = o.k) FROM a o  | 2
-      SELECT count(asof.id) FROM a AS asof JOIN b ON asof.id > b.id                        | 2
-      SELECT asof FROM (SELECT id asof FROM a asof) asof                                   | 5
-      """)
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT concat(k, id, b.id) FROM a ASOF JOIN b USING (k, id)                          | 154
+          SELECT concat(b.id, c.id) FROM a ASOF JOIN b USING (id) ASOF LEFT OUTER JOIN b c ON a.id < c.id | 46
+          SELECT b.id FROM (TABLE a) x ASOF INNER JOIN b ON x.id > b.id                        | 4
+          SELECT b.id FROM generate_series(3, 3) ASOF JOIN b ON generate_series > b.id         | 2
+          SELECT (SELECT b.id FROM a ASOF JOIN b ON a.id - o.k > b.id AND b.k = o.k) FROM a o  | 2
+          SELECT count(asof.id) FROM a AS asof JOIN b ON asof.id > b.id                        | 2
+          SELECT asof FROM (SELECT id asof FROM a asof) asof                                   | 5
+          """)
   void otherWaysToWriteIt(String query, String expected) {
     Client client = new Client(database);
     client.write("INSERT INTO a VALUES (5, 1)");
@@ -121,16 +149,17 @@ class AsOfJoinsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "JOIN b ON a.k = b.k",
-    "JOIN b ON a.id > b.id AND a.ts > b.ts",
-    "JOIN b ON a.id > b.id AND a.k <> b.k",
-    "JOIN b ON a.id - b.id > 0",
-    "JOIN b ON a.id > b.id AND a.k = (SELECT max(k) FROM b)",
-    "JOIN LATERAL (SELECT a.k AS id) b ON a.id > b.id",
-    "RIGHT JOIN b ON a.id > b.id",
-    "FULL JOIN b USING (id)"
-  })
+  @ValueSource(
+      strings = {
+        "JOIN b ON a.k = b.k",
+        "JOIN b ON a.id > b.id AND a.ts > b.ts",
+        "JOIN b ON a.id > b.id AND a.k <> b.k",
+        "JOIN b ON a.id - b.id > 0",
+        "JOIN b ON a.id > b.id AND a.k = (SELECT max(k) FROM b)",
+        "JOIN LATERAL (SELECT a.k AS id) b ON a.id > b.id",
+        "RIGHT JOIN b ON a.id > b.id",
+        "FULL JOIN b USING (id)"
+      })
   void otherJoinsAreRefused(String join) {
     assertThat(Client.failureOf(() -> new Client(database).query("SELECT 1 FROM a ASOF " + join)))
         .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);

@@ -1,6 +1,5 @@
 package io.tidemark.simulation;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.Catalog;
@@ -8,6 +7,7 @@ import io.tidemark.plan.LateEvents;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,7 +142,7 @@ final class Shop {
             case 'c' -> Stream.of(wires.stream().mapToLong(wire -> matches(wire, cheques)).sum());
             case 'f' -> wires.stream().map(wire -> framed(wire, wires));
             case 'g' -> wires.stream().flatMap(wire -> withNearest(wire, cheques));
-case 'd' ->
+            case 'd' ->
                 wires.stream()
                     .map(wire -> (wire.time / WINDOW + 1) * WINDOW)
                     .filter(end -> end <= wiresDone)
@@ -182,8 +182,14 @@ case 'd' ->
 
   private static Stream<String> withNearest(Event wire, List<Event> cheques) {
     Comparator<Event> order = Comparator.comparingLong(Event::time).thenComparingLong(Event::payer);
-    List<Event> own = cheques.stream().filter(cheque -> cheque.payer / 10 == wire.payer / 10).toList();
-    long later = own.stream().filter(cheque -> cheque.time > wire.time).min(order).map(Event::payer).orElse(-1L);
+    List<Event> own =
+        cheques.stream().filter(cheque -> cheque.payer / 10 == wire.payer / 10).toList();
+    long later =
+        own.stream()
+            .filter(cheque -> cheque.time > wire.time)
+            .min(order)
+            .map(Event::payer)
+            .orElse(-1L);
     return own.stream().filter(cheque -> cheque.time <= wire.time).max(order).stream()
         .map(earlier -> wire.payer + " " + earlier.payer + " " + later);
   }

@@ -19,9 +19,6 @@ import java.util.random.RandomGenerator;
 final class Day {
   private static final Duration LONGEST_AWAY = Duration.ofSeconds(10);
 
-  /** A view is left behind only once it has lost ground for some seconds. */
-  private static final Duration SHORTEST_HOPELESS = Duration.ofSeconds(15);
-
   private final Scenario.Job job;
   private final LocalCluster cluster;
   private final Duration length;
@@ -55,8 +52,7 @@ final class Day {
   void run(Phase phase) throws SQLException, InterruptedException, ExecutionException {
     switch (phase) {
       case PIN -> analyst.work(client, length.dividedBy(3));
-      case HOPELESS_VIEW ->
-          HopelessView.keepFor(client, Comparators.max(length.dividedBy(15), SHORTEST_HOPELESS));
+      case HOPELESS_VIEW -> HopelessView.keepFor(client, HopelessView.lengthIn(length));
       case REPLACEMENT -> client.value(Versions.definition(1));
       case COPY -> Stage.announce("Copied " + client.call("the COPY", prices::load) + " rows");
       case SPIKE -> spike.send(job.gateways());

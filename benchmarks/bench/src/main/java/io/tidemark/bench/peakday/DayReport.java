@@ -62,17 +62,19 @@ record DayReport(
             .map(StateWatcher.Seen::name)
             .toList();
     BitSet hopeless = seconds(Phase.HOPELESS_VIEW);
+    long costlySeconds =
+        HopelessView.lengthIn(Duration.ofSeconds(agenda.wholeDay().cardinality())).toSeconds();
     long lostSeconds =
         states.during(hopeless).entrySet().stream()
             .filter(seen -> seen.getKey().name().equals(HopelessView.NAME))
-            .filter(seen -> seen.getKey().state().matches("building|behind"))
+            .filter(seen -> seen.getKey().state().equals("behind"))
             .mapToLong(Map.Entry::getValue)
             .sum();
     return List.of(
         new Target(
-            "the hopeless view does not keep up",
-            2 * lostSeconds > hopeless.cardinality(),
-            "building or behind in %d of %d s".formatted(lostSeconds, hopeless.cardinality())),
+            "the hopeless view falls behind",
+            2 * lostSeconds > costlySeconds,
+            "behind in %d of %d s".formatted(lostSeconds, costlySeconds)),
         Target.atMost(
             "p99 of freshness",
             (double) freshness(agenda.wholeDay()).getValueAtPercentile(99),

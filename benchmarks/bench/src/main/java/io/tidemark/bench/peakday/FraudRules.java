@@ -8,12 +8,15 @@ import io.tidemark.bench.load.Scripts;
 import io.tidemark.bench.marrowgate.Scenario;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.LongStream;
 
-/** Creates the fraud rules, and checks their tables and their topic. */
+/** Creates the fraud rules, and checks their tables and their topics. */
 final class FraudRules {
   static final String SCRIPT = "examples/marrowgate/fraud.sql";
 
@@ -26,9 +29,13 @@ final class FraudRules {
       throws SQLException, InterruptedException {
     try {
       EventLoad.createTopics(
-          brokers, List.of(HopAlerts.TOPIC), HopAlerts.PARTITIONS, Duration.ofDays(1));
+          brokers,
+          List.of(HopAlerts.TOPIC, ClosedMinutes.TOPIC),
+          SinkTopics.PARTITIONS,
+          Duration.ofDays(1));
+      EventLoad.createTopics(brokers, List.of(Rates.TOPIC), 1, Duration.ofDays(1));
     } catch (ExecutionException e) {
-      throw new IllegalStateException("cannot create the topic " + HopAlerts.TOPIC, e);
+      throw new IllegalStateException("cannot create the topics of the fraud rules", e);
     }
     for (String sql : Scripts.of(SCRIPT, brokers)) {
       client.value(sql);
@@ -36,20 +43,28 @@ final class FraudRules {
   }
 
   /** The offsets are the ends of the topic of orders, to which nothing more is written. */
-  static void check(Scenario.Job job, String brokers, long[] ends, Verdict verdict)
+  static void check(Scenario.Job job, String brokers, long[] ends, Rates rates, Verdict verdict)
       throws SQLException, InterruptedException {
     RetryingClient client = new RetryingClient(job.gateways());
+    long rateCount = rates.finish();
     FraudTables expected = new FraudTables(job.marketplace(), ends);
     String caughtUp =
         """
         SELECT (SELECT sum(next_offset) FROM tidemark.source_offsets WHERE source = 'timed_orders') = %d
-          AND (SELECT count(*) FROM tidemark.relations WHERE name IN ('buyer_bursts', 'country_hops') AND state = 'live') = 2
+          AND (SELECT sum(next_offset) FROM tidemark.source_offsets WHERE source = 'rates') = %d
+          AND (SELECT watermark FROM tidemark.sources WHERE name = 'timed_orders') >= '%s'
+          AND (SELECT count(*) FROM tidemark.relations
+               WHERE name IN ('buyer_bursts', 'country_hops', 'seller_dollars', 'closed_minutes') AND state = 'live') = 4
         """
-            .formatted(LongStream.of(ends).sum());
+            .formatted(
+                LongStream.of(ends).sum(),
+                rateCount,
+                Instant.ofEpochMilli(expected.watermarks().getMin()));
     if (!await(client, caughtUp)) {
       verdict.addWrong("the fraud rules did not catch up, so they could not be checked");
       return;
     }
+    var closed = client.call("closed_minutes", ClosedMinutes::readView);
     long epoch;
     try (HeldEpoch last = HeldEpoch.open(job.gateways().getFirst(), ends.length)) {
       epoch = last.offsets().epoch();
@@ -61,12 +76,29 @@ final class FraudRules {
       }
     }
     if (!await(client, "SELECT min(sent_epoch) >= " + epoch + " FROM tidemark.sinks")) {
-      verdict.addWrong("the sink " + HopAlerts.TOPIC + " did not reach epoch " + epoch);
+      verdict.addWrong("a sink did not reach epoch " + epoch);
     }
     HopAlerts alerts = new HopAlerts(verdict);
-    long records = alerts.readAll(brokers);
+    long records = SinkTopics.readAll(brokers, HopAlerts.TOPIC, verdict, alerts::take);
     alerts.compare(expected.hops());
     System.out.printf("Checked %d records of %s%n", records, HopAlerts.TOPIC);
+    checkMinutes(expected, closed, ClosedMinutes.readLedger(brokers, verdict), verdict);
+  }
+
+  /** The ledger was read later, when one more minute may have closed. */
+  private static void checkMinutes(
+      FraudTables expected,
+      Map<ClosedMinutes.Minute, ClosedMinutes.Totals> view,
+      Map<ClosedMinutes.Minute, ClosedMinutes.Totals> ledger,
+      Verdict verdict) {
+    LongSummaryStatistics marks = expected.watermarks();
+    expected.minutes().check("closed_minutes", view, marks.getMin(), marks.getMax(), verdict);
+    expected.minutes().check(ClosedMinutes.TOPIC, ledger, marks.getMin(), marks.getMax(), verdict);
+    if (!ledger.entrySet().containsAll(view.entrySet())) {
+      verdict.addWrong("the ledger lacks rows of closed_minutes");
+    }
+    System.out.printf(
+        "Checked %d rows of closed_minutes, and %d of the ledger%n", view.size(), ledger.size());
   }
 
   private static boolean await(RetryingClient client, String condition)

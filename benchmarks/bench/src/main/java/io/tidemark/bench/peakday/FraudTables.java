@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -31,21 +32,29 @@ final class FraudTables {
   private static final long HOP_MILLIS = 5000;
   private static final long STEP_MILLIS = 1000;
 
-  private record Order(long id, int buyer, byte country, boolean placed) {}
+  private record Order(
+      long id, int buyer, byte country, boolean placed, int seller, byte quantity, int cents) {}
 
   /** The buyers of the orders that were placed in one millisecond. */
   private record Placed(long millis, int[] buyers) {}
 
-  private record ByBuyer(String name, List<Heading> headings, int slots, Map<Integer, long[]> rows)
+  private record ById(String name, List<Heading> headings, int slots, Map<Integer, long[]> rows)
       implements ExpectedTable {
     @Override
-    public long @Nullable [] row(int buyer) {
-      return rows.get(buyer);
+    public long @Nullable [] row(int id) {
+      return rows.get(id);
     }
   }
 
   private final Map<Integer, long[]> bursts = new HashMap<>();
   private final Map<Integer, long[]> hops = new HashMap<>();
+
+  /** Each row has a seller, whole cents, and millionths of a cent. One long would overflow. */
+  private final Map<Integer, long[]> dollars = new HashMap<>();
+
+  private final ClosedMinutes minutes = new ClosedMinutes();
+  private final Marketplace marketplace;
+  private final long[] watermarks;
   private final Deque<Placed> lastMinute = new ArrayDeque<>();
   private final int[] inMinute;
   private final long[] lastMillis;
@@ -57,20 +66,39 @@ final class FraudTables {
     inMinute = new int[slots];
     lastMillis = new long[slots];
     lastCountry = new byte[slots];
-    replay(marketplace, ends);
+    this.marketplace = marketplace;
+    watermarks = new long[ends.length];
+    replay(ends);
   }
 
   List<ExpectedTable> tables() {
     Heading buyer = Heading.count("buyer_id");
     Heading seen = new Heading("last_seen", ExpectedTable.Unit.MILLIS);
     return List.of(
-        new ByBuyer(
+        new ById(
             "buyer_bursts",
             List.of(buyer, Heading.count("orders"), Heading.count("peak"), seen),
             inMinute.length,
             bursts),
-        new ByBuyer(
-            "country_hops", List.of(buyer, Heading.count("hops"), seen), inMinute.length, hops));
+        new ById(
+            "country_hops", List.of(buyer, Heading.count("hops"), seen), inMinute.length, hops),
+        new ById(
+            "seller_dollars",
+            List.of(
+                Heading.count("seller_id"),
+                new Heading("trunc(dollars, 2)", ExpectedTable.Unit.CENTS),
+                Heading.count("(mod(dollars * 100, 1) * 1000000)::bigint")),
+            marketplace.population().sellers() + 1,
+            dollars));
+  }
+
+  ClosedMinutes minutes() {
+    return minutes;
+  }
+
+  /** Returns the partitions' watermarks, in milliseconds. */
+  LongSummaryStatistics watermarks() {
+    return LongStream.of(watermarks).summaryStatistics();
   }
 
   /** Returns the rows of {@code country_hops}, by buyer. */
@@ -78,11 +106,10 @@ final class FraudTables {
     return hops;
   }
 
-  private void replay(Marketplace marketplace, long[] ends) {
+  private void replay(long[] ends) {
     Schedule schedule = marketplace.schedule();
     NavigableMap<Long, List<Order>> waiting = new TreeMap<>();
     long[] next = new long[ends.length];
-    long[] watermarks = new long[ends.length];
     Event event = new Event();
     for (long until = schedule.startMillis(); !Arrays.equals(next, ends); until += STEP_MILLIS) {
       for (int partition = 0; partition < ends.length; partition++) {
@@ -111,14 +138,31 @@ final class FraudTables {
         event.get(EventField.ORDER_ID),
         (int) event.get(EventField.BUYER_ID),
         (byte) event.get(EventField.COUNTRY),
-        event.get(EventField.KIND) == 0);
+        event.get(EventField.KIND) == 0,
+        (int) event.get(EventField.SELLER_ID),
+        (byte) event.get(EventField.QUANTITY),
+        (int) event.get(EventField.UNIT_PRICE));
   }
 
   private void take(long millis, List<Order> orders) {
     orders.sort(Comparator.comparingLong(Order::id));
-    orders.forEach(order -> countHop(millis, order));
+    for (Order order : orders) {
+      countHop(millis, order);
+      countDollars(millis, order);
+      minutes.add(millis, order.country, order.buyer, order.cents);
+    }
     countBursts(
         new Placed(millis, orders.stream().filter(Order::placed).mapToInt(Order::buyer).toArray()));
+  }
+
+  private void countDollars(long millis, Order order) {
+    long second = Math.floorDiv(millis - marketplace.schedule().startMillis(), 1000);
+    if (order.placed && second >= 0) {
+      long[] row = dollars.computeIfAbsent(order.seller, _ -> new long[] {order.seller, 0, 0});
+      long millionths = row[2] + Rates.at(second, order.country) * order.quantity * order.cents;
+      row[1] += millionths / 1_000_000;
+      row[2] = millionths % 1_000_000;
+    }
   }
 
   private void countHop(long millis, Order order) {

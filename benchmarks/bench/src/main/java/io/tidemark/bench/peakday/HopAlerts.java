@@ -2,19 +2,10 @@ package io.tidemark.bench.peakday;
 
 import com.google.common.collect.Sets;
 import io.tidemark.bench.check.Verdict;
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -22,61 +13,18 @@ import tools.jackson.databind.json.JsonMapper;
 /** What a consumer makes of the topic to which {@code country_hops} is sent. */
 final class HopAlerts {
   static final String TOPIC = "hop_alerts";
-  static final int PARTITIONS = 8;
 
   private record Alert(long epoch, long[] row) {}
 
   private final Map<Integer, Alert> latest = new HashMap<>();
   private final Verdict verdict;
-  private long records;
 
   HopAlerts(Verdict verdict) {
     this.verdict = verdict;
   }
 
-  /** Takes in all committed records, and returns their number. */
-  long readAll(String brokers) {
-    Map<String, Object> settings =
-        Map.of(
-            "bootstrap.servers",
-            brokers,
-            "isolation.level",
-            "read_committed",
-            "auto.offset.reset",
-            "earliest");
-    try (var consumer =
-            new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
-        Admin admin = Admin.create(Map.of("bootstrap.servers", brokers))) {
-      Map<TopicPartition, OffsetSpec> partitions = new HashMap<>();
-      IntStream.range(0, PARTITIONS)
-          .forEach(
-              number -> partitions.put(new TopicPartition(TOPIC, number), OffsetSpec.latest()));
-      consumer.assign(partitions.keySet());
-      // The consumer's own end offsets lack a commit whose markers are still on their way.
-      var ends =
-          admin.listOffsets(partitions).all().toCompletionStage().toCompletableFuture().join();
-      long deadlineMillis = System.currentTimeMillis() + FraudRules.PATIENCE.toMillis();
-      while (ends.entrySet().stream()
-          .anyMatch(end -> consumer.position(end.getKey()) < end.getValue().offset())) {
-        if (System.currentTimeMillis() > deadlineMillis) {
-          verdict.addWrong(TOPIC + " cannot be read to its end");
-          break;
-        }
-        for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofMillis(100))) {
-          byte[] epoch = record.headers().lastHeader("tidemark-epoch").value();
-          take(
-              Long.parseLong(new String(epoch, StandardCharsets.UTF_8)),
-              record.key(),
-              record.value());
-        }
-      }
-    }
-    return records;
-  }
-
   /** No order takes a buyer's last hop away, so no record may be a delete. */
   void take(long epoch, String key, @Nullable String value) {
-    records++;
     int buyer = JsonMapper.shared().readTree(key).required("buyer_id").asInt();
     if (value == null) {
       wrong(buyer, "is deleted at epoch " + epoch);

@@ -43,7 +43,7 @@ final class PeakDay implements Scenario {
   private @Nullable DayReport report;
   private Set<String> deaths = Set.of();
 
-  private record Running(Job job, Day day, Agenda agenda, StateWatcher states) {}
+  private record Running(Job job, Day day, Agenda agenda, StateWatcher states, Rates rates) {}
 
   PeakDay(Duration warmUp, Duration length, long seed) {
     this.warmUp = warmUp;
@@ -94,7 +94,13 @@ final class PeakDay implements Scenario {
     long startMillis = System.currentTimeMillis() / 1000 * 1000 + warmUp.toMillis();
     Day day = new Day(job, requireNonNull(cluster), length, random, latencies);
     Agenda agenda = new Agenda(startMillis, length);
-    running = new Running(job, day, agenda, new StateWatcher(job.gateways(), startMillis));
+    running =
+        new Running(
+            job,
+            day,
+            agenda,
+            new StateWatcher(job.gateways(), startMillis),
+            new Rates(brokers, job.marketplace().schedule().startMillis()));
     agenda.start(
         random,
         phase -> {
@@ -127,7 +133,7 @@ final class PeakDay implements Scenario {
     report = new DayReport(run.agenda, schedule, sightings, latencies, run.states);
     try (HeldEpoch last = HeldEpoch.open(run.job.gateways().getFirst(), schedule.partitions())) {
       run.day.check(last, verdict);
-      FraudRules.check(run.job, brokers, last.offsets().of(EventStream.ORDERS), verdict);
+      FraudRules.check(run.job, brokers, last.offsets().of(EventStream.ORDERS), run.rates, verdict);
     }
   }
 

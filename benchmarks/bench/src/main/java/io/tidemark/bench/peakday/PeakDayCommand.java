@@ -29,8 +29,7 @@ public final class PeakDayCommand implements Callable<Integer> {
   private static final long FULL_RATE = 2_500_000;
   private static final long FULL_DASHBOARD_RATE = 8000;
   private static final int TARGET_MISSED = 3;
-  private static final String NOT_RUN =
-      "the views seller_dollars and closed_minutes; the sink ledger; the continuous backup and its restore";
+  private static final String NOT_RUN = "the continuous backup and its restore";
 
   @Mixin private MainJob job = new MainJob();
 

@@ -35,8 +35,8 @@ public final class Accumulators {
             : extreme(type, maximum, retractable);
       }
       case APPROX_COUNT -> new ApproxDistinct(type, retractable);
-case HISTOGRAM -> new Histogram();
-case COLLECT -> new Collect(call.distinct());
+      case HISTOGRAM -> new Histogram();
+      case COLLECT -> new Collect(call.distinct());
     };
   }
 

@@ -20,9 +20,9 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * Implements {@link AggregateCall.Function#APPROX_COUNT}. A small group has the hashes of its values,
- * and a large one a {@link HyperLogLog}. If rows can be retracted, a side table has the hashes
- * behind each register, so the result is the one that the remaining rows alone would give.
+ * Implements {@link AggregateCall.Function#APPROX_COUNT}. A small group has the hashes of its
+ * values, and a large one a {@link HyperLogLog}. If rows can be retracted, a side table has the
+ * hashes behind each register, so the result is the one that the remaining rows alone would give.
  */
 final class ApproxDistinct extends BoxedAccumulator<ApproxDistinct.State> {
   private static final int MOST_EXACT = 256;
@@ -79,7 +79,8 @@ final class ApproxDistinct extends BoxedAccumulator<ApproxDistinct.State> {
       for (long hash : state.hashes.presentKeys()) {
         HyperLogLog.add(registers, hash);
       }
-      state.hashes = new LongCounts(_ -> {}); // The last one has paid for as much as this will hold.
+      state.hashes =
+          new LongCounts(_ -> {}); // The last one has paid for as much as this will hold.
     }
   }
 
@@ -134,7 +135,9 @@ final class ApproxDistinct extends BoxedAccumulator<ApproxDistinct.State> {
     SortedMap<Integer, LongCounts> changed = new TreeMap<>();
     for (int entry = 0; entry < state.hashes.size(); entry++) {
       long hash = state.hashes.key(entry);
-      changed.computeIfAbsent(HyperLogLog.registerOf(hash), _ -> new LongCounts(meter)).add(hash, state.hashes.count(entry));
+      changed
+          .computeIfAbsent(HyperLogLog.registerOf(hash), _ -> new LongCounts(meter))
+          .add(hash, state.hashes.count(entry));
     }
     int[] numbers = Ints.toArray(changed.keySet());
     List<LongCounts> sets = List.copyOf(changed.values());
@@ -176,6 +179,9 @@ final class ApproxDistinct extends BoxedAccumulator<ApproxDistinct.State> {
   void appendResult(State state, Vector out) {
     boolean isExact = retractable ? state.spilled <= MOST_EXACT : state.registers.length == 0;
     ((LongVector) out)
-        .add(isExact ? state.spilled + state.hashes.presentKeys().length : HyperLogLog.estimate(state.registers));
+        .add(
+            isExact
+                ? state.spilled + state.hashes.presentKeys().length
+                : HyperLogLog.estimate(state.registers));
   }
 }

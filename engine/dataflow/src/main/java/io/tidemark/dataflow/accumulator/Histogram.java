@@ -7,8 +7,9 @@ import io.tidemark.types.Vector;
 import java.util.Arrays;
 
 /**
- * Implements {@link AggregateCall.Function#HISTOGRAM}. A value's bucket is its double, rounded to seven
- * significant bits, which all machines do alike. Buckets are stored, and rise with their values.
+ * Implements {@link AggregateCall.Function#HISTOGRAM}. A value's bucket is its double, rounded to
+ * seven significant bits, which all machines do alike. Buckets are stored, and rise with their
+ * values.
  */
 final class Histogram extends BoxedAccumulator<LongCounts> {
   private static final int FRACTION_BITS = 6;
@@ -27,7 +28,9 @@ final class Histogram extends BoxedAccumulator<LongCounts> {
     } else if (!Double.isFinite(value)) {
       return Double.isNaN(value) ? NAN : INFINITY;
     }
-    return value < Double.MIN_NORMAL ? rounded(Math.scalb(Math.abs(value), LIFT)) : rounded(value) + LIFTED_BUCKETS;
+    return value < Double.MIN_NORMAL
+        ? rounded(Math.scalb(Math.abs(value), LIFT))
+        : rounded(value) + LIFTED_BUCKETS;
   }
 
   private static long rounded(double value) {
@@ -42,7 +45,8 @@ final class Histogram extends BoxedAccumulator<LongCounts> {
     }
     return bucket < 2 * LIFTED_BUCKETS
         ? Math.scalb(Double.longBitsToDouble(bucket << DROPPED_BITS), -LIFT)
-        : Math.min(Double.MAX_VALUE, Double.longBitsToDouble((bucket - LIFTED_BUCKETS) << DROPPED_BITS));
+        : Math.min(
+            Double.MAX_VALUE, Double.longBitsToDouble((bucket - LIFTED_BUCKETS) << DROPPED_BITS));
   }
 
   @Override

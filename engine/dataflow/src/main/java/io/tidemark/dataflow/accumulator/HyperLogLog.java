@@ -1,7 +1,8 @@
 package io.tidemark.dataflow.accumulator;
 
-
-/** The arithmetic of a HyperLogLog sketch, with a standard error of 0.81%. It is a stored format. */
+/**
+ * The arithmetic of a HyperLogLog sketch, with a standard error of 0.81%. It is a stored format.
+ */
 final class HyperLogLog {
   private static final int INDEX_BITS = 14;
   private static final int MAX_RANK = Long.SIZE - INDEX_BITS + 1;
@@ -25,8 +26,8 @@ final class HyperLogLog {
   }
 
   /**
-   * This is the estimator of Ertl's "New cardinality estimation algorithms for HyperLogLog sketches",
-   * which needs no table of biases. Some register must be set.
+   * This is the estimator of Ertl's "New cardinality estimation algorithms for HyperLogLog
+   * sketches", which needs no table of biases. Some register must be set.
    */
   static long estimate(byte[] registers) {
     int[] withRank = new int[MAX_RANK + 1];

@@ -5,7 +5,10 @@ import io.tidemark.dataflow.bytes.Varint;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 
-/** A hash table from longs to counts. Its entries are numbered from 0, and stay when their count is 0. */
+/**
+ * A hash table from longs to counts. Its entries are numbered from 0, and stay when their count is
+ * 0.
+ */
 final class LongCounts {
   private static final int ENTRY_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
   private static final long MIXER = 0x9e3779b97f4a7c15L;
@@ -85,13 +88,13 @@ final class LongCounts {
   }
 
   /** Adds what {@link #write} wrote, and returns how many entries that had. */
- int merge(StateReader in, int cursor) {
+  int merge(StateReader in, int cursor) {
     int entries = (int) in.unsigned(cursor);
     reserve(entries);
     for (int i = 0; i < entries; i++) {
       add(in.signed(cursor), in.signed(cursor));
-}
-return entries;
+    }
+    return entries;
   }
 
   void measure(StateWriter out, int group) {

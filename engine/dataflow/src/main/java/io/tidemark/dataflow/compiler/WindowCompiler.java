@@ -80,7 +80,8 @@ final class WindowCompiler {
   }
 
   /**
-   * Returns the finality of the order's first key, unless whole partitions can be freed instead. A key with a finality is never NULL.
+   * Returns the finality of the order's first key, unless whole partitions can be freed instead. A
+   * key with a finality is never NULL.
    */
   private @Nullable Finality timeOf(Rel.Window plan, List<Edge> rows) {
     if (plan.peerKeys() == 0 || compiler.finalityOf(rows, plan.partition()) != null) {

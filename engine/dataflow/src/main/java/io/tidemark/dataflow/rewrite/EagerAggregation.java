@@ -320,7 +320,8 @@ public final class EagerAggregation {
             && (call.type().kind() == SqlType.Kind.REAL
                 || call.type().kind() == SqlType.Kind.DOUBLE);
     if (call.distinct()
-        || rounds || call.function() == AggregateCall.Function.HISTOGRAM
+        || rounds
+        || call.function() == AggregateCall.Function.HISTOGRAM
         || !Stream.of(argument, filter).filter(Objects::nonNull).allMatch(this::isOfFacts)) {
       return false;
     }

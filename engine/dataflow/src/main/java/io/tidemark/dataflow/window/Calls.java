@@ -25,7 +25,9 @@ record Calls(RowTree tree, List<Field> order, boolean limitsRise) {
             tree,
             order.stream().filter(field -> field.column() == mark).findFirst().orElseThrow(),
             first.function() == WindowCall.Function.PREVIOUS_MARKED);
-    return calls.stream().map(call -> matches.column(columnOf(call.arguments().getFirst()))).toList();
+    return calls.stream()
+        .map(call -> matches.column(columnOf(call.arguments().getFirst())))
+        .toList();
   }
 
   private Call of(WindowCall call) {
@@ -42,7 +44,7 @@ record Calls(RowTree tree, List<Field> order, boolean limitsRise) {
       case COUNT, SUM -> new FrameSum(tree, framesOf(call), call);
       case MIN, MAX -> new FrameExtreme(tree, framesOf(call), call);
       case COLLECT, PERCENTILE_CONT, PERCENTILE_DISC, MODE, PREVIOUS_MARKED, NEXT_MARKED ->
- throw new InvariantViolation("this window of a view cannot have " + call.function());
+          throw new InvariantViolation("this window of a view cannot have " + call.function());
     };
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.window;
 
-import io.tidemark.storage.table.Row;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Field;
 import org.jspecify.annotations.Nullable;

@@ -38,7 +38,7 @@ final class CatalogFunctions {
         "(look up each)", List.of(TEXTS, TEXTS, TEXTS), TEXTS, CatalogFunctions::lookUpEach);
     ObjectNames.register(registry);
     WrittenForm.register(registry);
-Percentiles.register(registry);
+    Percentiles.register(registry);
     registry.addGeneric("(sort key)", CatalogFunctions::sortKey);
   }
 

@@ -28,13 +28,18 @@ public final class Percentiles {
     if (!(fraction >= 0 && fraction <= 1)) {
       throw new SqlException(
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-          "percentile value %s is not between 0 and 1".formatted(TextFormat.format(SqlType.DOUBLE, given, row)));
+          "percentile value %s is not between 0 and 1"
+              .formatted(TextFormat.format(SqlType.DOUBLE, given, row)));
     }
     return fraction;
   }
 
   static void register(FunctionRegistry registry) {
-    registry.add(OF_HISTOGRAM, List.of(SqlType.arrayOf(SqlType.DOUBLE), SqlType.DOUBLE, SqlType.BOOLEAN), SqlType.DOUBLE, Percentiles::pick);
+    registry.add(
+        OF_HISTOGRAM,
+        List.of(SqlType.arrayOf(SqlType.DOUBLE), SqlType.DOUBLE, SqlType.BOOLEAN),
+        SqlType.DOUBLE,
+        Percentiles::pick);
   }
 
   private static @Nullable Double pick(Arguments a) {

@@ -11,8 +11,9 @@ import java.util.HexFormat;
 import java.util.List;
 
 /**
- * A sort key that tells equal values apart, such as 1.0 and 1.00. It puts them in the order of their
- * {@link RowCodec} bytes, which is how views store them. For numbers it is an integer, which sorts faster.
+ * A sort key that tells equal values apart, such as 1.0 and 1.00. It puts them in the order of
+ * their {@link RowCodec} bytes, which is how views store them. For numbers it is an integer, which
+ * sorts faster.
  */
 public final class WrittenForm {
   private static final String NAME = "(written form)";
@@ -29,20 +30,29 @@ public final class WrittenForm {
 
   private static Overload overload(List<SqlType> types) {
     return switch (types.getFirst().kind()) {
-      case NUMERIC -> Overload.byRow(types, SqlType.BIGINT, a -> scaleOf((DecimalVector) a.vector(0), a.row()));
+      case NUMERIC ->
+          Overload.byRow(types, SqlType.BIGINT, a -> scaleOf((DecimalVector) a.vector(0), a.row()));
       case REAL, DOUBLE ->
-          Overload.byRow(types, SqlType.BIGINT,
+          Overload.byRow(
+              types,
+              SqlType.BIGINT,
               a -> Double.doubleToLongBits(((DoubleVector) a.vector(0)).values[a.row()]) >>> 63);
       default ->
-          Overload.byRow(types, SqlType.TEXT, a -> {
-            BytesVector bytes = new BytesVector();
-            RowCodec.of(types).encode(new Vector[] {a.vector(0)}, new int[] {a.row()}, 1, bytes);
-            return HexFormat.of().formatHex(bytes.bytes(0));
-          });
+          Overload.byRow(
+              types,
+              SqlType.TEXT,
+              a -> {
+                BytesVector bytes = new BytesVector();
+                RowCodec.of(types)
+                    .encode(new Vector[] {a.vector(0)}, new int[] {a.row()}, 1, bytes);
+                return HexFormat.of().formatHex(bytes.bytes(0));
+              });
     };
   }
 
   private static long scaleOf(DecimalVector numbers, int row) {
-    return numbers.scales[row] == DecimalVector.WIDE ? ~numbers.getOrStandIn(row).scale() : numbers.scales[row];
+    return numbers.scales[row] == DecimalVector.WIDE
+        ? ~numbers.getOrStandIn(row).scale()
+        : numbers.scales[row];
   }
 }

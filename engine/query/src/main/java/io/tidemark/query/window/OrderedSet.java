@@ -1,16 +1,14 @@
 package io.tidemark.query.window;
 
-import io.tidemark.expression.function.Percentiles;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.expression.Evaluator;
 import io.tidemark.expression.function.Functions;
+import io.tidemark.expression.function.Percentiles;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.WindowCall;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.ObjectVector;
-import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.WorkLimit;

@@ -200,7 +200,8 @@ final class Lowering {
                 .sorted(Comparator.comparingInt(ColumnRef::index)));
     List<Integer> partition = input.positionsOf(window.partition());
     List<SortKey> order = sortKeys(input, window.order());
-    if (calls.values().stream().anyMatch(WindowCall::seesTies) && (Sorts.readsTable(window) || window.mark().isPresent())) {
+    if (calls.values().stream().anyMatch(WindowCall::seesTies)
+        && (Sorts.readsTable(window) || window.mark().isPresent())) {
       order =
           SortKey.total(partition, order, input.values().size()).stream()
               .skip(partition.size())

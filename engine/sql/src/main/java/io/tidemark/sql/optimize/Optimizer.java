@@ -17,7 +17,9 @@ public final class Optimizer {
   /** Returns a plan that yields the given values for each row of the node. */
   public static Rel optimize(LogicalNode node, List<Expr> outputs) {
     return FilterGuards.apply(
-        WrittenFormTies.apply(Lowering.lower(SealedViews.apply(pushed(node)), Expr.map(outputs, ConstantFolding::fold))),
+        WrittenFormTies.apply(
+            Lowering.lower(
+                SealedViews.apply(pushed(node)), Expr.map(outputs, ConstantFolding::fold))),
         Failures::arePossible);
   }
 

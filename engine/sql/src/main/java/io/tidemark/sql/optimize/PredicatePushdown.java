@@ -40,10 +40,12 @@ final class PredicatePushdown {
           through(node, conditions, c -> Exprs.readsOnly(c, LogicalNodes.columns(unnest.input())));
       case LogicalNode.Sort sort -> through(node, conditions, _ -> !sort.dropsRows());
       case LogicalNode.Window window ->
-          window.mark()
+          window
+              .mark()
               .filter(mark -> conditions.contains(Exprs.not(mark)))
               .map(mark -> throughAsOfJoin(window, mark, conditions))
-              .orElseGet(() -> through(node, conditions, c -> Exprs.readsOnly(c, window.partition())));
+              .orElseGet(
+                  () -> through(node, conditions, c -> Exprs.readsOnly(c, window.partition())));
       case LogicalNode.Rank rank ->
           through(
               PlaceBounds.tighten(rank, conditions),
@@ -69,7 +71,8 @@ final class PredicatePushdown {
   }
 
   /** No row of the left side affects another, so they can be filtered first. */
-  private static LogicalNode throughAsOfJoin(LogicalNode.Window window, Expr isRight, List<Expr> conditions) {
+  private static LogicalNode throughAsOfJoin(
+      LogicalNode.Window window, Expr isRight, List<Expr> conditions) {
     Set<ColumnRef> inputs = LogicalNodes.columns(window.input());
     List<Expr> staying = new ArrayList<>(conditions);
     List<Expr> passing =
@@ -78,7 +81,8 @@ final class PredicatePushdown {
         Implications.restrictedColumn(c).filter(window.partition()::contains).isPresent()
             ? c
             : Exprs.or(List.of(isRight, c)));
-    return LogicalNodes.filter(LogicalNodes.mapInputs(window, input -> push(input, passing)), staying);
+    return LogicalNodes.filter(
+        LogicalNodes.mapInputs(window, input -> push(input, passing)), staying);
   }
 
   /**

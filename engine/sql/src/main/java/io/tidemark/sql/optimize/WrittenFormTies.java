@@ -23,22 +23,46 @@ final class WrittenFormTies {
     Rel rel = Rels.withInputs(plan, plan.inputs().stream().map(WrittenFormTies::apply).toList());
     return switch (rel) {
       case Rel.Window window
-          when window.calls().stream().anyMatch(WindowCall::seesTies) && !Rels.scanned(window).isEmpty() ->
-          settled(window, window.partition(), window.order(),
-              (rows, order) -> new Rel.Window(rows, window.partition(), order, window.peerKeys(), window.calls()));
-      case Rel.TopN top when top.ranking() == Rel.Ranking.ROW_NUMBER && !Rels.scanned(top).isEmpty() ->
-          settled(top, top.partition(), top.order(),
-              (rows, order) -> new Rel.TopN(rows, top.partition(), order, top.ranking(), top.offset(), top.limit(), top.emitsPlace()));
+          when window.calls().stream().anyMatch(WindowCall::seesTies)
+              && !Rels.scanned(window).isEmpty() ->
+          settled(
+              window,
+              window.partition(),
+              window.order(),
+              (rows, order) ->
+                  new Rel.Window(
+                      rows, window.partition(), order, window.peerKeys(), window.calls()));
+      case Rel.TopN top
+          when top.ranking() == Rel.Ranking.ROW_NUMBER && !Rels.scanned(top).isEmpty() ->
+          settled(
+              top,
+              top.partition(),
+              top.order(),
+              (rows, order) ->
+                  new Rel.TopN(
+                      rows,
+                      top.partition(),
+                      order,
+                      top.ranking(),
+                      top.offset(),
+                      top.limit(),
+                      top.emitsPlace()));
       default -> rel;
     };
   }
 
   /** {@code rebuild} makes the operator over wider rows, with a longer order. */
   private static Rel settled(
-      Rel.Unary operator, List<Integer> partition, List<SortKey> order, BiFunction<Rel, List<SortKey>, Rel> rebuild) {
+      Rel.Unary operator,
+      List<Integer> partition,
+      List<SortKey> order,
+      BiFunction<Rel, List<SortKey>, Rel> rebuild) {
     List<ColumnRef> columns = Exprs.positions(operator.input().types());
     List<Expr> forms =
-        columns.stream().filter(column -> !KeyCodec.isLossless(column.type())).map(WrittenForm::of).toList();
+        columns.stream()
+            .filter(column -> !KeyCodec.isLossless(column.type()))
+            .map(WrittenForm::of)
+            .toList();
     if (forms.isEmpty()) {
       return operator;
     }

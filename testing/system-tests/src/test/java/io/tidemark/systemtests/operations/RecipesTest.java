@@ -1,6 +1,5 @@
 package io.tidemark.systemtests.operations;
 
-import java.util.stream.IntStream;
 import static io.tidemark.systemtests.operations.Sql.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -91,20 +91,27 @@ class RecipesTest {
   @Test
   void aRateThatComesChangesOrGoesCorrectsItsSales() throws Exception {
     try (KafkaBroker kafka = KafkaBroker.start(dir.resolve("kafka"));
-        LocalCluster cluster = LocalCluster.start(dir.resolve("nodes"), LocalCluster.Options.SMALL.withNodes(3));
+        LocalCluster cluster =
+            LocalCluster.start(dir.resolve("nodes"), LocalCluster.Options.SMALL.withNodes(3));
         Connection sql = cluster.connect(0)) {
       kafka.createTopic("foreign_sales", 1);
       for (String recipe : recipesOver("foreign_sales")) {
         run(sql, recipe.replace("localhost:9092", kafka.address()));
       }
-      produce(kafka, "foreign_sales",
+      produce(
+          kafka,
+          "foreign_sales",
           IntStream.rangeClosed(1, 4)
-              .mapToObj("{\"seller_id\": 1, \"currency\": \"EUR\", \"amount\": 100, \"ts\": \"2027-01-0%dT00:00:00Z\"}"::formatted)
+              .mapToObj(
+                  "{\"seller_id\": 1, \"currency\": \"EUR\", \"amount\": 100, \"ts\": \"2027-01-0%dT00:00:00Z\"}"
+                      ::formatted)
               .toList());
       run(sql, "SELECT wait_for_offset('foreign_sales', 0, 3)");
       String total = "SELECT concat(dollars, '/', without_rate) FROM seller_dollars";
       assertThat(run(sql, total)).isEqualTo("/4");
-      run(sql, "INSERT INTO rates VALUES ('EUR', '2027-01-02 00:00Z', 1.1), ('EUR', '2027-01-04 00:00Z', 1.3)");
+      run(
+          sql,
+          "INSERT INTO rates VALUES ('EUR', '2027-01-02 00:00Z', 1.1), ('EUR', '2027-01-04 00:00Z', 1.3)");
       assertThat(run(sql, total)).isEqualTo("350.00/1");
       run(sql, "UPDATE rates SET rate = 1.2 WHERE rate = 1.1");
       assertThat(run(sql, total)).isEqualTo("370.00/1");

@@ -62,7 +62,8 @@ final class AsOfJoin {
         leftConditions.add(condition);
       } else if (condition instanceof Expr.Call call && INEQUALITIES.contains(call.function())) {
         inequalities.add(call);
-      } else if (condition instanceof Expr.Call call && Set.of("=", Exprs.NOT_DISTINCT).contains(call.function())) {
+      } else if (condition instanceof Expr.Call call
+          && Set.of("=", Exprs.NOT_DISTINCT).contains(call.function())) {
         columnFor(compared(call));
       } else {
         throw misuse();
@@ -76,7 +77,8 @@ final class AsOfJoin {
 
   private LogicalNode nearest(List<ColumnRef> keys, Expr.Call inequality) {
     boolean looksBack =
-        inequality.function().startsWith(">") == reads(inequality.arguments().getFirst(), leftColumns);
+        inequality.function().startsWith(">")
+            == reads(inequality.arguments().getFirst(), leftColumns);
     Sides times = compared(inequality);
     // A left row that cannot match has no time, which puts it beyond all right rows.
     ColumnRef time =
@@ -87,7 +89,9 @@ final class AsOfJoin {
     ColumnRef isRight = columnFor(new Sides(Exprs.FALSE, Exprs.TRUE));
     boolean rightRowsFirst = looksBack == inequality.function().endsWith("=");
     List<LogicalNode.Order> order =
-        List.of(new LogicalNode.Order(time, false, looksBack), new LogicalNode.Order(isRight, rightRowsFirst, false));
+        List.of(
+            new LogicalNode.Order(time, false, looksBack),
+            new LogicalNode.Order(isRight, rightRowsFirst, false));
 
     Map<ColumnRef, WindowCall> calls = new LinkedHashMap<>();
     UnaryOperator<ColumnRef> ofMatch =
@@ -107,7 +111,8 @@ final class AsOfJoin {
       outputs.put(own, carrier(new Sides(own, Exprs.nullOf(own.type())), Sides::left));
     }
     for (ColumnRef own : rightColumns) {
-      outputs.put(own, ofMatch.apply(carrier(new Sides(Exprs.nullOf(own.type()), own), Sides::right)));
+      outputs.put(
+          own, ofMatch.apply(carrier(new Sides(Exprs.nullOf(own.type()), own), Sides::right)));
     }
     List<Expr> wanted = new ArrayList<>(List.of(Exprs.not(isRight)));
     if (!keepsUnmatched) {
@@ -129,7 +134,9 @@ final class AsOfJoin {
         List.copyOf(columns.values()));
   }
 
-  /** Returns a comparison's operands in one type, and leaves out the right rows with a NULL there. */
+  /**
+   * Returns a comparison's operands in one type, and leaves out the right rows with a NULL there.
+   */
   private Sides compared(Expr.Call comparison) {
     List<Expr> operands = binding.typing().unify(comparison.arguments(), "ASOF JOIN");
     List<Expr> pair = reads(operands.getFirst(), leftColumns) ? operands : operands.reversed();
@@ -145,7 +152,10 @@ final class AsOfJoin {
   /** Returns the column that has one side's value. A key or a time needs no second one. */
   private ColumnRef carrier(Sides alone, Function<Sides, Expr> side) {
     return columnFor(
-        columns.keySet().stream().filter(each -> side.apply(each).equals(side.apply(alone))).findFirst().orElse(alone));
+        columns.keySet().stream()
+            .filter(each -> side.apply(each).equals(side.apply(alone)))
+            .findFirst()
+            .orElse(alone));
   }
 
   private ColumnRef columnFor(Sides values) {

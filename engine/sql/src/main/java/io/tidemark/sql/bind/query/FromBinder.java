@@ -295,7 +295,8 @@ final class FromBinder {
 
   private boolean isLateral(Bound left, Bound right) {
     return hasLateral
-        && !Collections.disjoint(LogicalNodes.correlations(right.node()), LogicalNodes.columns(left.node()));
+        && !Collections.disjoint(
+            LogicalNodes.correlations(right.node()), LogicalNodes.columns(left.node()));
   }
 
   private LogicalNode join(String side, Bound left, Bound right, List<Expr> on) {
@@ -324,7 +325,10 @@ final class FromBinder {
         .toList();
   }
 
-  /** Each named pair of columns becomes one column, and those come first. In an as-of join, the last is the time. */
+  /**
+   * Each named pair of columns becomes one column, and those come first. In an as-of join, the last
+   * is the time.
+   */
   private Bound using(String side, Bound left, Bound right, List<String> names, boolean isAsOf) {
     List<Expr> on = new ArrayList<>();
     List<OutputColumn> merged = new ArrayList<>();

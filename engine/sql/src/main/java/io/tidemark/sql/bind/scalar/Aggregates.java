@@ -29,7 +29,16 @@ import org.jspecify.annotations.Nullable;
 /** The aggregate calls of one SELECT, in terms of count, sum, min and max. */
 public final class Aggregates {
   private static final Set<String> NAMES =
-      Set.of("count", "sum", "min", "max", "avg", "bool_and", "bool_or", "every", "approx_count_distinct");
+      Set.of(
+          "count",
+          "sum",
+          "min",
+          "max",
+          "avg",
+          "bool_and",
+          "bool_or",
+          "every",
+          "approx_count_distinct");
 
   private final Binding binding;
   private final Map<LogicalNode.Aggregation, ColumnRef> results = new LinkedHashMap<>();
@@ -93,7 +102,7 @@ public final class Aggregates {
     Call call = new Call(distinct, filter);
     return switch (name) {
       case "approx_count_distinct" -> estimate(given, filter);
-case "avg" -> average(call, given);
+      case "avg" -> average(call, given);
       case "bool_and", "every" -> logical(call, Function.MIN, name, given);
       case "bool_or" -> logical(call, Function.MAX, name, given);
       default -> call.of(Function.valueOf(Ascii.toUpperCase(name)), given);
@@ -102,7 +111,8 @@ case "avg" -> average(call, given);
 
   private Expr estimate(Expr given, @Nullable Expr filter) {
     LogicalNode.Aggregation sketch =
-        new LogicalNode.Aggregation(Function.APPROX_COUNT, binding.typing().settle(given), true, filter);
+        new LogicalNode.Aggregation(
+            Function.APPROX_COUNT, binding.typing().settle(given), true, filter);
     return Exprs.coalesce(add(sketch, SqlType.BIGINT), Exprs.bigint(0));
   }
 

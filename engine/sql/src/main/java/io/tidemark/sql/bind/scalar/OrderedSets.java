@@ -1,11 +1,10 @@
 package io.tidemark.sql.bind.scalar;
 
-import io.tidemark.sql.optimize.ConstantFolding;
-import io.tidemark.expression.Evaluator;
-import io.tidemark.expression.function.Percentiles;
 import com.google.common.base.Ascii;
+import io.tidemark.expression.Evaluator;
 import io.tidemark.expression.function.CastContext;
 import io.tidemark.expression.function.Functions;
+import io.tidemark.expression.function.Percentiles;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.WindowCall;
@@ -14,6 +13,7 @@ import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -22,12 +22,13 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Binds the aggregates with WITHIN GROUP. A window over each group finds an exact result before the rows
- * are grouped.
+ * Binds the aggregates with WITHIN GROUP. A window over each group finds an exact result before the
+ * rows are grouped.
  */
 final class OrderedSets {
   private static final String APPROXIMATE = "approx_percentile";
- static final Set<String> NAMES = Set.of(APPROXIMATE, "percentile_cont", "percentile_disc", "mode");
+  static final Set<String> NAMES =
+      Set.of(APPROXIMATE, "percentile_cont", "percentile_disc", "mode");
 
   private OrderedSets() {}
 
@@ -39,7 +40,7 @@ final class OrderedSets {
       Aggregates into,
       Binding binding) {
     boolean isApproximate = name.equals(APPROXIMATE);
- if (!NAMES.contains(name) || (binding.definesView() && !isApproximate)) {
+    if (!NAMES.contains(name) || (binding.definesView() && !isApproximate)) {
       throw SqlException.unsupported(
           name + " WITHIN GROUP" + (binding.definesView() ? " in a materialized view" : ""));
     }
@@ -51,7 +52,8 @@ final class OrderedSets {
     }
     Typing typing = binding.typing();
     Expr value = order.getFirst().value();
-    if (isApproximate || (name.equals("percentile_cont") && !value.type().equals(SqlType.INTERVAL))) {
+    if (isApproximate
+        || (name.equals("percentile_cont") && !value.type().equals(SqlType.INTERVAL))) {
       value = convertible(value, SqlType.DOUBLE) ? typing.implicit(value, SqlType.DOUBLE) : null;
     }
     boolean several = !direct.isEmpty() && direct.getFirst().type().element() != null;
@@ -81,17 +83,20 @@ final class OrderedSets {
                     Exprs.concat(List.of(counted), fractions),
                     WindowCall.Frame.DEFAULT,
                     type));
-    
+
     return into.add(LogicalNode.Aggregation.of(AggregateCall.Function.MIN, result), type);
   }
 
   private static Expr approximate(Expr value, Expr fraction, boolean descending, Aggregates into) {
-    if (ConstantFolding.fold(fraction) instanceof Expr.Literal constant && constant.text() != null) {
+    if (ConstantFolding.fold(fraction) instanceof Expr.Literal constant
+        && constant.text() != null) {
       // A bad constant must fail the statement, and not each read of a view.
       var _ = Percentiles.fraction(Evaluator.valueOf(constant), 0);
     }
     Expr histogram =
-        into.add(LogicalNode.Aggregation.of(AggregateCall.Function.HISTOGRAM, value), SqlType.arrayOf(SqlType.DOUBLE));
+        into.add(
+            LogicalNode.Aggregation.of(AggregateCall.Function.HISTOGRAM, value),
+            SqlType.arrayOf(SqlType.DOUBLE));
     return Percentiles.ofHistogram(histogram, fraction, Exprs.bool(descending));
   }
 
