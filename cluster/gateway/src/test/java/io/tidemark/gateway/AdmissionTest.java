@@ -2,6 +2,10 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.gateway.admission.Habit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.provider.EnumSource;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Pressure;
@@ -9,7 +13,6 @@ import io.tidemark.router.Snapshot;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.SqlException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +31,7 @@ class AdmissionTest {
   private long socketNanos;
   private final Admission admission =
       new Admission(new FakeClock(), cluster::pressure, 0.5, () -> 0);
-  private final List<Cluster.Confirmation> arriving = new ArrayList<>();
+  private final List<Admission.Applicant> arriving = new ArrayList<>();
   private long answerNanos = 20 * MICRO;
   private long refusalNanos = 15 * MICRO;
   private boolean clientsAskAgain;
@@ -66,6 +69,44 @@ class AdmissionTest {
     pause(5000, SECOND);
     offer(5000, 5 * SECOND);
     assertThat(refused).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Pressure.class)
+  void ordinarySessionsGoAheadOfASpikeAndAreNotRefused(Pressure pressure) {
+    answerNanos = 30 * MICRO;
+    refusalNanos = 5 * MICRO;
+    Pool ordinary = new Pool(5000);
+    Pool spiking = new Pool(500);
+    run(60 * SECOND, ordinary, spiking);
+    spiking.perSecond = 35_000;
+    run(2 * SECOND, ordinary, spiking);
+    ordinary.slowestNanos = 0;
+    spiking.slowestNanos = 0;
+
+    cluster.pressure = pressure;
+    run(30 * SECOND, ordinary, spiking);
+
+    assertThat(ordinary.refusals).isZero();
+    assertThat(ordinary.slowestNanos).isLessThan(10 * MILLI);
+    assertThat(spiking.refusals).isGreaterThan(600_000);
+    assertThat(spiking.slowestNanos).isLessThan(30 * MILLI);
+  }
+
+  @Test
+  void aQuietSessionThatBeginsDuringASpikeIsRefusedOnlyOnce() {
+    answerNanos = 30 * MICRO;
+    refusalNanos = MICRO;
+    Pool spiking = new Pool(5000);
+    run(60 * SECOND, spiking);
+    spiking.perSecond = 50_000;
+    run(2 * SECOND, spiking);
+
+    Pool newcomers = new Pool(800);
+    run(20 * SECOND, spiking, newcomers);
+
+    assertThat(newcomers.refusals).isLessThanOrEqualTo(800);
+    assertThat(spiking.refusals).isGreaterThan(600_000);
   }
 
   @ParameterizedTest
@@ -257,7 +298,7 @@ class AdmissionTest {
   }
 
   private void arrive(int count) {
-    arriving.addAll(Collections.nCopies(count, new Statement()));
+    Stream.generate(() -> new Statement(new Habit(), null)).limit(count).forEach(arriving::add);
   }
 
   private void runFor(long durationNanos) {
@@ -270,6 +311,36 @@ class AdmissionTest {
       long idleNanos = arriving.isEmpty() ? 100 * MICRO : MICRO;
       nanos += restNanos == Admission.EMPTY ? idleNanos : restNanos;
       cpuNanos += othersFillTheRests ? Math.max(0, restNanos) : 0;
+    }
+  }
+
+  private void run(long durationNanos, Pool... pools) {
+    for (long endNanos = nanos + durationNanos; nanos < endNanos; ) {
+      long startNanos = nanos;
+      runFor(MILLI);
+      for (Pool pool : pools) {
+        pool.askFor(nanos - startNanos);
+      }
+    }
+  }
+
+  /** Sessions that take turns to send statements at a fixed rate. */
+  private final class Pool {
+    private final List<Habit> sessions = Stream.generate(Habit::new).limit(800).toList();
+    long perSecond;
+    long refusals;
+    long slowestNanos;
+    private double due;
+    private int sent;
+
+    Pool(long perSecond) {
+      this.perSecond = perSecond;
+    }
+
+    void askFor(long durationNanos) {
+      for (due += (double) perSecond * durationNanos / SECOND; due >= 1; due--) {
+        arriving.add(new Statement(sessions.get(sent++ % sessions.size()), this));
+      }
     }
   }
 
@@ -290,8 +361,20 @@ class AdmissionTest {
     }
   }
 
-  private final class Statement implements Cluster.Confirmation {
+  private final class Statement implements Admission.Applicant {
     private final long sentNanos = nanos;
+    private final Habit session;
+    private final @Nullable Pool pool;
+
+    Statement(Habit session, @Nullable Pool pool) {
+      this.session = session;
+      this.pool = pool;
+    }
+
+    @Override
+    public Habit habit() {
+      return session;
+    }
 
     @Override
     public void confirmed(Snapshot snapshot) {
@@ -302,6 +385,9 @@ class AdmissionTest {
     @Override
     public void failed(SqlException cause) {
       refused++;
+      if (pool != null) {
+        pool.refusals++;
+      }
       end(refusalNanos);
     }
 
@@ -309,6 +395,9 @@ class AdmissionTest {
       nanos += costNanos;
       cpuNanos += costNanos;
       longestWaitNanos = Math.max(longestWaitNanos, nanos - sentNanos);
+      if (pool != null) {
+        pool.slowestNanos = Math.max(pool.slowestNanos, nanos - sentNanos);
+      }
       if (clientsAskAgain) {
         arrive(1);
       }

@@ -2,6 +2,7 @@ package io.tidemark.gateway.admission;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Pressure;
 import io.tidemark.router.Snapshot;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>While ingest is behind or a {@linkplain Demand spike} is under way, statements keep to a share
  * of the CPU. What does not fit waits, oldest first, and the excess of a spike is refused once it
  * is late. Twice the usual rate and a sixth of all tries are always answered, so refusals cannot
- * crowd answers out.
+ * crowd answers out. What each session {@linkplain Habit usually asks} goes ahead of a spike, and
+ * is not refused with it.
  */
 public final class Admission {
   @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace, and never changes.
@@ -43,17 +45,25 @@ public final class Admission {
   /** A slice follows each rest, so work that does not queue cannot starve what does. */
   private static final long MAX_REST_NANOS = 5 * SLICE_NANOS;
 
-  /** Statements that were confirmed together. */
-  private record Group(long sinceNanos, Iterator<Cluster.Confirmation> statements) {}
+  /** A statement that waits for its turn. */
+  public interface Applicant extends Cluster.Confirmation {
+    /** Returns that of its session. */
+    Habit habit();
+  }
+
+  /** Statements that were confirmed together. At least one is left. */
+  private record Group(long sinceNanos, Iterator<Applicant> statements) {}
 
   private final Clock clock;
   private final Supplier<Pressure> pressure;
   private final double cpuBudget;
   private final LongSupplier spentElsewhere;
   private final Demand demand;
+  private final Queue<Group> favoured = new ArrayDeque<>();
   private final Queue<Group> waiting = new ArrayDeque<>();
   private final Queue<Runnable> longSteps = new ArrayDeque<>();
   private int queued;
+  private boolean inSpike;
   private @Nullable Snapshot confirmed;
   private Snapshot.@Nullable Hold hold;
 
@@ -80,14 +90,34 @@ public final class Admission {
   }
 
   /** Queues statements. Those that wait already will read this epoch too, if it is newer. */
-  public void add(List<Cluster.Confirmation> statements, Snapshot epoch) {
+  public void add(List<Applicant> statements, Snapshot epoch) {
     if (confirmed == null || epoch.epoch() > confirmed.epoch()) {
       release();
       confirmed = epoch;
       hold = epoch.hold();
     }
-    waiting.add(new Group(clock.nanos(), statements.iterator()));
+    long nanos = clock.nanos();
+    boolean wasSpike = inSpike;
+    inSpike = demand.isSpike(nanos);
+    // The statements that a spike finds waiting must not be refused with it either.
+    for (int left = inSpike && !wasSpike ? waiting.size() : 0; left > 0; left--) {
+      sort(waiting.remove(), nanos);
+    }
+    sort(new Group(nanos, statements.iterator()), nanos);
     queued += statements.size();
+  }
+
+  private void sort(Group group, long nowNanos) {
+    List<Applicant> usual = new ArrayList<>();
+    List<Applicant> others = new ArrayList<>();
+    group.statements.forEachRemaining(
+        statement -> (demand.favours(statement.habit(), nowNanos) ? usual : others).add(statement));
+    if (!usual.isEmpty()) {
+      favoured.add(new Group(group.sinceNanos, usual.iterator()));
+    }
+    if (!others.isEmpty()) {
+      waiting.add(new Group(group.sinceNanos, others.iterator()));
+    }
   }
 
   /** Queues the next step of a long statement, which is never refused. */
@@ -102,7 +132,7 @@ public final class Admission {
 
   /** Returns whether a statement that came now would start at once. */
   public boolean hasRoom() {
-    return waiting.isEmpty()
+    return queued == 0
         && pressure.get() != Pressure.STRAINED
         && (share == null || share.owedNanos(clock.nanos()) == 0);
   }
@@ -117,43 +147,70 @@ public final class Admission {
     long nanos = clock.nanos();
     long owedNanos = owed(demand.isSpike(nanos) || now != Pressure.NONE, nanos);
     // Unless ingest needs the CPU, the share limits a spike's answers and delays no refusal.
-    rested = owedNanos > 0 && !rested && (now != Pressure.NONE || !isLate(waiting.peek(), nanos));
+    boolean urgent = !favoured.isEmpty() || isLate(waiting.peek(), nanos);
+    rested = owedNanos > 0 && !rested && (now != Pressure.NONE || !urgent);
     if (rested) {
       return Math.min(owedNanos, MAX_REST_NANOS);
     }
-    boolean strained = now == Pressure.STRAINED;
-    startStatements(nanos, strained, owedNanos > 0 && now == Pressure.NONE);
+    startOthers(startFavoured(nanos), now, owedNanos > 0);
     continueLongStatements(owedNanos > 0);
-    if (!waiting.isEmpty()) {
-      return strained ? SLICE_NANOS : 0;
+    if (queued > 0) {
+      return now == Pressure.STRAINED && favoured.isEmpty() ? SLICE_NANOS : 0;
     }
     release();
     return longSteps.isEmpty() ? EMPTY : 0;
   }
 
-  private void startStatements(long startNanos, boolean strained, boolean onlyLate) {
+  /** Returns what they leave of the slice. */
+  private long startFavoured(long startNanos) {
     long nanos = startNanos;
-    long leftNanos = SLICE_NANOS;
-    for (Group group = waiting.peek(); group != null; group = waiting.peek()) {
+    for (; !favoured.isEmpty() && nanos - startNanos <= SLICE_NANOS; nanos = clock.nanos()) {
+      startFirst(favoured, nanos);
+    }
+    return SLICE_NANOS - (nanos - startNanos);
+  }
+
+  /** Refusals take nothing from the slice, and go on while no statement may start. */
+  private void startOthers(long sliceNanos, Pressure now, boolean inDebt) {
+    long leftNanos = sliceNanos;
+    for (long nanos = clock.nanos(); !waiting.isEmpty(); ) {
+      Group group = waiting.element();
       long waitedNanos = nanos - group.sinceNanos;
-      if (!group.statements.hasNext()) {
-        waiting.remove();
-      } else if (leftNanos < 0
-          || (onlyLate && !isLate(group, nanos))
-          || (strained && waitedNanos <= MAX_WAIT_NANOS)) {
-        return;
-      } else if (waitedNanos > MAX_WAIT_NANOS || !demand.admits(waitedNanos, queued, nanos)) {
-        queued--;
-        group.statements.next().failed(REFUSAL);
+      if (waitedNanos > MAX_WAIT_NANOS
+          || demand.refuses(waitedNanos, queued, now != Pressure.NONE, nanos)) {
+        takeFirst(waiting).failed(REFUSAL);
         nanos = clock.nanos();
+      } else if (leftNanos < 0
+          || now == Pressure.STRAINED
+          || (inDebt && now == Pressure.NONE && !isLate(group, nanos))) {
+        return;
       } else {
-        queued--;
-        group.statements.next().confirmed(requireNonNull(confirmed));
+        startFirst(waiting, nanos);
         long endNanos = clock.nanos();
         leftNanos -= endNanos - nanos;
         nanos = endNanos;
       }
     }
+  }
+
+  private void startFirst(Queue<Group> queue, long nowNanos) {
+    long waitedNanos = nowNanos - queue.element().sinceNanos;
+    if (waitedNanos > MAX_WAIT_NANOS) {
+      takeFirst(queue).failed(REFUSAL);
+    } else {
+      demand.start(waitedNanos, nowNanos);
+      takeFirst(queue).confirmed(requireNonNull(confirmed));
+    }
+  }
+
+  private Applicant takeFirst(Queue<Group> queue) {
+    Iterator<Applicant> statements = queue.element().statements;
+    Applicant first = statements.next();
+    if (!statements.hasNext()) {
+      queue.remove();
+    }
+    queued--;
+    return first;
   }
 
   private static boolean isLate(@Nullable Group group, long nowNanos) {

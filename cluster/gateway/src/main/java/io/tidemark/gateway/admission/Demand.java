@@ -11,7 +11,7 @@ final class Demand {
   /** With its confirmation, its reads and its sockets, a try then takes under 50 ms. */
   static final long LATE_NANOS = Duration.ofMillis(18).toNanos();
 
-  private static final int SPIKE_FACTOR = 2;
+  static final int SPIKE_FACTOR = 2;
 
   /** A refusal costs nearly what a look-up does. A tenfold spike needs four for each answer. */
   private static final int REFUSALS_PER_ANSWER = 5;
@@ -25,10 +25,10 @@ final class Demand {
   /** A queue no longer than this is a pool's, which limits itself by waiting for its answers. */
   private static final int POOL = WINDOW / 10;
 
-  private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
+  static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** A higher rate takes this long to become usual, so a spike that is nearly met stays one. */
-  private static final double HABIT_NANOS = 30.0 * SECOND_NANOS;
+  static final double HABIT_NANOS = 30.0 * SECOND_NANOS;
 
   /** Refusals cost answers, so an overload that has lasted this long is left to wait. */
   private static final double LASTING_NANOS = 600.0 * SECOND_NANOS;
@@ -38,6 +38,14 @@ final class Demand {
 
   /** Statements beyond the allowed rate since the loop last kept up. A pause makes it negative. */
   private double excess;
+
+  /** The time that has passed outside spikes. */
+  private long calmNanos;
+
+  private int spikes;
+
+  /** The sessions that have asked during the present spike. */
+  private int sessions;
 
   private long countedNanos;
   private long crowdedNanos;
@@ -57,6 +65,7 @@ final class Demand {
   /** Returns whether a spike is under way. */
   boolean isSpike(long nowNanos) {
     excess -= SPIKE_FACTOR * usualPerSecond * (nowNanos - countedNanos) / SECOND_NANOS;
+    calmNanos += sessions == 0 ? nowNanos - countedNanos : 0;
     countedNanos = nowNanos;
     if (nowNanos - lateNanos > SECOND_NANOS) {
       excess = Math.min(excess, 0);
@@ -68,26 +77,59 @@ final class Demand {
     return excess > BURST - WINDOW;
   }
 
-  /** Counts the first of {@code queued} statements, and returns whether it may start. */
-  boolean admits(long waitedNanos, int queued, long nowNanos) {
-    crowdedNanos = queued > POOL ? nowNanos : crowdedNanos;
-    // Refusals shorten the queue, so a crowd is remembered for a while.
-    boolean crowded = nowNanos - crowdedNanos < SECOND_NANOS;
-    boolean isLate = crowded && waitedNanos > LATE_NANOS;
-    lateNanos = isLate ? nowNanos : lateNanos;
-    if (isLate && excess > BURST && refusalsLeft > 0) {
-      refusalsLeft--;
-      late = WINDOW;
+  /**
+   * Counts a session's new statement, and returns whether it goes ahead of a spike. Each session is
+   * allowed twice its own usual rate, and an even share of the loop's.
+   */
+  boolean favours(Habit session, long nowNanos) {
+    if (!isSpike()) {
+      sessions = 0;
+      session.learn(calmNanos);
       return false;
     }
+    spikes += sessions == 0 ? 1 : 0;
+    sessions += session.join(spikes, calmNanos, nowNanos) ? 1 : 0;
+    return session.covers(usualPerSecond / sessions, nowNanos);
+  }
+
+  /**
+   * Returns whether the first of {@code queued} statements is refused.
+   *
+   * @param squeezed whether ingest keeps the loop from answering twice its usual rate
+   */
+  boolean refuses(long waitedNanos, int queued, boolean squeezed, long nowNanos) {
+    crowdedNanos = queued > POOL ? nowNanos : crowdedNanos;
+    boolean isLate = isCrowded(nowNanos) && waitedNanos > LATE_NANOS;
+    lateNanos = isLate ? nowNanos : lateNanos;
+    if (!isLate || excess <= BURST || refusalsLeft == 0) {
+      return false;
+    }
+    refusalsLeft--;
+    late = WINDOW;
+    if (squeezed) {
+      countExcess();
+    }
+    return true;
+  }
+
+  /** Counts a statement that starts. */
+  void start(long waitedNanos, long nowNanos) {
     refusalsLeft = Math.min(refusalsLeft + REFUSALS_PER_ANSWER, BURST);
-    excess = Math.min(excess + 1, BURST + WINDOW);
+    countExcess();
     // A spike is over only once the queue is short.
-    late += crowded && waitedNanos > (isSpike() ? LATE_NANOS / 4 : LATE_NANOS) ? 1 : 0;
+    late += isCrowded(nowNanos) && waitedNanos > (isSpike() ? LATE_NANOS / 4 : LATE_NANOS) ? 1 : 0;
     if (++started == WINDOW) {
       endWindow(nowNanos);
     }
-    return true;
+  }
+
+  private void countExcess() {
+    excess = Math.min(excess + 1, BURST + WINDOW);
+  }
+
+  /** Refusals shorten the queue, so a crowd is remembered for a while. */
+  private boolean isCrowded(long nowNanos) {
+    return nowNanos - crowdedNanos < SECOND_NANOS;
   }
 
   private void endWindow(long nowNanos) {

@@ -1,6 +1,7 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.router.Cluster;
+import io.tidemark.gateway.admission.Habit;
+import io.tidemark.gateway.admission.Admission;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import java.util.concurrent.CompletableFuture;
@@ -13,12 +14,17 @@ import org.jspecify.annotations.Nullable;
 public final class Confirmations {
   private final QueryBatcher rounds;
   private final Waiter waiter;
+  private final Habit habit = new Habit();
   private @Nullable Request covering;
   private long askedNanos;
 
   Confirmations(QueryBatcher rounds, Waiter waiter) {
     this.rounds = rounds;
     this.waiter = waiter;
+  }
+
+  public Habit habit() {
+    return habit;
   }
 
   /** Makes the next statement ask again, as it must after new input and after any change. */
@@ -48,8 +54,13 @@ public final class Confirmations {
     return request;
   }
 
-  private final class Request extends CompletableFuture<Snapshot> implements Cluster.Confirmation {
+  private final class Request extends CompletableFuture<Snapshot> implements Admission.Applicant {
     final CompletableFuture<Void> lacksOnlyRows = new CompletableFuture<>();
+
+    @Override
+    public Habit habit() {
+      return habit;
+    }
 
     @Override
     public void awaitsRows() {

@@ -32,7 +32,7 @@ public final class QueryBatcher implements Executor {
   private static final int MAX_READS_AHEAD = 128;
 
   /** A statement that changes nothing, and so can run while its epoch is being confirmed. */
-  public interface EarlyReader extends Cluster.Confirmation {
+  public interface EarlyReader extends Admission.Applicant {
     /** Nothing of this read may reach the client, unless the same epoch is confirmed. */
     void readAhead(Snapshot likely);
   }
@@ -85,7 +85,7 @@ public final class QueryBatcher implements Executor {
    *
    * @param queued whether the statement then waits for {@link Admission}, which may refuse it
    */
-  public void confirm(Cluster.Confirmation callback, boolean queued) {
+  public void confirm(Admission.Applicant callback, boolean queued) {
     if (gathering == null) {
       gathering = new Batch();
       // Tasks run once the loop has read all sockets that were ready.
@@ -176,8 +176,8 @@ public final class QueryBatcher implements Executor {
   }
 
   private final class Batch implements Cluster.Confirmation {
-    final List<Cluster.Confirmation> prompt = new ArrayList<>();
-    final List<Cluster.Confirmation> queued = new ArrayList<>();
+    final List<Admission.Applicant> prompt = new ArrayList<>();
+    final List<Admission.Applicant> queued = new ArrayList<>();
 
     boolean settled;
     private int ahead;

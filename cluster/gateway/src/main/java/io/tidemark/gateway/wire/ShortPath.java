@@ -2,6 +2,7 @@ package io.tidemark.gateway.wire;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.gateway.admission.Habit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -47,6 +48,7 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
   private final Connection connection;
   private final Channel channel;
   private final Session session;
+  private final Habit habit;
   private final boolean encrypted;
   private final @Nullable Socket socket;
 
@@ -73,6 +75,7 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
     this.connection = connection;
     this.channel = channel;
     this.session = session;
+    habit = session.confirmations().habit();
     encrypted = Login.isEncrypted(channel);
     socket = shared.poller == null ? null : (Socket) ((UnixChannel) channel).fd();
     channel.closeFuture().addListener(_ -> close());
@@ -154,7 +157,7 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
 
   @Override
   public int touch() {
-    return known.length + socket().intValue() + skipped;
+    return known.length + socket().intValue() + skipped + habit.touch();
   }
 
   /** Returns whether the input is a short request, which is now under way. */
@@ -225,6 +228,10 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
   /** Returns when its latest request came, or 0. */
   long askedNanos() {
     return askedNanos;
+  }
+
+  Habit habit() {
+    return habit;
   }
 
   void timeOut() {

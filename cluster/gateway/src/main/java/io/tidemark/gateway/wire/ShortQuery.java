@@ -2,6 +2,7 @@ package io.tidemark.gateway.wire;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.gateway.admission.Habit;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.tidemark.gateway.execution.Executions;
 import io.tidemark.gateway.execution.Restriction;
@@ -59,6 +60,11 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
   byte[] abandon() {
     end();
     return input;
+  }
+
+  @Override
+  public Habit habit() {
+    return path.habit();
   }
 
   @Override

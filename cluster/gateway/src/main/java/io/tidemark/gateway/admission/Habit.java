@@ -1,0 +1,63 @@
+package io.tidemark.gateway.admission;
+
+/**
+ * How often one session usually asks, and so which of its statements go first in a spike. It
+ * belongs to the session's loop.
+ */
+public final class Habit {
+  /** A session may use so many seconds of its allowance at once. */
+  private static final double BURST_SECONDS = 2;
+
+  private double usualPerSecond;
+
+  /** By a clock that stands still during spikes. */
+  private long learnedNanos;
+
+  private int spike;
+  private double tokens;
+  private long filledNanos;
+
+  /** Loads this into the CPU's cache. The result means nothing. */
+  public int touch() {
+    return spike;
+  }
+
+  /** Counts a statement outside a spike. */
+  void learn(long calmNanos) {
+    usualPerSecond = usualAt(calmNanos) + Demand.SECOND_NANOS / Demand.HABIT_NANOS;
+    learnedNanos = calmNanos;
+  }
+
+  /** Returns whether the session is new to the spike with this number. */
+  boolean join(int number, long calmNanos, long nowNanos) {
+    if (spike == number) {
+      return false;
+    }
+    spike = number;
+    usualPerSecond = usualAt(calmNanos);
+    learnedNanos = calmNanos;
+    // Otherwise a spike with a connection for each query could not be shed.
+    tokens = usualPerSecond == 0 ? 0 : burstAt(Demand.SPIKE_FACTOR * usualPerSecond);
+    filledNanos = nowNanos;
+    return true;
+  }
+
+  /** Counts a statement in a spike, and returns whether the session's allowance covers it. */
+  boolean covers(double extraPerSecond, long nowNanos) {
+    double perSecond = Demand.SPIKE_FACTOR * usualPerSecond + extraPerSecond;
+    double earned = perSecond * (nowNanos - filledNanos) / Demand.SECOND_NANOS;
+    tokens = Math.min(tokens + earned, burstAt(perSecond));
+    filledNanos = nowNanos;
+    boolean covered = tokens >= 1;
+    tokens -= covered ? 1 : 0;
+    return covered;
+  }
+
+  private double usualAt(long calmNanos) {
+    return usualPerSecond / (1 + (calmNanos - learnedNanos) / Demand.HABIT_NANOS);
+  }
+
+  private static double burstAt(double perSecond) {
+    return 1 + BURST_SECONDS * perSecond;
+  }
+}
