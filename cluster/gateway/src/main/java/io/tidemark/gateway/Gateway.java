@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Optional;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -9,7 +10,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
@@ -65,7 +65,7 @@ public final class Gateway implements AutoCloseable {
   private static final Duration RETIRING_STEP = Duration.ofMillis(50);
   private static final int LEAST_RETIRED_PER_STEP = 50;
 
-  private final EventLoopGroup loops;
+  private final MultiThreadIoEventLoopGroup loops;
   private final Planners background;
   private final ExecutorService readers;
   private final Subscriptions subscriptions;
@@ -168,6 +168,11 @@ public final class Gateway implements AutoCloseable {
   /** Returns the loop on which confirmations had best arrive. */
   public EventLoop firstLoop() {
     return (EventLoop) loops.iterator().next();
+  }
+
+  /** Returns the loop if there is just one, so that whatever it hears is meant for it. */
+  public Optional<EventLoop> onlyLoop() {
+    return loops.executorCount() == 1 ? Optional.of(firstLoop()) : Optional.empty();
   }
 
   /** Runs a brief action once, when a loop has first served thousands of queries a second. */

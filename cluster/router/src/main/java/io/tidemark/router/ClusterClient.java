@@ -96,13 +96,9 @@ public final class ClusterClient implements Cluster {
     // Handled on the network's threads, so that a query waits for no further hop.
     platform.network().listen(Channel.GATEWAY, ToGateway.class, Runnable::run, client::receive);
     platform.network().listen(Channel.CONFIRMED, ToGateway.class, Runnable::run, client::receive);
-    platform
-        .network()
-        .listen(
-            Channel.RESPONSE,
-            ShardResponse.class,
-            Runnable::run,
-            (_, response) -> client.receive(response));
+    for (Channel channel : List.of(Channel.RESPONSE, Channel.ANSWERS)) {
+      platform.network().listen(channel, ShardResponse.class, Runnable::run, (_, response) -> client.receive(response));
+    }
     client.loop.execute(() -> client.ticker.within(TICK));
     return client;
   }

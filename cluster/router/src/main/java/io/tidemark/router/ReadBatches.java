@@ -47,74 +47,66 @@ final class ReadBatches {
   /** Workers that have let a batch wait, and when that was last noticed. */
   private final Map<NodeId, Long> shunned = new ConcurrentHashMap<>();
 
-  /** Batches that are being filled, with reads that were first asked for at one moment. */
+  private record Read(Stamp stamp, int shard, byte[] request, CompletableFuture<byte[]> result) {}
+
+  /** Reads that were first asked for at one moment, and have yet to be divided into batches. */
   private final class Gathering {
     final long sinceNanos;
-    final Map<NodeId, Batch> open = new LinkedHashMap<>();
+    private @Nullable ReplicaCover<Read> cover;
 
     Gathering(long sinceNanos) {
       this.sinceNanos = sinceNanos;
     }
 
     void add(Stamp stamp, int shard, byte[] request, CompletableFuture<byte[]> result) {
-      NodeId worker = choose(feed.placement().shards().get(shard).inSync());
-      if (worker == null) {
+      List<NodeId> workers = fittest(feed.placement().shards().get(shard).inSync());
+      if (workers.isEmpty()) {
         router.takeOver(stamp, shard, request, result);
         return;
       }
-      Batch batch = open.get(worker);
-      if (batch == null
-          || batch.results.size() == MAX_READS
-          || !batch.reads.stamp().equals(stamp)) {
-        if (batch != null) {
-          batch.send();
-        }
-        batch = new Batch(worker, stamp, sinceNanos);
-        open.put(worker, batch);
-      }
-      batch.reads.shards().add(shard);
-      batch.reads.requests().add(request);
-      batch.results.add(result);
+      cover = cover == null ? new ReplicaCover<>(ids.get()) : cover;
+      cover.add(new Read(stamp, shard, request, result), workers);
     }
 
     void send() {
-      open.values().forEach(Batch::send);
+      if (cover != null) {
+        cover.assign(this::send);
+      }
     }
 
-    /**
-     * A message costs many times what a read does, so a worker that gets one anyway comes first.
-     * This node is never chosen: its replica has just failed to answer in place.
-     */
-    private @Nullable NodeId choose(List<NodeId> replicas) {
-      Batch smallest = null;
-      for (NodeId replica : replicas) {
-        Batch batch = shunned.containsKey(replica) ? null : open.get(replica);
-        if (batch != null && (smallest == null || batch.results.size() < smallest.results.size())) {
-          smallest = batch;
+    private void send(NodeId worker, List<Read> reads) {
+      Batch batch = new Batch(worker, reads.getFirst().stamp, sinceNanos);
+      for (Read read : reads) {
+        if (batch.results.size() == MAX_READS || !batch.reads.stamp().equals(read.stamp)) {
+          batch.send();
+          batch = new Batch(worker, read.stamp, sinceNanos);
         }
+        batch.reads.shards().add(read.shard);
+        batch.reads.requests().add(read.request);
+        batch.results.add(read.result);
       }
-      if (smallest != null) {
-        return smallest.worker;
-      }
-      NodeId best = null;
-      NodeId fallback = null;
-      long first = ids.get();
-      for (int i = 0; i < replicas.size(); i++) {
-        NodeId replica = replicas.get(Math.floorMod(first + i, replicas.size()));
-        if (!replica.equals(network.self()) && !network.isUnreachable(replica, Channel.REQUEST)) {
-          if (!shunned.containsKey(replica)
-              && (best == null || loads.isClearlyBusier(best, replica))) {
-            best = replica;
-          }
-          fallback = fallback == null ? replica : fallback;
-        }
-      }
-      if (best != null) {
-        return best;
-      }
-      // A replica here is better than a slow one elsewhere.
-      return replicas.contains(network.self()) ? null : fallback;
+      batch.send();
     }
+  }
+
+  /**
+   * Returns the replicas that are equally good to ask. This node is never among them: its replica
+   * has just failed to answer in place.
+   */
+  private List<NodeId> fittest(List<NodeId> replicas) {
+    List<NodeId> prompt = new ArrayList<>(replicas.size());
+    List<NodeId> slow = new ArrayList<>();
+    for (NodeId replica : replicas) {
+      if (!replica.equals(network.self()) && !network.isUnreachable(replica, Channel.REQUEST)) {
+        (shunned.containsKey(replica) ? slow : prompt).add(replica);
+      }
+    }
+    if (!prompt.isEmpty()) {
+      loads.removeBusy(prompt);
+      return prompt;
+    }
+    // A replica here is better than a slow one elsewhere.
+    return replicas.contains(network.self()) ? List.of() : slow;
   }
 
   private final class Batch {

@@ -1,5 +1,8 @@
 package io.tidemark.router;
 
+import java.util.List;
+import java.util.Collections;
+import java.util.Comparator;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
@@ -33,6 +36,14 @@ final class WorkerLoads {
 
   boolean isClearlyBusier(NodeId worker, NodeId than) {
     return percent(worker) > percent(than) + MARGIN_PERCENT;
+  }
+
+  /** Leaves the least busy of some workers, and those that are not clearly busier. */
+  void removeBusy(List<NodeId> workers) {
+    if (!loads.isEmpty()) {
+      NodeId best = Collections.min(workers, Comparator.comparingInt(this::percent));
+      workers.removeIf(worker -> !worker.equals(best) && isClearlyBusier(worker, best));
+    }
   }
 
   void forgetOld() {

@@ -121,8 +121,9 @@ public final class ReadServer {
       nanos = clock.nanos();
       spend(startNanos, nanos);
     }
-    respond(
+    network.send(
         gateway,
+        Channel.ANSWERS,
         new ShardResponse.Answers(
             reads.id(), answers, isOverdrawn(nanos), utilisation.lanesPercent()));
     spend(nanos, clock.nanos());

@@ -20,6 +20,8 @@ public enum Channel {
   REQUEST,
   /** Their results. */
   RESPONSE,
+  /** The results of batches of point reads, which are small and so need no thread of their own. */
+  ANSWERS,
   /** Gateways' requests to confirm an epoch. Every query waits for one. */
   CONFIRM,
   /** The coordinators' answers to them. */

@@ -29,7 +29,7 @@ class RemoteReadsTest {
         .network()
         .dropIf(sent -> {
           requests.addAndGet(sent.channel() == Channel.REQUEST ? 1 : 0);
-          return workersSilent && sent.channel() == Channel.RESPONSE;
+          return workersSilent && (sent.channel() == Channel.RESPONSE || sent.channel() == Channel.ANSWERS);
         });
   }
 

@@ -34,7 +34,7 @@ enum Traffic {
   static Traffic of(Channel channel) {
     return switch (channel) {
       case RAFT, COORDINATOR, WORKER, GATEWAY, MEMBERSHIP -> CONTROL;
-      case REQUEST, RESPONSE, CONFIRM, CONFIRMED -> QUERY;
+      case REQUEST, RESPONSE, ANSWERS, CONFIRM, CONFIRMED -> QUERY;
       case DATA, COPY, FEED -> BULK;
     };
   }
