@@ -9,7 +9,15 @@ import java.util.concurrent.CompletableFuture;
 public final class PollInterval {
   private static final long PERIOD_NANOS = 2_500_000;
 
-  /** Below 2,000 queries a second, a period would gather too few to be worth the delay. */
+  /** A round costs as much as ten or twenty queries, so a loop with fewer waits longer for them. */
+  private static final long LONG_PERIOD_NANOS = 4_000_000;
+
+  private static final long FULL_ROUND_GAP_NANOS = PERIOD_NANOS / 20;
+
+  /** With longer gaps between queries, a period would gather too few to be worth the delay. */
+  private static final long PACED_GAP_NANOS = LONG_PERIOD_NANOS / 2;
+
+  /** From 2,000 queries a second, the loop needs its CPU ahead of the lanes. */
   private static final long CROWD_GAP_NANOS = 500_000;
 
   /** A client that asks again this soon would ask more often if it were answered sooner. */
@@ -29,7 +37,9 @@ public final class PollInterval {
   private long countedSinceNanos;
   private int queries;
   private int eagerQueries;
-  private boolean paced;
+
+  /** Is zero while input is read as it arrives. */
+  private long periodNanos;
 
   PollInterval(long nowNanos) {
     roundNanos = nowNanos;
@@ -53,8 +63,9 @@ public final class PollInterval {
     roundNanos = nowNanos;
     long elapsedNanos = nowNanos - countedSinceNanos;
     if (queries >= QUERIES_PER_ESTIMATE || elapsedNanos > QUERIES_PER_ESTIMATE * CROWD_GAP_NANOS) {
-      paced = elapsedNanos < queries * CROWD_GAP_NANOS && 2 * eagerQueries < queries;
-      crowdQueries = paced ? crowdQueries + queries : 0;
+      long gapNanos = 2 * eagerQueries < queries ? elapsedNanos / queries : Long.MAX_VALUE;
+      periodNanos = periodFor(gapNanos);
+      crowdQueries = gapNanos < CROWD_GAP_NANOS ? crowdQueries + queries : 0;
       if (crowdQueries >= LASTING_CROWD_QUERIES) {
         lastingCrowd.complete(null);
       }
@@ -63,8 +74,15 @@ public final class PollInterval {
       countedSinceNanos = nowNanos;
     }
 
-    return paced
-        ? nowNanos + PERIOD_NANOS - Math.floorMod(nowNanos - BEAT_NANOS, PERIOD_NANOS)
-        : nowNanos;
+    return periodNanos == 0
+        ? nowNanos
+        : nowNanos + periodNanos - Math.floorMod(nowNanos - BEAT_NANOS, periodNanos);
+  }
+
+  private static long periodFor(long gapNanos) {
+    if (gapNanos < FULL_ROUND_GAP_NANOS) {
+      return PERIOD_NANOS;
+    }
+    return gapNanos < PACED_GAP_NANOS ? LONG_PERIOD_NANOS : 0;
   }
 }
