@@ -37,6 +37,7 @@ final class ReadBatches {
   private final PressureGauge gauge;
   private final ReadRouter router;
   private final WorkerLoads loads;
+  private final RecentAnswers recent = new RecentAnswers();
   private final AtomicLong ids;
   private final Map<Long, Batch> pending = new ConcurrentHashMap<>();
 
@@ -139,6 +140,7 @@ final class ReadBatches {
     void finish(List<byte[]> answers) {
       for (int i = 0; i < answers.size(); i++) {
         if (answers.get(i).length > 0) {
+          recent.put(reads.stamp(), reads.shards().get(i), reads.requests().get(i), answers.get(i));
           results.get(i).complete(answers.get(i));
         }
       }
@@ -203,6 +205,10 @@ final class ReadBatches {
     Gathering batches = gathering.get();
     if (batches == null || lease.isLocal()) {
       return router.read(stamp, shard, request);
+    }
+    byte[] known = recent.get(stamp, shard, request);
+    if (known != null) {
+      return CompletableFuture.completedFuture(known);
     }
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     batches.add(stamp, shard, request, result);

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 class RemoteReadsTest {
   private static final int NODES = 6;
   private static final int QUERIES = 200;
+  private static final int HOT_KEYS = 12;
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster = new SimulatedCluster(simulation, NODES, new Bank().logs);
@@ -41,6 +42,22 @@ class RemoteReadsTest {
   }
 
   @Test
+  void aKeyCrossesTheNetworkOnceInEachEpoch() {
+    Snapshot first = await(session().latest());
+    await(startQueries(first, HOT_KEYS));
+    requests.set(0);
+
+    await(startQueries(first, HOT_KEYS));
+    assertThat(requests).hasValue(0);
+
+    simulation.runFor(Duration.ofSeconds(1));
+    Snapshot later = await(session().latest());
+    await(startQueries(later, HOT_KEYS));
+    assertThat(later.epoch()).isGreaterThan(first.epoch());
+    assertThat(requests).hasPositiveValue();
+  }
+
+  @Test
   void silentWorkersAreAskedAgainButNotFlooded() {
     workersSilent = true;
     CompletableFuture<?> queries = startQueries();
@@ -54,9 +71,12 @@ class RemoteReadsTest {
   }
 
   private CompletableFuture<?> startQueries() {
-    Snapshot snapshot = await(session().latest());
+    return startQueries(await(session().latest()), QUERIES);
+  }
+
+  private CompletableFuture<?> startQueries(Snapshot snapshot, int count) {
     List<CompletableFuture<?>> answers = new ArrayList<>();
-    for (int account = 0; account < QUERIES; account++) {
+    for (int account = 0; account < count; account++) {
       answers.add(session().query("SELECT * FROM balances WHERE account = " + account, snapshot));
     }
     return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));

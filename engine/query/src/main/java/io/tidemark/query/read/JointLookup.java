@@ -121,6 +121,9 @@ public final class JointLookup implements JointRun {
     Arrays.fill(rowCounts, 0, runs, 0);
     try {
       fetch(chooseKeys(shards, listKeys(shards, members), members), members);
+      if (keys.size == 0) {
+        return NO_ROWS;
+      }
       Batch rows = reader.read(keys, values);
       if (reader.failures().isEmpty()) {
         for (int row = 0; row < rows.size(); row++) {
