@@ -2,21 +2,20 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.gateway.admission.Habit;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.provider.EnumSource;
 import io.tidemark.gateway.admission.Admission;
-import io.tidemark.router.Cluster;
+import io.tidemark.gateway.admission.Habit;
 import io.tidemark.router.Pressure;
 import io.tidemark.router.Snapshot;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.SqlException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The queue of new statements, on a clock that only their work and the loop's rests advance. */

@@ -97,7 +97,13 @@ public final class ClusterClient implements Cluster {
     platform.network().listen(Channel.GATEWAY, ToGateway.class, Runnable::run, client::receive);
     platform.network().listen(Channel.CONFIRMED, ToGateway.class, Runnable::run, client::receive);
     for (Channel channel : List.of(Channel.RESPONSE, Channel.ANSWERS)) {
-      platform.network().listen(channel, ShardResponse.class, Runnable::run, (_, response) -> client.receive(response));
+      platform
+          .network()
+          .listen(
+              channel,
+              ShardResponse.class,
+              Runnable::run,
+              (_, response) -> client.receive(response));
     }
     client.loop.execute(() -> client.ticker.within(TICK));
     return client;

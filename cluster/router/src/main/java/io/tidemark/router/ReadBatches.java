@@ -10,7 +10,6 @@ import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

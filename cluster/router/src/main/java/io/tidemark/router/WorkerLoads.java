@@ -1,11 +1,11 @@
 package io.tidemark.router;
 
-import java.util.List;
-import java.util.Collections;
-import java.util.Comparator;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 

@@ -54,6 +54,11 @@ class ReplicaCoverTest {
   }
 
   private List<NodeId> threeWorkers() {
-    return random.ints(0, WORKERS).distinct().limit(3).mapToObj(i -> new NodeId("node" + i)).toList();
+    return random
+        .ints(0, WORKERS)
+        .distinct()
+        .limit(3)
+        .mapToObj(i -> new NodeId("node" + i))
+        .toList();
   }
 }

@@ -30,7 +30,8 @@ class RemoteReadsTest {
         .network()
         .dropIf(sent -> {
           requests.addAndGet(sent.channel() == Channel.REQUEST ? 1 : 0);
-          return workersSilent && (sent.channel() == Channel.RESPONSE || sent.channel() == Channel.ANSWERS);
+          return workersSilent
+              && (sent.channel() == Channel.RESPONSE || sent.channel() == Channel.ANSWERS);
         });
   }
 

@@ -2,7 +2,6 @@ package io.tidemark.gateway.admission;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Pressure;
 import io.tidemark.router.Snapshot;
@@ -12,6 +11,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;

@@ -1,7 +1,7 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.gateway.admission.Habit;
 import io.tidemark.gateway.admission.Admission;
+import io.tidemark.gateway.admission.Habit;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import java.util.concurrent.CompletableFuture;

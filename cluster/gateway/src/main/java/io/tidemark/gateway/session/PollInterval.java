@@ -14,10 +14,7 @@ public final class PollInterval {
 
   private static final long FULL_ROUND_GAP_NANOS = PERIOD_NANOS / 20;
 
-  /** With longer gaps between queries, a period would gather too few to be worth the delay. */
-  private static final long PACED_GAP_NANOS = LONG_PERIOD_NANOS / 2;
-
-  /** From 2,000 queries a second, the loop needs its CPU ahead of the lanes. */
+  /** Below 2,000 queries a second, a period would gather too few to be worth the delay. */
   private static final long CROWD_GAP_NANOS = 500_000;
 
   /** A client that asks again this soon would ask more often if it were answered sooner. */
@@ -65,7 +62,7 @@ public final class PollInterval {
     if (queries >= QUERIES_PER_ESTIMATE || elapsedNanos > QUERIES_PER_ESTIMATE * CROWD_GAP_NANOS) {
       long gapNanos = 2 * eagerQueries < queries ? elapsedNanos / queries : Long.MAX_VALUE;
       periodNanos = periodFor(gapNanos);
-      crowdQueries = gapNanos < CROWD_GAP_NANOS ? crowdQueries + queries : 0;
+      crowdQueries = periodNanos > 0 ? crowdQueries + queries : 0;
       if (crowdQueries >= LASTING_CROWD_QUERIES) {
         lastingCrowd.complete(null);
       }
@@ -83,6 +80,6 @@ public final class PollInterval {
     if (gapNanos < FULL_ROUND_GAP_NANOS) {
       return PERIOD_NANOS;
     }
-    return gapNanos < PACED_GAP_NANOS ? LONG_PERIOD_NANOS : 0;
+    return gapNanos < CROWD_GAP_NANOS ? LONG_PERIOD_NANOS : 0;
   }
 }

@@ -2,13 +2,13 @@ package io.tidemark.gateway.wire;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.gateway.admission.Habit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
+import io.tidemark.gateway.admission.Habit;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.session.Prepared;
 import io.tidemark.gateway.session.Session;

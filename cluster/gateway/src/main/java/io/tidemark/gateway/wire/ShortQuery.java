@@ -2,8 +2,8 @@ package io.tidemark.gateway.wire;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.gateway.admission.Habit;
 import io.prometheus.metrics.model.snapshots.Unit;
+import io.tidemark.gateway.admission.Habit;
 import io.tidemark.gateway.execution.Executions;
 import io.tidemark.gateway.execution.Restriction;
 import io.tidemark.gateway.futures.ClientFutures;

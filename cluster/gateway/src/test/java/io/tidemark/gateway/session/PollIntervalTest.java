@@ -17,7 +17,7 @@ class PollIntervalTest {
 
   @Test
   void fewerQueriesAreServedOnALongerBeat() {
-    long pauseNanos = pauseAfter(2000, 900 * MICRO);
+    long pauseNanos = pauseAfter(2000, 300 * MICRO);
     long beatNanos = nowNanos + pauseNanos;
 
     assertThat(pace.endOfRound(beatNanos) - beatNanos).isEqualTo(4000 * MICRO);
@@ -43,7 +43,7 @@ class PollIntervalTest {
   @Test
   void aTrickleIsServedAtOnce() {
     pauseAfter(2000, 70 * MICRO);
-    assertThat(pauseAfter(2000, 2100 * MICRO)).isZero();
+    assertThat(pauseAfter(2000, 900 * MICRO)).isZero();
   }
 
   /** Has clients ask in turn, and returns how long the loop rests after the last query. */

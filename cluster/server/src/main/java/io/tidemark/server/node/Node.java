@@ -109,7 +109,9 @@ public final class Node implements AutoCloseable {
                       KafkaSource::withRenamedFields,
                       Thread::startVirtualThread)));
       gateway.ifPresent(sql -> platform.network().readOn(Channel.CONFIRMED, sql.firstLoop()));
-      gateway.flatMap(Gateway::onlyLoop).ifPresent(loop -> platform.network().readOn(Channel.ANSWERS, loop));
+      gateway
+          .flatMap(Gateway::onlyLoop)
+          .ifPresent(loop -> platform.network().readOn(Channel.ANSWERS, loop));
       gateway.ifPresent(sql -> sql.whenCrowded(platform::yieldToQueries));
       HttpPort.Sql sql =
           client
