@@ -88,7 +88,9 @@ final class Demand {
       return false;
     }
     spikes += sessions == 0 ? 1 : 0;
-    sessions += session.join(spikes, calmNanos, nowNanos) ? 1 : 0;
+    if (!session.hasJoined(spikes)) {
+      session.join(spikes, sessions++, calmNanos, nowNanos);
+    }
     return session.covers(usualPerSecond / sessions, nowNanos);
   }
 

@@ -8,6 +8,8 @@ public final class Habit {
   /** A session may use so many seconds of its allowance at once. */
   private static final double BURST_SECONDS = 2;
 
+  private static final double GOLDEN_RATIO = 1.618_034;
+
   private double usualPerSecond;
 
   /** By a clock that stands still during spikes. */
@@ -28,18 +30,20 @@ public final class Habit {
     learnedNanos = calmNanos;
   }
 
-  /** Returns whether the session is new to the spike with this number. */
-  boolean join(int number, long calmNanos, long nowNanos) {
-    if (spike == number) {
-      return false;
-    }
+  boolean hasJoined(int number) {
+    return spike == number;
+  }
+
+  /** Begins the allowance in the spike with this number, which so many sessions have joined. */
+  void join(int number, int sessions, long calmNanos, long nowNanos) {
     spike = number;
     usualPerSecond = usualAt(calmNanos);
     learnedNanos = calmNanos;
     // Otherwise a spike with a connection for each query could not be shed.
     tokens = usualPerSecond == 0 ? 0 : burstAt(Demand.SPIKE_FACTOR * usualPerSecond);
+    // Sessions join together, but must not all earn their next statement at the same moment.
+    tokens += (sessions * GOLDEN_RATIO) % 1;
     filledNanos = nowNanos;
-    return true;
   }
 
   /** Counts a statement in a spike, and returns whether the session's allowance covers it. */
