@@ -1,340 +1,71 @@
 package io.tidemark.connectors.kafka;
 
-import static java.util.Objects.requireNonNull;
-
-import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
-import org.apache.kafka.clients.ApiVersions;
-import org.apache.kafka.clients.BootstrapConfiguration;
-import org.apache.kafka.clients.ManualMetadataUpdater;
-import org.apache.kafka.clients.MetadataRecoveryStrategy;
-import org.apache.kafka.clients.NetworkClient;
-import org.apache.kafka.clients.RequestCompletionHandler;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.errors.AuthenticationException;
-import org.apache.kafka.common.memory.MemoryPool;
-import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.network.InvalidReceiveException;
-import org.apache.kafka.common.network.KafkaChannel;
-import org.apache.kafka.common.network.NetworkReceive;
-import org.apache.kafka.common.network.Selectable;
-import org.apache.kafka.common.network.Selector;
-import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.utils.Time;
-import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.slf4j.helpers.NOPLogger;
+import java.util.HashMap;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.clients.RequestCompletionHandler;
+import io.tidemark.connectors.kafka.Connections.Connection;
+import org.apache.kafka.common.Node;
 
 /**
- * Connections to brokers, driven by one thread. Its first {@link #poll} makes Kafka's client, which
- * takes too long for a thread that opens hundreds of sources and also runs Raft or a lane.
+ * One topic's own connections to its brokers, for requests that a broker may hold or answer at
+ * length. The methods are those of a {@link Connection}.
  */
-final class Brokers implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Brokers.class);
-  private static final String CLIENT_ID = "tidemark";
-  private static final int REQUESTS_PER_BROKER = 1;
-  private static final long FIRST_RECONNECT_MILLIS = 50;
-  private static final long LAST_RECONNECT_MILLIS = 1000;
+final class Brokers {
+  private final Connections connections;
+  private final Runnable onNews;
+  private final Map<Integer, Connection> byId = new HashMap<>();
 
-  /** A connection that brings no byte for this long is given up. A slow answer may take longer. */
-  private static final int TIMEOUT_MILLIS = 5000;
-
-  /** A broker that has been silent for this long is in trouble. */
-  private static final int SILENCE_MILLIS = 1000;
-
-  private static final int DOUBT_MILLIS = 2000;
-
-  private static final long MEMORY_PAUSE_NANOS = 1_000_000;
-
-  /** What is awaited from one broker, and when its last byte came or was due. */
-  private static final class Awaited {
-    long heardMillis;
-    int bytes;
-
-    Awaited(long heardMillis) {
-      this.heardMillis = heardMillis;
-    }
+  Brokers(Connections connections, Runnable onNews) {
+    this.connections = connections;
+    this.onNews = onNews;
   }
 
-  private record Network(Metrics metrics, Selector selector, NetworkClient client) {}
-
-  private final Addresses addresses;
-  private final BrokerLogin login;
-  private final ReceiveBuffers buffers;
-  private final Map<Node, Awaited> awaited = new HashMap<>();
-
-  /** Since when each broker has been refusing requests. */
-  private final Map<Node, Long> doubtedMillis = new HashMap<>();
-
-  private final Set<Node> distrusted = new HashSet<>();
-  private volatile @Nullable Network network;
-  private boolean failedToOpen;
-  private boolean lacksMemory;
-  private int oversizedBytes;
-
-  Brokers(ReceiveBuffers buffers, Addresses addresses, BrokerLogin login) {
-    this.buffers = buffers;
-    this.addresses = addresses;
-    this.login = login;
-  }
-
-  /** While this fails, as it does without file descriptors, every broker has {@link #failed}. */
-  private void tryToOpen() {
-    try {
-      network = open();
-    } catch (KafkaException e) {
-      if (!failedToOpen) {
-        LOG.error("Cannot make a client for Kafka", e);
-      }
-      failedToOpen = true;
-      LockSupport.parkNanos(LAST_RECONNECT_MILLIS * 1_000_000);
-    }
-  }
-
-  private NetworkClient client() {
-    return requireNonNull(network).client();
-  }
-
-  private Selector selector() {
-    return requireNonNull(network).selector();
-  }
-
-  private Network open() {
-    // Every reader would log each failed connection. The monitor reports an outage once instead.
-    LogContext silent =
-        new LogContext() {
-          @Override
-          public Logger logger(Class<?> owner) {
-            return NOPLogger.NOP_LOGGER;
-          }
-        };
-    Metrics metrics = new Metrics();
-    Selector selector =
-        new Selector(
-            NetworkReceive.UNLIMITED,
-            Selector.NO_IDLE_TIMEOUT_MS,
-            metrics,
-            Time.SYSTEM,
-            CLIENT_ID,
-            Map.of(),
-            /* metricsPerConnection= */ false,
-            /* recordTimePerConnection= */ false,
-            login.channels(silent),
-            new Pool(),
-            silent);
-    NetworkClient client =
-        new NetworkClient(
-            new ManualMetadataUpdater(),
-            /* metadata= */ null,
-            selector,
-            CLIENT_ID,
-            REQUESTS_PER_BROKER,
-            FIRST_RECONNECT_MILLIS,
-            LAST_RECONNECT_MILLIS,
-            Selectable.USE_DEFAULT_BUFFER_SIZE,
-            Selectable.USE_DEFAULT_BUFFER_SIZE,
-            /* defaultRequestTimeoutMs= */ Integer.MAX_VALUE,
-            TIMEOUT_MILLIS,
-            TIMEOUT_MILLIS,
-            Time.SYSTEM,
-            /* discoverBrokerVersions= */ true,
-            new ApiVersions(),
-            /* throttleTimeSensor= */ null,
-            silent,
-            addresses,
-            /* clientTelemetrySender= */ null,
-            Long.MAX_VALUE,
-            MetadataRecoveryStrategy.NONE,
-            BootstrapConfiguration.DISABLED,
-            false);
-    return new Network(metrics, selector, client);
-  }
-
-  /** Returns whether the broker can take a request now, and starts to connect if need be. */
   boolean ready(Node broker) {
-    if (network == null) {
-      return false;
+    Connection known = byId.get(broker.id());
+    if (known != null && !known.leadsTo(broker) && !known.isInFlight()) {
+      byId.remove(broker.id());
+      known.close();
     }
-    boolean ready = client().ready(broker, Time.SYSTEM.milliseconds());
-    if (ready) {
-      awaited.remove(broker);
-    } else if (!failed(broker)
-        && client().throttleDelayMs(broker, Time.SYSTEM.milliseconds()) == 0) {
-      awaited.computeIfAbsent(broker, _ -> new Awaited(nowMillis()));
-    }
-    return ready;
+    return to(broker).ready();
   }
 
-  /** Returns whether the last attempt to connect failed and no new one has begun. */
   boolean failed(Node broker) {
-    return network == null ? failedToOpen : client().connectionFailed(broker);
+    return to(broker).failed();
   }
 
-  /** Says why the broker cannot be asked. */
   String trouble(Node broker) {
-    String address = broker.host() + ":" + broker.port();
-    if (oversizedBytes > 0) {
-      return "the broker at %s sent %d bytes at once, and a node of this memory takes at most %d"
-          .formatted(address, oversizedBytes, buffers.limit());
-    }
-    AuthenticationException refusal =
-        network == null ? null : client().authenticationException(broker);
-    return refusal == null
-        ? "cannot reach the broker at " + address
-        : "cannot log in to the broker at " + address + ": " + refusal.getMessage();
+    return to(broker).trouble();
   }
 
-  /** Returns the {@link #trouble} if the broker's connection has failed or is silent, or null. */
   @Nullable String lastingTrouble(Node broker) {
-    Awaited answer = awaited.get(broker);
-    return failed(broker) || (answer != null && nowMillis() - answer.heardMillis > SILENCE_MILLIS)
-        ? trouble(broker)
-        : null;
+    return to(broker).lastingTrouble();
   }
 
-  /** Sends to a broker that is {@link #ready}. A later {@link #poll} always calls the handler. */
   void send(Node broker, AbstractRequest.Builder<?> request, RequestCompletionHandler handler) {
     send(broker, request, 0, handler);
   }
 
-  /** Sends a request that the broker may hold for some time before it answers. */
-  void send(
-      Node broker,
-      AbstractRequest.Builder<?> request,
-      int waitMillis,
-      RequestCompletionHandler handler) {
-    long wallMillis = Time.SYSTEM.milliseconds();
-    awaited.put(broker, new Awaited(nowMillis() + waitMillis));
-    RequestCompletionHandler noting =
-        response -> {
-          awaited.remove(broker);
-          oversizedBytes = response.hasResponse() && broker.id() >= 0 ? 0 : oversizedBytes;
-          handler.onComplete(response);
-        };
-    client()
-        .send(
-            client()
-                .newClientRequest(
-                    broker.idString(), request, wallMillis, true, Integer.MAX_VALUE, noting),
-            wallMillis);
+  void send(Node broker, AbstractRequest.Builder<?> request, int waitMillis, RequestCompletionHandler handler) {
+    to(broker).send(request, waitMillis, handler);
   }
 
-  /**
-   * Waits up to this long for the sockets, moves whatever bytes they can take or give, and runs the
-   * handlers of responses. Those may not keep a response's bytes.
-   */
-  void poll(long nanos) {
-    if (network == null) {
-      // Without a wait on the sockets, since a wake-up may have come before there was a selector.
-      tryToOpen();
-      return;
-    }
-    distrusted.forEach(this::hangUp);
-    distrusted.clear();
-    if (lacksMemory) {
-      // A connection that waits for memory stays readable, so the selector would not sleep.
-      LockSupport.parkNanos(MEMORY_PAUSE_NANOS);
-    }
-    lacksMemory = false;
-    try {
-      client().poll(Math.ceilDiv(Math.max(0, nanos), 1_000_000), Time.SYSTEM.milliseconds());
-    } finally {
-      selector().completedReceives().forEach(receive -> buffers.takeBack(receive.payload()));
-      selector().clearCompletedReceives();
-    }
-    awaited.entrySet().removeIf(entry -> isOver(entry.getKey(), entry.getValue()));
-  }
-
-  /** Ends the current or the next wait in {@link #poll}. Safe from any thread. */
-  void wakeUp() {
-    if (network != null) {
-      selector().wakeup();
-    }
-  }
-
-  /**
-   * Notes that a broker has refused to serve what it is said to lead. If that goes on it is
-   * connected to anew, since another broker may have been given the address that its name had.
-   */
   void doubt(Node broker) {
-    if (nowMillis() - doubtedMillis.computeIfAbsent(broker, _ -> nowMillis()) > DOUBT_MILLIS) {
-      doubtedMillis.remove(broker);
-      distrusted.add(broker);
-    }
+    to(broker).doubt();
   }
 
-  /** Gives up the request that the broker has, and its connection. */
   void hangUp(Node broker) {
-    client().disconnect(broker.idString());
+    to(broker).hangUp();
   }
 
-  private boolean isOver(Node broker, Awaited answer) {
-    KafkaChannel channel = selector().channel(broker.idString());
-    int bytes =
-        channel == null || channel.currentReceive() == null
-            ? 0
-            : channel.currentReceive().bytesRead();
-    if (bytes != answer.bytes || lacksMemory) {
-      answer.bytes = bytes;
-      answer.heardMillis = nowMillis();
-    } else if (nowMillis() - answer.heardMillis > TIMEOUT_MILLIS
-        && client().hasInFlightRequests(broker.idString())) {
-      hangUp(broker);
-    }
-    return failed(broker) || client().isReady(broker, Time.SYSTEM.milliseconds());
+  /** Ends all connections. Later requests get new ones. */
+  void closeAll() {
+    byId.values().forEach(Connection::close);
+    byId.clear();
   }
 
-  private static long nowMillis() {
-    return Time.SYSTEM.hiResClockMs();
-  }
-
-  /** Gives the connections their memory. One that is refused is not read until the next poll. */
-  private final class Pool implements MemoryPool {
-    @Override
-    public @Nullable ByteBuffer tryAllocate(int size) {
-      if (size > buffers.limit()) {
-        oversizedBytes = size;
-        throw new InvalidReceiveException("the answer is too large");
-      }
-      ByteBuffer buffer = buffers.tryLend(size);
-      lacksMemory |= buffer == null;
-      return buffer;
-    }
-
-    @Override
-    public void release(ByteBuffer buffer) {
-      buffers.takeBack(buffer);
-    }
-
-    @Override
-    public long size() {
-      return buffers.limit();
-    }
-
-    @Override
-    public long availableMemory() {
-      return buffers.limit();
-    }
-
-    @Override
-    public boolean isOutOfMemory() {
-      return false;
-    }
-  }
-
-  @Override
-  public void close() {
-    Network opened = network;
-    if (opened != null) {
-      opened.client().close();
-      opened.metrics().close();
-    }
+  private Connection to(Node broker) {
+    return byId.computeIfAbsent(broker.id(), _ -> connections.to(broker, onNews));
   }
 }

@@ -159,8 +159,9 @@ final class Fetcher {
     aimNanos = nanos;
   }
 
-  /** Sends the fetches that are due, and waits for an answer or for the next to be due. */
-  void step() {
+  /** Announces what has come, sends the fetches that are due, and returns when the next is. */
+  long step() {
+    announceArrivals();
     long nowNanos = clock.nanos();
     wakeNanos = nowNanos + LONGEST_SLEEP_NANOS;
     if (budget.refusals() != seenRefusals) {
@@ -177,7 +178,10 @@ final class Fetcher {
     if (partitions.isAnyWaiting()) {
       wakeAt(retryNanos);
     }
-    link.poll(wakeNanos - clock.nanos());
+    return wakeNanos;
+}
+
+ private void announceArrivals() {
     if (partitions.isAnyWaiting() && clock.nanos() - retryNanos >= 0) {
       retryNanos = clock.nanos() + DECODER_RETRY_NANOS;
       partitions.retry();

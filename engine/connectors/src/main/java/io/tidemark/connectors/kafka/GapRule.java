@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.List;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.NeededRecords;
@@ -184,7 +185,7 @@ final class GapRule {
 
   /** Asks a broker that is ready. */
   void ask(Node broker) {
-    link.brokers().send(broker, TopicQuestions.cleanup(link.topic()), asked()::accept);
+    link.brokers().send(broker, TopicQuestions.CLEANUP.request(List.of(link.topic())), asked()::accept);
   }
 
   /** Notes that the setting is being asked for, and returns what takes the answer. */

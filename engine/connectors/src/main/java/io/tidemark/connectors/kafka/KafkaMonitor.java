@@ -1,9 +1,18 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.SourceMonitor.Cleanup;
+import java.util.ArrayDeque;
+import io.tidemark.connectors.SourceMonitor.Places;
+import io.tidemark.bench.watch.Sighting;
+import io.tidemark.connectors.SourceMonitor.Unreachable;
+import java.util.Deque;
+import io.tidemark.connectors.SourceMonitor.Found;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import io.tidemark.runtime.Clock;
+import io.tidemark.connectors.kafka.TopicQuestions.Offsets;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -24,10 +33,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Asks for a topic's offsets a few times a second. A leader that is cut off from its cluster goes
  * on answering with its old offsets, so they count only if every live replica still names it.
+ * All topics begin their rounds at the same instants, so that they share the requests.
  */
 final class KafkaMonitor implements SourceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaMonitor.class);
-  private static final long PAUSE_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long PERIOD_NANOS = Duration.ofMillis(200).toNanos();
 
   /** A broker that is silent for this long counts as unreachable, before its request times out. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
@@ -37,29 +47,25 @@ final class KafkaMonitor implements SourceMonitor {
   /** How long Kafka allows itself to find a time's offset in tiered storage. */
   private static final int LOOK_UP_MILLIS = 30_000;
 
-  /** A request, and what takes its answer and returns what is wrong with it, or null. */
-  private record Question(
-      Node broker,
-      AbstractRequest.Builder<?> request,
-      int waitMillis,
-      Function<ClientResponse, @Nullable String> reader) {
-    Question(
-        Node broker,
-        AbstractRequest.Builder<?> request,
-        Function<ClientResponse, @Nullable String> reader) {
-      this(broker, request, 0, reader);
-    }
-  }
+  private static final Offsets STARTS = new Offsets(ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_COMMITTED);
+  private static final Offsets ENDS = new Offsets(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_COMMITTED);
+  private static final Offsets WRITTEN_ENDS = new Offsets(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
 
-  /** The questions about one layout, and what their answers come to. */
+  /** A question about where the source begins. A broker may take long over it. */
+  private record LookUp(Node leader, long which, Places answers) {}
+
+/** The questions about one layout, and what their answers come to. */
   private static final class Round {
     final Layout layout;
     final long startNanos;
-    final List<Question> unsent = new ArrayList<>();
+    final Deque<LookUp> unsent = new ArrayDeque<>();
     final List<Node> awaited = new ArrayList<>();
     Finding finding;
 
-    /** The brokers that are looking up an offset by time. */
+    /** How many shared questions are open. The look-ups follow them. */
+ int shared;
+
+ /** The brokers that are looking up an offset by time. */
     final List<Node> searching = new ArrayList<>();
 
     Round(Layout layout, long startNanos, Finding finding) {
@@ -76,7 +82,6 @@ final class KafkaMonitor implements SourceMonitor {
 
   private final TopicLink link;
   private final long startAt;
-  private final LinkThread thread;
   private final Clock clock;
   private @Nullable Round round;
   private @Nullable Found lastFound;
@@ -89,15 +94,14 @@ final class KafkaMonitor implements SourceMonitor {
     this.clock = clock;
     this.link = link;
     this.startAt = startAt;
-    thread = new LinkThread(link);
     nextRoundNanos = clock.nanos();
     secondOpinionNanos = clock.nanos();
   }
 
-  static KafkaMonitor start(TopicLink link, long startAt, SourceType.Surroundings surroundings) {
-    KafkaMonitor monitor = new KafkaMonitor(link, startAt, surroundings.clock());
-    monitor.thread.start("kafka-monitor", surroundings, monitor::step);
-    return monitor;
+  static KafkaMonitor start(TopicLink link, long startAt, Clock clock) {
+    KafkaMonitor monitor = new KafkaMonitor(link, startAt, clock);
+    link.start(monitor::step);
+return monitor;
   }
 
   @Override
@@ -112,10 +116,11 @@ final class KafkaMonitor implements SourceMonitor {
 
   @Override
   public void close() {
-    thread.stop();
+    link.close();
   }
 
-  private void step() {
+  private long step() {
+ long tickNanos = (Math.floorDiv(clock.nanos(), PERIOD_NANOS) + 1) * PERIOD_NANOS;
     if (clock.nanos() - secondOpinionNanos > SECOND_OPINION_NANOS) {
       secondOpinionNanos = clock.nanos();
       link.refreshElsewhere();
@@ -125,22 +130,22 @@ final class KafkaMonitor implements SourceMonitor {
       String problem = link.problem();
       publish(problem == null ? latest : new Unreachable(problem, link.isTopicMissing()));
     } else if (clock.nanos() - nextRoundNanos >= 0 && advance(layout)) {
-      nextRoundNanos = clock.nanos() + PAUSE_NANOS;
+      nextRoundNanos = tickNanos;
     }
-    link.poll(Math.max(nextRoundNanos - clock.nanos(), TopicLink.RETRY_NANOS));
+    return tickNanos;
   }
 
   /** Returns whether the round is over. One about leaders that have since changed starts again. */
   private boolean advance(Layout layout) {
     Round current = round != null && round.isAbout(layout) ? round : start(layout);
     round = current;
-    current.unsent.removeIf(question -> trySend(current, question));
+    if (current.shared == 0) {
+current.unsent.removeIf(lookUp -> trySend(current, lookUp));
+}
     if (current.awaited.isEmpty()) {
       publish(current.finding);
       round = null;
-      if (current.finding instanceof Unreachable) {
-        link.refreshElsewhere();
-      }
+      if (current.finding instanceof Unreachable) { link.refreshElsewhere(); } else { link.brokers().closeAll(); }
       return true;
     }
     if (clock.nanos() - current.startNanos > PATIENCE_NANOS) {
@@ -150,7 +155,7 @@ final class KafkaMonitor implements SourceMonitor {
               current.searching.contains(slow)
                   ? "the broker at %s:%d is still looking up the offsets of start_at"
                       .formatted(slow.host(), slow.port())
-                  : link.brokers().trouble(slow)));
+                  : link.shared(slow).trouble()));
       link.refreshElsewhere();
     }
     return false;
@@ -180,35 +185,17 @@ final class KafkaMonitor implements SourceMonitor {
                 Cleanup.UNKNOWN,
                 null));
     for (Node broker : layout.replicas()) {
-      started.unsent.add(new Question(broker, link.question(), answer -> confirm(broker, answer)));
+      ask(started, broker, TopicQuestions.METADATA, link.topic(), answer -> confirm(broker, answer));
       if (layout.leaders().containsValue(broker)) {
-        started.unsent.add(
-            offsets(
-                layout,
-                broker,
-                ListOffsetsRequest.EARLIEST_TIMESTAMP,
-                starts,
-                IsolationLevel.READ_COMMITTED));
-        started.unsent.add(
-            offsets(
-                layout,
-                broker,
-                ListOffsetsRequest.LATEST_TIMESTAMP,
-                ends,
-                IsolationLevel.READ_COMMITTED));
-        started.unsent.add(
-            offsets(
-                layout,
-                broker,
-                ListOffsetsRequest.LATEST_TIMESTAMP,
-                written,
-                IsolationLevel.READ_UNCOMMITTED));
+        askForOffsets(started, broker, STARTS, starts);
+        askForOffsets(started, broker, ENDS, ends);
+        askForOffsets(started, broker, WRITTEN_ENDS, written);
       }
     }
-    started.unsent.add(cleanup(started));
+    askForCleanup(started);
     askWhereToBegin(started);
-    started.unsent.forEach(question -> started.awaited.add(question.broker()));
-    return started;
+    started.unsent.forEach(lookUp -> started.awaited.add(lookUp.leader()));
+return started;
   }
 
   private static Places places(Layout layout) {
@@ -216,7 +203,7 @@ final class KafkaMonitor implements SourceMonitor {
   }
 
   /** A broker that lags behind the others knows of no later leader, which is all that is asked. */
-  private @Nullable String confirm(Node broker, ClientResponse answer) {
+  private @Nullable String confirm(Node broker, TopicQuestions.@Nullable Description answer) {
     String problem = link.learn(broker, answer);
     return TopicLink.OUTDATED.equals(problem) ? null : problem;
   }
@@ -237,91 +224,89 @@ final class KafkaMonitor implements SourceMonitor {
     }
     Places chosen = places(asking.layout);
     asking.finding = found.beginningAt(chosen);
-    // What is committed ends at the first open transaction, however much has been written since.
-    IsolationLevel all = IsolationLevel.READ_UNCOMMITTED;
     for (Node leader : new LinkedHashSet<>(asking.layout.leaders().values())) {
-      asking.unsent.add(
-          offsets(asking.layout, leader, ListOffsetsRequest.LATEST_TIMESTAMP, chosen, all));
+      asking.unsent.add(new LookUp(leader, ListOffsetsRequest.LATEST_TIMESTAMP, chosen));
       if (startAt != ListOffsetsRequest.LATEST_TIMESTAMP) {
-        asking.unsent.add(offsets(asking.layout, leader, startAt, chosen, all));
+        asking.unsent.add(new LookUp(leader, startAt, chosen));
       }
     }
   }
 
-  private Question cleanup(Round asking) {
+  /** Asks a shared question, whose reader returns what is wrong with the answer, or null. */
+  private <Q, A> void ask(Round asking, Node broker, SharedQuestions.Kind<Q, A> kind, Q part, Function<@Nullable A, @Nullable String> reader) {
+    asking.awaited.add(broker);
+    asking.shared++;
+    link.ask(broker, kind, part, answer -> {
+      asking.shared--;
+      settle(asking, broker, reader.apply(answer));
+    });
+  }
+
+  private void askForCleanup(Round asking) {
     Node broker = asking.layout.leaders().values().iterator().next();
-    return new Question(
-        broker,
-        TopicQuestions.cleanup(link.topic()),
-        response -> {
-          if (!(response.responseBody() instanceof DescribeConfigsResponse answer)) {
-            return link.brokers().trouble(broker);
-          }
-          for (var topic : answer.data().results()) {
-            if (asking.finding instanceof Found found) {
-              asking.finding = found.with(TopicQuestions.cleanupIn(topic));
-            }
-          }
-          return null;
-        });
+    ask(asking, broker, TopicQuestions.CLEANUP, link.topic(), answer -> {
+      if (answer == null) {
+        return link.shared(broker).trouble();
+      }
+      if (asking.finding instanceof Found found) {
+        asking.finding = found.with(TopicQuestions.cleanupIn(answer));
+      }
+      return null;
+    });
   }
 
-  private Question offsets(
-      Layout layout, Node leader, long which, Places answers, IsolationLevel seen) {
-    return new Question(
-        leader,
-        TopicQuestions.offsets(link.topic(), layout, leader, which, seen),
-        which < 0 ? 0 : LOOK_UP_MILLIS,
-        response -> readOffsets(leader, response, answers));
+  private void askForOffsets(Round asking, Node leader, Offsets kind, Places answers) {
+    ask(asking, leader, kind, kind.of(link.topic(), asking.layout, leader),
+        answer -> answer == null ? link.shared(leader).trouble() : readOffsets(leader, answer, answers));
   }
 
-  private @Nullable String readOffsets(Node leader, ClientResponse response, Places answers) {
-    if (!(response.responseBody() instanceof ListOffsetsResponse offsets)) {
-      return link.brokers().trouble(leader);
-    }
-    for (var topic : offsets.topics()) {
-      for (var partition : topic.partitions()) {
-        Errors error = Errors.forCode(partition.errorCode());
-        if (error != Errors.NONE) {
-          link.brokers().doubt(leader);
-          return "partition " + partition.partitionIndex() + ": " + error.message();
-        }
-        if (partition.offset() != ListOffsetsResponse.UNKNOWN_OFFSET) {
-          answers.offsets()[partition.partitionIndex()] = partition.offset();
-          answers.marks()[partition.partitionIndex()] = Marks.atMost(partition.leaderEpoch());
-        }
+  private @Nullable String readOffsets(Node leader, ListOffsetsTopicResponse topic, Places answers) {
+    for (var partition : topic.partitions()) {
+      Errors error = Errors.forCode(partition.errorCode());
+      if (error != Errors.NONE) {
+        link.shared(leader).doubt();
+        link.brokers().doubt(leader);
+        return "partition " + partition.partitionIndex() + ": " + error.message();
+      }
+      if (partition.offset() != ListOffsetsResponse.UNKNOWN_OFFSET) {
+        answers.offsets()[partition.partitionIndex()] = partition.offset();
+        answers.marks()[partition.partitionIndex()] = Marks.atMost(partition.leaderEpoch());
       }
     }
     return null;
   }
 
-  /** Returns whether the question is dealt with: sent, or given up. */
-  private boolean trySend(Round asking, Question question) {
+  /** Returns whether the look-up is dealt with: sent, or given up. */
+  private boolean trySend(Round asking, LookUp lookUp) {
     Brokers brokers = link.brokers();
-    Node broker = question.broker();
+    Node leader = lookUp.leader();
     // Read first, because asking for readiness starts the next attempt to connect.
-    boolean failed = brokers.failed(broker);
-    if (brokers.ready(broker)) {
-      if (question.waitMillis() > 0) {
-        asking.searching.add(broker);
+    boolean failed = brokers.failed(leader);
+    if (!brokers.ready(leader)) {
+      if (failed) {
+        settle(asking, leader, brokers.trouble(leader));
       }
-      brokers.send(
-          broker,
-          question.request(),
-          question.waitMillis(),
-          response -> {
-            asking.searching.remove(broker);
-            settle(asking, broker, question.reader().apply(response));
-          });
-      return true;
+      return failed;
     }
-    if (failed) {
-      settle(asking, broker, brokers.trouble(broker));
+    boolean searches = lookUp.which() >= 0;
+    if (searches) {
+      asking.searching.add(leader);
     }
-    return failed;
+    // What is committed ends at the first open transaction, however much has been written since.
+    Offsets kind = new Offsets(lookUp.which(), IsolationLevel.READ_UNCOMMITTED);
+    brokers.send(
+        leader,
+        kind.request(List.of(kind.of(link.topic(), asking.layout, leader))),
+        searches ? LOOK_UP_MILLIS : 0,
+        response -> {
+          asking.searching.remove(leader);
+          ListOffsetsTopicResponse answer = kind.answers(response).apply(link.topic());
+          settle(asking, leader, answer == null ? brokers.trouble(leader) : readOffsets(leader, answer, lookUp.answers()));
+        });
+    return true;
   }
 
-  /** The first problem is the cause, and later ones mostly follow from it. */
+/** The first problem is the cause, and later ones mostly follow from it. */
   private void settle(Round asking, Node broker, @Nullable String problem) {
     if (asking.awaited.remove(broker) && problem != null && asking.finding instanceof Found) {
       asking.finding = new Unreachable(problem, link.isTopicMissing());

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.plan.Sink;
+import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
@@ -14,7 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
- * Reads some partitions of a topic. A thread of its own fetches batches, and the lanes that poll
+ * Reads some partitions of a topic. Its link's thread fetches batches, and the lanes that poll
  * take turns to cut slices from them. Only the cutting is serial within a partition, so one
  * partition can keep many lanes busy.
  */
@@ -25,7 +27,7 @@ final class KafkaReader implements SourceReader {
   private final String topic;
   private final Partitions partitions;
   private final Fetcher fetcher;
-  private final LinkThread thread;
+  private final TopicLink link;
   private final AtomicBoolean closed = new AtomicBoolean();
   private final FetchBudget budget;
   private final Supplier<RecordDecoder> decoders;
@@ -42,11 +44,11 @@ final class KafkaReader implements SourceReader {
     this.budget = budget;
     Clock clock = surroundings.clock();
     topic = link.topic();
-    partitions = new Partitions(budget, clock, link.brokers()::wakeUp);
+    partitions = new Partitions(budget, clock, link::wakeUp);
     fetcher = new Fetcher(link, partitions, budget, clock);
-    thread = new LinkThread(link);
+    this.link = link;
     budget.countReaders(1);
-    thread.start("kafka-fetch", surroundings, fetcher::step);
+    link.start(fetcher::step);
   }
 
   @Override
@@ -196,7 +198,7 @@ final class KafkaReader implements SourceReader {
   public void close() {
     if (!closed.getAndSet(true)) {
       partitions.clear();
-      thread.stop();
+      link.close();
       budget.countReaders(-1);
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.function.Supplier;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
@@ -66,15 +67,14 @@ public record KafkaSource(
   @Override
   public SourceMonitor monitor(Surroundings surroundings) {
     return format.watching(
-        KafkaMonitor.start(new TopicLink(this, surroundings), startAt, surroundings),
+        KafkaMonitor.start(new TopicLink(this, LinkThreads.Job.MONITOR, surroundings), startAt, surroundings.clock()),
         surroundings.clock());
   }
 
   @Override
   public SourceReader reader(Surroundings surroundings, WantedColumns wanted) {
-    return new KafkaReader(
-        new TopicLink(this, surroundings),
-        format.decoders(wanted, surroundings.clock()),
+    Supplier<RecordDecoder> decoders = format.decoders(wanted, surroundings.clock());
+ return new KafkaReader(new TopicLink(this, LinkThreads.Job.FETCH, surroundings), decoders,
         FetchBudget.of(surroundings),
         surroundings);
   }

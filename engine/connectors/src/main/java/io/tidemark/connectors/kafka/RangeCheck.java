@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.List;
 import io.tidemark.connectors.kafka.FetchAnswers.Asked;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import io.tidemark.plan.SourceFailure;
@@ -52,11 +53,10 @@ final class RangeCheck {
     boolean forEnd = leadsAny(layout, leader, awaitingEnd);
     long which =
         forEnd ? ListOffsetsRequest.LATEST_TIMESTAMP : ListOffsetsRequest.EARLIEST_TIMESTAMP;
-    link.brokers()
-        .send(
+    var offsets = new TopicQuestions.Offsets(which, IsolationLevel.READ_UNCOMMITTED);
+ link.brokers().send(
             leader,
-            TopicQuestions.offsets(
-                link.topic(), layout, leader, which, IsolationLevel.READ_UNCOMMITTED),
+            offsets.request(List.of(offsets.of(link.topic(), layout, leader))),
             response -> {
               if (response.responseBody() instanceof ListOffsetsResponse offsets) {
                 offsets

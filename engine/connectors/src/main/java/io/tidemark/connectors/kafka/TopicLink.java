@@ -1,5 +1,10 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.OptionalLong;
+import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.SourceMonitor.Sighting;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.runtime.Clock;
@@ -19,7 +24,7 @@ import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
 
-/** Connections to a topic's brokers, and the latest word on who leads its partitions. */
+/** The way to a topic's brokers, and the latest word on who leads its partitions. It belongs to its {@link LinkThread}. */
 final class TopicLink implements AutoCloseable {
   static final String OUTDATED = "a broker names older leaders, or fewer partitions, than before";
 
@@ -63,27 +68,48 @@ final class TopicLink implements AutoCloseable {
 
   private final KafkaSource source;
   private final Clock clock;
+  private final LinkThreads threads;
+  private final LinkThread thread;
   private final Brokers brokers;
+  private final AtomicBoolean scheduled = new AtomicBoolean();
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private volatile @Nullable LongSupplier work;
   private List<Node> contacts;
   private int contactIndex;
   private boolean refreshWanted = true;
-  private boolean asking;
+  private @Nullable Node asked;
   private long nextRefreshNanos;
   private @Nullable Layout layout;
   private @Nullable String problem;
   private boolean topicIsMissing;
   private volatile @Nullable Sighting sighting;
 
-  TopicLink(KafkaSource source, SourceType.Surroundings surroundings) {
+  TopicLink(KafkaSource source, LinkThreads.Job job, SourceType.Surroundings surroundings) {
     this.source = source;
     clock = surroundings.clock();
-    brokers =
-        new Brokers(
-            FetchBudget.of(surroundings).receiveBuffers,
-            new Addresses(task -> surroundings.blockingLoop().execute(task)),
-            source.login());
-    contacts = source.seeds();
+    threads = LinkThreads.of(surroundings);
+    thread = threads.join(source, job, surroundings);
+    brokers = new Brokers(thread.connections, this::schedule);
+contacts = source.seeds();
     nextRefreshNanos = clock.nanos();
+  }
+
+  /** Has its thread repeat some work, which returns when it is next due at the latest. */
+  void start(LongSupplier step) {
+    work = step;
+    wakeUp();
+  }
+
+  /** Has the work done soon. Safe from any thread. */
+  void wakeUp() {
+    schedule();
+    thread.connections.wakeUp();
+  }
+
+  private void schedule() {
+    if (!scheduled.getAndSet(true)) {
+      thread.schedule(this);
+    }
   }
 
   String topic() {
@@ -92,6 +118,19 @@ final class TopicLink implements AutoCloseable {
 
   Brokers brokers() {
     return brokers;
+  }
+
+  /** Asks a broker along with other topics. See {@link SharedQuestions#ask}. */
+  <Q, A> void ask(Node broker, SharedQuestions.Kind<Q, A> kind, Q part, Consumer<@Nullable A> handler) {
+    thread.questions.ask(broker, kind, this, part, answer -> {
+      schedule();
+      handler.accept(answer);
+    });
+  }
+
+  /** Returns the connection that those questions take. */
+  Connections.Connection shared(Node broker) {
+    return thread.questions.connectionTo(broker);
   }
 
   /** Describes a broker's error for one of the partitions. */
@@ -139,67 +178,64 @@ final class TopicLink implements AutoCloseable {
   }
 
   boolean refreshing() {
-    return refreshWanted || asking;
+    return refreshWanted || asked != null;
   }
 
-  /** Waits up to this long for something to happen. */
-  void poll(long nanos) {
-    if (refreshWanted && !asking && clock.nanos() - nextRefreshNanos >= 0) {
-      ask();
+  /** Does what is due, and returns when more will be, unless it is closed. */
+  OptionalLong step() {
+    scheduled.set(false);
+    if (closed.get()) {
+      brokers.closeAll();
+      return OptionalLong.empty();
     }
-    brokers.poll(refreshWanted && !asking ? Math.min(nanos, RETRY_NANOS) : nanos);
-  }
-
-  @Override
-  public void close() {
-    brokers.close();
-  }
-
-  private void ask() {
-    Node contact = contacts.get(contactIndex % contacts.size());
-    String trouble = brokers.lastingTrouble(contact);
+    String trouble = asked == null ? null : shared(asked).lastingTrouble();
     problem = trouble == null ? problem : trouble;
     topicIsMissing &= trouble == null;
-    if (brokers.ready(contact)) {
-      asking = true;
-      refreshWanted = false;
-      brokers.send(contact, question(), response -> onAnswer(contact, response));
-    } else if (brokers.failed(contact)) {
-      topicIsMissing = false;
-      tryNextContact(brokers.trouble(contact));
+    long dueNanos = requireNonNull(work).getAsLong();
+    if (refreshWanted && asked == null) {
+      if (clock.nanos() - nextRefreshNanos >= 0) {
+        askForLayout(contacts.get(contactIndex % contacts.size()));
+      } else if (nextRefreshNanos - dueNanos < 0) {
+        dueNanos = nextRefreshNanos;
+      }
+    }
+    return OptionalLong.of(dueNanos);
+  }
+
+  /** Ends its work and its connections soon. Safe from any thread. */
+  @Override
+  public void close() {
+    if (!closed.getAndSet(true)) {
+      wakeUp();
+      threads.leave(thread);
     }
   }
 
-  private void onAnswer(Node contact, ClientResponse response) {
-    asking = false;
-    nextRefreshNanos = clock.nanos() + REFRESH_PAUSE_NANOS;
-    problem = learn(contact, response);
-    if (problem != null) {
-      tryNextContact(problem);
-    }
-  }
-
-  MetadataRequest.Builder question() {
-    return new MetadataRequest.Builder(List.of(topic()), /* allowAutoTopicCreation= */ false);
+  private void askForLayout(Node contact) {
+    asked = contact;
+    refreshWanted = false;
+    ask(contact, TopicQuestions.METADATA, topic(), answer -> {
+      asked = null;
+      nextRefreshNanos = clock.nanos() + (answer == null ? RETRY_NANOS : REFRESH_PAUSE_NANOS);
+      problem = learn(contact, answer);
+      if (problem != null) {
+        tryNextContact(problem);
+      }
+    });
   }
 
   /**
-   * Takes the layout from a broker's answer to the {@link #question}, unless it is older than the
-   * one that is known. Returns what is wrong with the answer, or null.
+   * Takes the layout from a broker's answer, unless it is older than the one that is known. Returns
+   * what is wrong with the answer, or null.
    */
-  @Nullable String learn(Node contact, ClientResponse response) {
+  @Nullable String learn(Node contact, TopicQuestions.@Nullable Description answer) {
     topicIsMissing = false;
-    if (!(response.responseBody() instanceof MetadataResponse metadata)
-        || metadata.topicMetadata().isEmpty()) {
-      return brokers.trouble(contact);
+    if (answer == null) {
+      return shared(contact).trouble();
     }
-    MetadataResponse.TopicMetadata topic = metadata.topicMetadata().iterator().next();
-    // Under other ids they get connections of their own, on which no fetch waits.
-    Stream<Node> named =
-        metadata.brokers().stream()
-            .map(node -> new Node(Integer.MIN_VALUE / 2 + node.id(), node.host(), node.port()));
-    contacts = Stream.concat(source.seeds().stream(), named).toList();
-    if (topic.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+    MetadataResponse.TopicMetadata topic = answer.topic();
+    contacts = Stream.concat(source.seeds().stream(), answer.cluster().brokers().stream()).toList();
+if (topic.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
       topicIsMissing = true;
       return "topic \"" + topic() + "\" does not exist";
     } else if (topic.error() != Errors.NONE) {
@@ -207,13 +243,13 @@ final class TopicLink implements AutoCloseable {
     } else if (topic.topicId().equals(Uuid.ZERO_UUID)) {
       return "the brokers have no topic ids; Kafka 3.1 or later is needed";
     }
-    Layout told = layoutOf(topic, metadata);
+    Layout told = layoutOf(topic, answer.cluster());
     if (layout != null && told.isOlderThan(layout)) {
       return OUTDATED;
     }
     layout = told;
     sighting =
-        new Sighting(told.identity(), response.receivedTimeMs() - response.requestLatencyMs());
+        new Sighting(told.identity(), answer.askedMillis());
     return null;
   }
 

@@ -1,5 +1,12 @@
 package io.tidemark.connectors.kafka;
 
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.clients.ClientResponse;
+import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import java.util.function.Function;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import java.util.HashMap;
@@ -7,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -17,22 +25,92 @@ import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
-/** The requests for a topic's settings and offsets, which both readers and monitors send. */
+/** The requests for topics' leaders, settings and offsets, which both readers and monitors send. */
 final class TopicQuestions {
+  static final SharedQuestions.Kind<String, Description> METADATA = new Metadata();
+  static final SharedQuestions.Kind<String, DescribeConfigsResult> CLEANUP = new Settings();
+
   private TopicQuestions() {}
 
-  static DescribeConfigsRequest.Builder cleanup(String topic) {
-    DescribeConfigsResource settings =
-        new DescribeConfigsResource()
-            .setResourceType(ConfigResource.Type.TOPIC.id())
-            .setResourceName(topic)
-            .setConfigurationKeys(
-                List.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.DELETE_RETENTION_MS_CONFIG));
-    return new DescribeConfigsRequest.Builder(
-        new DescribeConfigsRequestData().setResources(List.of(settings)));
+  /** What a broker has said of a topic, and the wall time before it was asked. */
+  record Description(MetadataResponse cluster, MetadataResponse.TopicMetadata topic, long askedMillis) {}
+
+  private record Metadata() implements SharedQuestions.Kind<String, Description> {
+    @Override
+    public MetadataRequest.Builder request(List<String> topics) {
+      return new MetadataRequest.Builder(topics, /* allowAutoTopicCreation= */ false);
+    }
+
+    @Override
+    public Function<String, @Nullable Description> answers(ClientResponse response) {
+      Map<String, Description> byTopic = new HashMap<>();
+      if (response.responseBody() instanceof MetadataResponse cluster) {
+        long askedMillis = response.receivedTimeMs() - response.requestLatencyMs();
+        for (var topic : cluster.topicMetadata()) {
+          byTopic.put(topic.topic(), new Description(cluster, topic, askedMillis));
+        }
+      }
+      return byTopic::get;
+    }
   }
 
-  /**
+  private record Settings() implements SharedQuestions.Kind<String, DescribeConfigsResult> {
+    @Override
+    public DescribeConfigsRequest.Builder request(List<String> topics) {
+      List<String> keys = List.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.DELETE_RETENTION_MS_CONFIG);
+      DescribeConfigsRequestData request = new DescribeConfigsRequestData();
+      for (String topic : topics) {
+        request.resources().add(new DescribeConfigsResource()
+            .setResourceType(ConfigResource.Type.TOPIC.id())
+            .setResourceName(topic)
+            .setConfigurationKeys(keys));
+      }
+      return new DescribeConfigsRequest.Builder(request);
+    }
+
+    @Override
+    public Function<String, @Nullable DescribeConfigsResult> answers(ClientResponse response) {
+      if (!(response.responseBody() instanceof DescribeConfigsResponse answer)) {
+        return _ -> null;
+      }
+      Map<String, DescribeConfigsResult> byTopic = new HashMap<>();
+      answer.data().results().forEach(topic -> byTopic.put(topic.resourceName(), topic));
+      return topic -> byTopic.computeIfAbsent(topic, _ -> new DescribeConfigsResult());
+    }
+  }
+
+  /** Asks for an offset in each of some partitions, by a time or Kafka's code for an end. */
+  record Offsets(long which, IsolationLevel seen) implements SharedQuestions.Kind<ListOffsetsTopic, ListOffsetsTopicResponse> {
+    /** Names the partitions of a topic that a broker leads. */
+    ListOffsetsTopic of(String topic, Layout layout, Node leader) {
+      ListOffsetsTopic led = new ListOffsetsTopic().setName(topic);
+      layout.leaders().forEach((index, broker) -> {
+        if (broker.equals(leader)) {
+          led.partitions().add(new ListOffsetsPartition()
+                    .setPartitionIndex(index)
+                    .setCurrentLeaderEpoch(layout.leaderEpoch(index))
+                    .setTimestamp(which));
+        }
+      });
+      return led;
+    }
+
+    @Override
+    public ListOffsetsRequest.Builder request(List<ListOffsetsTopic> topics) {
+      return ListOffsetsRequest.Builder.forConsumer(false, seen).setTargetTimes(topics);
+    }
+
+    @Override
+    public Function<String, @Nullable ListOffsetsTopicResponse> answers(ClientResponse response) {
+      Map<String, ListOffsetsTopicResponse> byTopic = new HashMap<>();
+      if (response.responseBody() instanceof ListOffsetsResponse offsets) {
+        offsets.topics().forEach(topic -> byTopic.put(topic.name(), topic));
+      }
+      return byTopic::get;
+    }
+  }
+
+/**
    * Reads the answer. A topic whose settings the login may not see may lose records in either way.
    */
   static Cleanup cleanupIn(DescribeConfigsResult answer) {
@@ -52,21 +130,4 @@ final class TopicQuestions {
         millis < 0 ? Long.MAX_VALUE : millis);
   }
 
-  /**
-   * Asks for an offset in each partition that a broker leads, by a time or Kafka's code for an end.
-   */
-  static ListOffsetsRequest.Builder offsets(
-      String topic, Layout layout, Node leader, long which, IsolationLevel seen) {
-    List<ListOffsetsPartition> led =
-        layout.leaders().keySet().stream()
-            .filter(index -> leader.equals(layout.leaders().get(index)))
-            .map(index ->
-                new ListOffsetsPartition()
-                    .setPartitionIndex(index)
-                    .setCurrentLeaderEpoch(layout.leaderEpoch(index))
-                    .setTimestamp(which))
-            .toList();
-    return ListOffsetsRequest.Builder.forConsumer(false, seen)
-        .setTargetTimes(List.of(new ListOffsetsTopic().setName(topic).setPartitions(led)));
   }
-}

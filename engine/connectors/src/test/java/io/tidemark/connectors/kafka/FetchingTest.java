@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,26 +83,24 @@ class FetchingTest implements SourceReader.Sink {
 
   @Test
   void aBrokerThatKeepsRefusingIsConnectedToAnew() {
-    try (TopicLink link = new TopicLink(source, surroundings)) {
-      Brokers brokers = link.brokers();
-      Node seed = source.seeds().getFirst();
+    try (Connections connections = new Connections(new ReceiveBuffers(1 << 20), new Addresses(Runnable::run), source.login())) {
+      Connections.Connection seed = connections.to(source.seeds().getFirst(), () -> {});
+      BooleanSupplier connects = () -> {
+        connections.poll(0);
+        return seed.ready();
+      };
+      TestTopic.await(connects::getAsBoolean);
+      seed.doubt();
+      assertThat(connects.getAsBoolean()).isTrue();
       TestTopic.await(() -> {
-        brokers.poll(0);
-        return brokers.ready(seed);
+        seed.doubt();
+        return !connects.getAsBoolean();
       });
-      brokers.doubt(seed);
-      brokers.poll(0);
-      assertThat(brokers.failed(seed)).isFalse();
-
-      TestTopic.await(() -> {
-        brokers.doubt(seed);
-        brokers.poll(0);
-        return brokers.failed(seed);
-      });
+      TestTopic.await(connects::getAsBoolean);
     }
   }
 
-  private SourceReader reader(FetchBudget budget) {
+private SourceReader reader(FetchBudget budget) {
     return reader(source, budget);
   }
 
@@ -109,7 +108,7 @@ class FetchingTest implements SourceReader.Sink {
     WantedColumns wanted = new WantedColumns(Sources.allColumns(relation));
     SourceReader reader =
         new KafkaReader(
-            new TopicLink(source, surroundings),
+            new TopicLink(source, LinkThreads.Job.FETCH, surroundings),
             () -> {
               decoders.incrementAndGet();
               return source.format().decoders(wanted, surroundings.clock()).get();

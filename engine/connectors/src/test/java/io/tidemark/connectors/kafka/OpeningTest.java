@@ -46,10 +46,10 @@ class OpeningTest {
 
   @Test
   void aWakeUpBeforeTheFirstPollEndsIt() {
-    try (TopicLink link = new TopicLink(source, surroundings)) {
-      link.brokers().wakeUp();
+    try (Connections connections = new Connections(new ReceiveBuffers(1 << 20), new Addresses(Runnable::run), source.login())) {
+      connections.wakeUp();
       assertTimeoutPreemptively(
-          Duration.ofMinutes(1), () -> link.brokers().poll(Duration.ofHours(1).toNanos()));
+          Duration.ofMinutes(1), () -> connections.poll(Duration.ofHours(1).toNanos()));
     }
   }
 
