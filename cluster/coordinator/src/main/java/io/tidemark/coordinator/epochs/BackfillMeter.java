@@ -115,7 +115,7 @@ public final class BackfillMeter {
       SourceProgress live = requireNonNull(epoch.sources().get(own.getKey()));
       SourceMonitor.Found found = watch.found(own.getKey());
       long[] goal =
-          found == null || Backfills.hasPublishedReader(catalog, own.getKey())
+          found == null || catalog.hasPublishedReader(own.getKey())
               ? live.offsets()
               : Offsets.later(live.offsets(), found.ends());
       long reached = LongStream.of(own.getValue()).sum();

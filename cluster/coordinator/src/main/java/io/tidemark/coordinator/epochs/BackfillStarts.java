@@ -186,7 +186,7 @@ final class BackfillStarts {
       if (sources.containsKey(source)) {
         if (Backfills.isReplayed(catalog, source)) {
           own.put(source, replayStart(view, source, counted));
-        } else if (!Backfills.hasPublishedReader(catalog, source)) {
+        } else if (!catalog.hasPublishedReader(source)) {
           own.put(source, upsertStart(view, source));
         }
       }

@@ -47,10 +47,6 @@ import org.jspecify.annotations.Nullable;
  * with them and survives a crash.
  */
 final class Backfills {
-  private static final long CLOSE_ENOUGH_NANOS = Duration.ofSeconds(1).toNanos();
-  static final String TO_WAIVE_AUDIT =
-      "to count the events as they read today, create the view WITH (history = 'available') or replace it WITH (history = 'discard')";
-
   private final Clock clock;
   private final ClusterState state;
   private final SourceWatch watch;
@@ -72,18 +68,17 @@ final class Backfills {
     final SortedMap<RelationId, long[]> starts = new TreeMap<>();
     final SortedMap<RelationId, long[]> countedFrom = new TreeMap<>();
     final SortedMap<RelationId, long[]> auditedFrom = new TreeMap<>();
-    final SortedMap<RelationId, long[]> goals = new TreeMap<>();
+    final FirstRead firstRead;
     final SortedMap<RelationId, Long> watermarks = new TreeMap<>();
     int loadedShards;
 
     /** Whether its starts are only where an earlier leader or attempt left off. */
     boolean isResumed;
 
-    /** How many events lay before the goals when they were set. */
-    long lastRound;
-
-    long goalsSetNanos;
-  }
+    Course(FirstRead firstRead) {
+ this.firstRead = firstRead;
+}
+}
 
   Backfills(
       Clock clock,
@@ -149,7 +144,8 @@ final class Backfills {
   /** Returns where the started views that read a source go on from. */
   List<EpochPlan.Replay> replays(
       Catalog catalog, RelationId source, SourceProgress progress, int budget) {
-    List<EpochPlan.Replay> replays = new ArrayList<>();
+    ReplayChecks checks = new ReplayChecks(catalog, state.history().latest());
+List<EpochPlan.Replay> replays = new ArrayList<>();
     startedByInput
         .getOrDefault(source, Map.of())
         .forEach((view, build) -> {
@@ -165,72 +161,11 @@ final class Backfills {
                     view,
                     position,
                     waits ? 0 : budget,
-                    wholeBefore(catalog, view, progress),
-                    waits ? EpochPlan.Judging.NONE : judging(catalog, view, source, position)));
+                    checks.wholeBefore(view, progress),
+                    waits ? EpochPlan.Judging.NONE : checks.judging(view, source, position, build.auditedFrom)));
           }
         });
     return replays;
-  }
-
-  private EpochPlan.Judging judging(
-      Catalog catalog, RelationId view, RelationId source, long[] position) {
-    SourceProgress read = state.history().latest().sources().get(source);
-    RejectedOffsets rejected =
-        read == null ? RejectedOffsets.NONE : requireNonNull(read.rejected());
-    long[] from =
-        requireNonNull(started.get(view))
-            .auditedFrom
-            .computeIfAbsent(
-                source,
-                _ -> read == null ? position : rejected.knownFrom(position, read.origins()));
-    boolean mayDiffer =
-        BackfillStarts.acceptsLoss(
-            catalog.buildOf(view).orElseThrow(), (Relation.View) catalog.get(view));
-    return new EpochPlan.Judging(
-        rejected, read == null ? new long[0] : read.offsets(), mayDiffer ? null : from);
-  }
-
-  /** Returns why a view that has caught up does not count the events that its sources accepted. */
-  private static Optional<String> misjudgement(
-      Catalog catalog, RelationId view, CommittedEpoch epoch) {
-    BackfillProgress progress = requireNonNull(epoch.builds().get(view));
-    for (RelationId source : progress.audits().keySet()) {
-      RejectedOffsets list = requireNonNull(requireNonNull(epoch.sources().get(source)).rejected());
-      RejectedOffsets.Tally owed = RejectionLists.owed(progress, source, list);
-      if (!owed.equals(RejectedOffsets.Tally.ZERO)) {
-        return Optional.of(
-            "\"%s\" %s events that source %s %s, since a schema, a column or the release has changed%s; %s"
-                .formatted(
-                    catalog.get(view).name(),
-                    owed.count() > 0 ? "would count" : "would lack",
-                    catalog.get(source).name(),
-                    owed.count() > 0 ? "has rejected" : "has accepted",
-                    owed.count() > 0 && mayHaveInherited(list)
-                        ? ", unless it was a dropped source of that name that rejected them under release 0.1.0"
-                        : "",
-                    TO_WAIVE_AUDIT));
-      }
-    }
-    return Optional.empty();
-  }
-
-  /** Returns why a view reads values differently than its sources did. */
-  private Optional<String> misreading(Catalog catalog, Relation.View view, CommittedEpoch epoch) {
-    return view.backfills().stream()
-        .filter(id -> isReplayed(catalog, id))
-        .flatMap(id -> {
-          SourceProgress read = epoch.sources().get(id);
-          return read == null || read.readingChange() == null
-              ? Stream.<String>empty()
-              : ReadingChanges.refusal(
-                  catalog,
-                  view,
-                  (Relation.Source) catalog.get(id),
-                  Offsets.extend(firstOffsets(view, id), read.origins()),
-                  read.readingChange())
-                  .stream();
-        })
-        .findFirst();
   }
 
   /** Returns where a view began in a source. In further partitions that is the source's origin. */
@@ -243,50 +178,9 @@ final class Backfills {
             .toArray();
   }
 
-  /** Returns why nothing could tell whether a view counts the events that its sources accepted. */
-  private Optional<String> whyUnchecked(
-      Catalog catalog, Relation.View view, Map<RelationId, long[]> starts) {
-    return starts.entrySet().stream()
-        .filter(start -> isReplayed(catalog, start.getKey()))
-        .filter(start ->
-            !ViewCuts.canCheck(
-                state.history().latest().sources().get(start.getKey()), start.getValue()))
-        .findFirst()
-        .map(start ->
-            "source %s cannot tell which events it has rejected since \"%s\" began; %s"
-                .formatted(catalog.get(start.getKey()).name(), view.name(), TO_WAIVE_AUDIT));
-  }
-
   private boolean hasMetCompaction(RelationId source) {
     SourceProgress read = state.history().latest().sources().get(source);
     return read != null && read.hasMetCompaction();
-  }
-
-  private static boolean mayHaveInherited(RejectedOffsets list) {
-    return !list.isListed() || list.spans().stream().anyMatch(RejectedOffsets.Span::doubtful);
-  }
-
-  /**
-   * Returns up to where a view needs every event of a log: all the way, or, if it accepts losses,
-   * as far as the versions that are being replaced have read.
-   */
-  private long[] wholeBefore(Catalog catalog, RelationId view, SourceProgress progress) {
-    Build build = catalog.buildOf(view).orElseThrow();
-    long[] ends =
-        BackfillStarts.acceptsLoss(build, (Relation.View) catalog.get(view))
-            ? new long[0]
-            : LongStream.of(progress.offsets()).map(_ -> SourceReader.UNLIMITED).toArray();
-    for (RelationId old : build.discards() ? List.<RelationId>of() : build.replaces()) {
-      for (RelationId source : Coverage.sourcesUnder(catalog, old)) {
-        SourceProgress counted = state.history().latest().sources().get(source);
-        if (counted != null
-            && counted.identity().equals(progress.identity())
-            && isReplayed(catalog, source)) {
-          ends = Offsets.later(Offsets.extend(ends, counted.offsets()), counted.offsets());
-        }
-      }
-    }
-    return ends;
   }
 
   /** Returns where the started views that read a source begin. Offsets that they lack are 0. */
@@ -332,11 +226,12 @@ final class Backfills {
         fail(error.view(), error.state(), error.in(catalog.get(error.view()).name()).getMessage());
       }
     }
-    for (RelationId view : epoch.builds().keySet()) {
-      misreading(catalog, (Relation.View) catalog.get(view), epoch)
+    ReplayChecks checks = new ReplayChecks(catalog, epoch);
+for (RelationId view : epoch.builds().keySet()) { Relation.View relation = (Relation.View) catalog.get(view);
+ checks.misreading(relation, source -> firstOffsets(relation, source))
           .ifPresent(reason -> fail(view, reason));
       if (isLevel(view, epoch)) {
-        misjudgement(catalog, view, epoch).ifPresent(reason -> fail(view, reason));
+        checks.misjudgement(view).ifPresent(reason -> fail(view, reason));
       }
     }
     for (Build build : catalog.builds()) {
@@ -423,8 +318,7 @@ final class Backfills {
 
   private @Nullable Course start(
       Catalog catalog, Relation.View view, Function<Build, Optional<BackfillStarts>> startsOf) {
-    Course course = new Course();
-    course.goalsSetNanos = clock.nanos();
+    Course course = new Course(new FirstRead(clock, watch, buildSources));
     BackfillProgress resumed = state.history().latest().builds().get(view.id());
     if (resumed != null) {
       // It must not sit an epoch out, or it would miss the changes of the shards that it has
@@ -445,7 +339,7 @@ final class Backfills {
     }
     String refusal = starts.refusal();
     if (refusal == null && !BackfillStarts.acceptsLoss(build, view)) {
-      refusal = whyUnchecked(catalog, view, starts.toRead(view)).orElse(null);
+      refusal = new ReplayChecks(catalog, state.history().latest()).whyUnchecked(view, starts.toRead(view)).orElse(null);
     }
     if (refusal != null) {
       fail(view.id(), refusal);
@@ -489,50 +383,9 @@ final class Backfills {
   private boolean haveDrained(Catalog catalog, List<RelationId> views, CommittedEpoch epoch) {
     boolean all = true;
     for (RelationId view : views) {
-      all &= hasDrained(catalog, view, epoch);
+      all &= requireNonNull(started.get(view)).firstRead.isDone(catalog, view, epoch);
     }
     return all;
-  }
-
-  /** The first view on a source takes in what the log already holds before anyone can query it. */
-  private boolean hasDrained(Catalog catalog, RelationId view, CommittedEpoch epoch) {
-    Course course = requireNonNull(started.get(view));
-    for (RelationId source : BuildSources.sourcesOf(catalog, (Relation.View) catalog.get(view))) {
-      if (!course.goals.containsKey(source)
-          && buildSources.mustBeDrained(
-              catalog, (Relation.Source) catalog.get(source), epoch.sources().get(source))) {
-        SourceMonitor.Found found = watch.found(source);
-        if (found == null) {
-          return false;
-        }
-        course.goals.put(source, found.ends());
-        course.lastRound += Offsets.total(found.ends()) - Offsets.total(found.starts());
-      }
-    }
-    for (Map.Entry<RelationId, long[]> goal : course.goals.entrySet()) {
-      SourceProgress progress = epoch.sources().get(goal.getKey());
-      if (!((Relation.Source) catalog.get(goal.getKey())).paused()
-          && (progress == null || !Offsets.behind(progress.offsets(), goal.getValue()).isEmpty())) {
-        return false;
-      }
-    }
-    // It goes on to what has come meanwhile only for as long as it gains ground quickly.
-    if (course.goals.isEmpty() || clock.nanos() - course.goalsSetNanos < CLOSE_ENOUGH_NANOS) {
-      return true;
-    }
-    long nextRound = 0;
-    for (Map.Entry<RelationId, long[]> goal : course.goals.entrySet()) {
-      SourceMonitor.Found found = watch.found(goal.getKey());
-      nextRound += found == null ? 0 : Offsets.total(found.ends()) - Offsets.total(goal.getValue());
-    }
-    if (nextRound <= 0 || nextRound > course.lastRound * 3 / 4) {
-      return true;
-    }
-    course.lastRound = nextRound;
-    course.goals.replaceAll((source, old) ->
-        watch.finding(source) instanceof SourceMonitor.Found found ? found.ends() : old);
-    course.goalsSetNanos = clock.nanos();
-    return false;
   }
 
   /** New views load an upsert source's stored rows, as they do a table's. */
@@ -540,8 +393,4 @@ final class Backfills {
     return catalog.get(input) instanceof Relation.Source source && !Upserts.feed(source);
   }
 
-  /** Returns whether anything that queries can see needs a source's events. */
-  static boolean hasPublishedReader(Catalog catalog, RelationId source) {
-    return catalog.hasPublishedReader(source);
   }
-}

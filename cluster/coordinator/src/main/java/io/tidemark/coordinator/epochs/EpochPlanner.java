@@ -168,7 +168,7 @@ final class EpochPlanner {
     SortedMap<RelationId, Long> oldest = new TreeMap<>();
     sources.forEach((id, progress) -> {
       if (isReadable(catalog, id)
-          && Backfills.hasPublishedReader(catalog, id)
+          && catalog.hasPublishedReader(id)
           && !watch.isUnreachable(id)) {
         oldest.put(id, oldestUnreadMillis(stamp.generation(), id, progress));
       }
@@ -239,7 +239,7 @@ final class EpochPlanner {
                 source,
                 progress,
                 pacing.replayBudget(workers.worstStrain(), Set.of(source))));
-    boolean live = Backfills.hasPublishedReader(catalog, source);
+    boolean live = catalog.hasPublishedReader(source);
     long[] starts = ((Relation.Source) catalog.get(source)).gaps().past(progress.offsets());
     List<long[]> builders = builds.startsOf(catalog, source);
     if (!live && !builders.isEmpty()) {

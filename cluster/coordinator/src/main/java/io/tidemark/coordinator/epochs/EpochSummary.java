@@ -195,7 +195,7 @@ final class EpochSummary {
       if (before != null
           && !Arrays.equals(before.offsets(), now.offsets())
           && !watch.isUnreachable(source.getKey())
-          && Backfills.hasPublishedReader(planned.catalog(), source.getKey())) {
+          && planned.catalog().hasPublishedReader(source.getKey())) {
         lag = Math.max(lag, wallMillis - Math.max(now.beganMillis(), now.completeMillis()));
       }
     }

@@ -136,7 +136,7 @@ public final class Resumptions {
     }
     if (progress == null
         || !(resume.skipsGaps()
-            || Backfills.hasPublishedReader(state.history().newestCatalog(), source.id()))) {
+            || state.history().newestCatalog().hasPublishedReader(source.id()))) {
       // Its first view decides where it goes on.
       return GO_ON;
     }

@@ -1,5 +1,6 @@
 package io.tidemark.worker.sources;
 
+import java.util.SequencedSet;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.EventNotes;
@@ -28,10 +29,10 @@ record Ingestion(
   sealed interface Role {}
 
   /** Those of the live reader, which some new views will read again for themselves. */
-  record Live(RejectionLedger ledger, List<RelationId> replaying) implements Role {}
+  record Live(RejectionLedger ledger, List<Replays.Group> replaying) implements Role {}
 
-  /** Those of a new view, whose bad events the live reader has recorded. */
-  record Replaying(RejectionLedger ledger, RelationId view) implements Role {}
+  /** Those of some new views, whose bad events the live reader has recorded. */
+  record Replaying(RejectionLedger ledger, SequencedSet<RelationId> readers) implements Role {}
 
   /** Returns the same for fewer views. */
   Ingestion only(Predicate<RelationId> some) {
@@ -64,17 +65,17 @@ record Ingestion(
 
   @Override
   public RejectedOffsets.Verdict verdictOn(int partition, long offset) {
-    return role instanceof Replaying(RejectionLedger ledger, RelationId view)
-        ? ledger.judging(view).verdictOn(partition, offset)
+    return role instanceof Replaying(RejectionLedger ledger, SequencedSet<RelationId> readers)
+        ? ledger.judging(readers.getFirst()).verdictOn(partition, offset)
         : RejectedOffsets.Verdict.UNKNOWN;
   }
 
   @Override
   public void rejected(int partition, long offset, String reason, byte[] payload) {
     switch (role) {
-      case Replaying(RejectionLedger ledger, RelationId view) ->
-          ledger.addReplayed(view, partition, offset);
-      case Live(RejectionLedger ledger, List<RelationId> replaying) -> {
+      case Replaying(RejectionLedger ledger, SequencedSet<RelationId> readers) ->
+          ledger.addReplayed(readers, partition, offset);
+      case Live(RejectionLedger ledger, List<Replays.Group> replaying) -> {
         ledger.addLive(partition, offset, replaying);
         dataflow.reject(
             source.id(), Rejections.row(source.name(), partition, offset, reason, payload));

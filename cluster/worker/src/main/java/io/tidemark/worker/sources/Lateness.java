@@ -1,5 +1,6 @@
 package io.tidemark.worker.sources;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SequencedCollection;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -88,13 +90,13 @@ final class Lateness {
 
   /** Runs a poll for the live reader or a replay, and returns the poll's result. */
   int poll(Ingestion target, ToIntFunction<SourceReader.Sink> poll) {
-    RelationId cursor =
-        target.role() instanceof Ingestion.Replaying replay ? replay.view() : source;
-    if (!cursor.equals(source) && !skippers.contains(cursor)) {
+    SequencedCollection<RelationId> cursors =
+        target.role() instanceof Ingestion.Replaying replay ? replay.readers() : List.of(source);
+    if (!cursors.contains(source) && !skippers.contains(cursors.getFirst())) {
       return poll.applyAsInt(target);
     }
-    JudgingSink sink = new JudgingSink(cursor, target);
-    try {
+    JudgingSink sink = new JudgingSink(cursors, target);
+try {
       return poll.applyAsInt(sink);
     } finally {
       // The claims are left if the poll has failed, or has rejected all its records.
@@ -113,13 +115,18 @@ final class Lateness {
         judges.values().stream().mapToLong(PartitionJudge::lateEventsOfEpoch).sum());
   }
 
-  /** Gives a new view the live reader's watermarks where the two stand at the same offset. */
-  void level(RelationId view, Map<Integer, Long> offsets, Map<Integer, Long> liveOffsets) {
+  /** Gives new views the live reader's watermarks where the two stand at the same offset. */
+  void level(Set<RelationId> views, Map<Integer, Long> offsets, Map<Integer, Long> liveOffsets) {
     judges.forEach((partition, judge) -> {
       if (Objects.equals(offsets.get(partition), liveOffsets.get(partition))) {
-        judge.level(view);
+        views.forEach(judge::level);
       }
     });
+  }
+
+  /** Returns the watermarks by which a replay judges for a view, if that skips late events. */
+  Optional<Map<Integer, Long>> watermarksOfSkipper(RelationId view) {
+    return Optional.of(view).filter(skippers::contains).map(this::watermarksOf);
   }
 
   WatermarkProgress.Report reportReplay(RelationId view) {
@@ -134,14 +141,13 @@ final class Lateness {
 
   /** Stands between one poll and its views. */
   private final class JudgingSink implements SourceReader.Sink {
-    private final RelationId cursor;
+    private final SequencedCollection<RelationId> cursors;
     private final Ingestion target;
     private final Deque<Claim> claims = new ArrayDeque<>();
 
     private record Claim(int partition, long lastOffset, PartitionJudge judge, long ticket) {}
 
-    JudgingSink(RelationId cursor, Ingestion target) {
-      this.cursor = cursor;
+    JudgingSink(SequencedCollection<RelationId> cursors, Ingestion target) { this.cursors = cursors;
       this.target = target;
     }
 
@@ -178,7 +184,7 @@ final class Lateness {
         target.only(view -> !served.contains(view)).events(events, positions);
         return;
       }
-      if (cursor.equals(source)) {
+      if (cursors.contains(source)) {
         target.dataflow().ingest(list, times.listed(), _ -> true);
       }
       target.only(view -> !skippers.contains(view)).events(events, positions);
@@ -214,7 +220,7 @@ final class Lateness {
             && events.offset(end) <= claim.lastOffset) {
           end++;
         }
-        claim.judge.judge(claim.ticket, cursor, events, start, end);
+        claim.judge.judge(claim.ticket, cursors, events, start, end);
       }
       if (end < size) {
         throw new InvariantViolation("source %s has events that nobody claimed".formatted(source));

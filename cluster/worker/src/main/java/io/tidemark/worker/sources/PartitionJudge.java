@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedCollection;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -93,18 +94,15 @@ final class PartitionJudge {
     return tickets.getAndIncrement();
   }
 
-  /** Waits for a ticket's turn, and then marks those of a range of rows that are late. */
-  synchronized void judge(long ticket, RelationId cursor, EventTimes events, int from, int to) {
+  /** Waits for a ticket's turn, and then marks those of a range of rows that are late. The cursors have the same watermark. */
+  synchronized void judge(long ticket, SequencedCollection<RelationId> cursors, EventTimes events, int from, int to) {
     awaitTurn(ticket);
     try {
       if (from < to) {
-        long watermark = watermarkOf(cursor);
-        watermarks.put(
-            cursor,
-            cursor.equals(live)
-                ? judgeFirst(watermark, events, from, to)
-                : judgeAgain(watermark, events, from, to));
-      }
+        long before = watermarkOf(cursors.getFirst());
+        long after = cursors.contains(live) ? judgeFirst(before, events, from, to) : judgeAgain(before, events, from, to);
+        cursors.forEach(cursor -> watermarks.put(cursor, after));
+}
     } finally {
       served++;
       notifyAll();

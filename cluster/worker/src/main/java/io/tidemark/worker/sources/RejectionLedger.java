@@ -21,13 +21,12 @@ final class RejectionLedger {
   }
 
   /** Notes what the live reader has rejected, and these views have yet to read for themselves. */
-  synchronized void addLive(int partition, long offset, Collection<RelationId> replaying) {
+  synchronized void addLive(int partition, long offset, List<Replays.Group> replaying) {
     live.add(partition, offset);
-    replaying.forEach(view -> book(view, partition, offset, true));
+    replaying.forEach(group -> group.views.forEach(view -> book(view, partition, offset, true)));
   }
 
-  synchronized void addReplayed(RelationId view, int partition, long offset) {
-    book(view, partition, offset, false);
+  synchronized void addReplayed(Collection<RelationId> views, int partition, long offset) { views.forEach(view -> book(view, partition, offset, false));
   }
 
   private void book(RelationId view, int partition, long offset, boolean isLive) {

@@ -1,5 +1,9 @@
 package io.tidemark.worker.sources;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.Collections;
+import io.tidemark.plan.Build;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -34,8 +38,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One worker's reading of one source. A new view has a cursor of its own, which may not pass the
- * live one. Once the two are level, the live cursor feeds that view too. Lanes may poll it at once,
+ * One worker's reading of one source. New views have {@link Replays}, which may not pass the
+ * live cursor. Once one is level with that, the live cursor feeds its views too. Lanes may poll it at once,
  * but no poll may overlap {@link #open}.
  */
 final class SourceReading implements AutoCloseable {
@@ -54,27 +58,23 @@ final class SourceReading implements AutoCloseable {
 
   private static final long BETWEEN_MEETINGS_NANOS = Duration.ofMillis(400).toNanos();
 
-  private final Connectors connectors;
+  
   private final Clock clock;
-  private final Runnable onArrival;
+  
   private Relation.Source source;
   private final SourcePosition live;
   private @Nullable Lateness lateness;
-  private final SortedMap<RelationId, SourcePosition> replays = new TreeMap<>();
-  private final SortedSet<RelationId> joined = new TreeSet<>();
+  private final Replays replays;
 
-  /** The cursors of replays that have joined, which a lane may still be polling. */
-  private final List<SourcePosition> retired = new ArrayList<>();
+  /** Counts the times at which the live cursor may have got something to read. */
+  private final AtomicLong chances = new AtomicLong();
 
-  /** What those have met. */
-  private LogHoles replayedHoles = LogHoles.NONE;
+  /** That count before the last poll that found nothing, if the reader announces what comes. */
+  private volatile long quietAt = -1;
 
-  private Set<RelationId> liveViews = Set.of();
+private Set<RelationId> liveViews = Set.of();
   private RejectionLedger ledger = new RejectionLedger(List.of());
   private int livePolls;
-
-  /** How many more events each replay that runs may read in this epoch. */
-  private final Map<RelationId, Long> allowances = new HashMap<>();
 
   private boolean reading;
   private int reservedEvents;
@@ -82,18 +82,19 @@ final class SourceReading implements AutoCloseable {
   private long heldNanos;
 
   SourceReading(Connectors connectors, Clock clock, Relation.Source source, Runnable onArrival) {
-    this.onArrival = onArrival;
-    this.connectors = connectors;
     this.clock = clock;
     this.source = source;
-    live = new SourcePosition(connectors, source, onArrival);
-    heldNanos = clock.nanos() - BETWEEN_MEETINGS_NANOS;
+    live = new SourcePosition(connectors, source, () -> {
+      chances.incrementAndGet();
+      onArrival.run();
+    });
+    replays = new Replays(() -> new SourcePosition(connectors, this.source, onArrival));
+heldNanos = clock.nanos() - BETWEEN_MEETINGS_NANOS;
   }
 
   /** Prepares for an epoch. */
   synchronized void open(
-      EpochPlan.Feed feed,
-      Catalog catalog,
+      EpochPlan.Feed feed, @Nullable WatermarkPlan watermark, Catalog catalog,
       WantedColumns columns,
       int[] partitions,
       boolean rewinds,
@@ -101,11 +102,10 @@ final class SourceReading implements AutoCloseable {
     reading = feed.reading();
     reservedEvents = feed.reservedEvents();
     horizonMillis = feed.horizonMillis();
-    closeRetired();
-    SortedMap<Integer, Long> before = live.positions();
+    chances.incrementAndGet();
+Set<Integer> before = feed.replays().isEmpty() ? Set.of() : live.positions().keySet();
     source = (Relation.Source) catalog.get(source.id());
     live.connectAs(source);
-    replays.values().forEach(replay -> replay.connectAs(source));
     live.assign(feed.identity(), columns, partitions, feed.starts(), feed.marks(), rewinds);
     live.endAt(feed.ends());
     live.needs(feed.deletes());
@@ -126,65 +126,59 @@ final class SourceReading implements AutoCloseable {
     if (!reading) {
       live.close();
     }
-    Set<RelationId> building =
-        rewinds
-            ? Set.of()
-            : feed.replays().stream().map(EpochPlan.Replay::view).collect(Collectors.toSet());
-    joined.retainAll(building);
-    List.copyOf(replays.keySet()).stream()
-        .filter(view -> !building.contains(view))
-        .forEach(this::endReplay);
-    allowances.clear();
-    for (EpochPlan.Replay replay : feed.replays()) {
-      if (replay.budget() > 0) {
-        allowances.put(replay.view(), (long) lanes * replay.budget());
+    if (watermark != null) {
+      if (lateness == null || rewinds) {
+        lateness = new Lateness(source.id(), requireNonNull(Watermark.of(source)));
       }
-      long[] starts = replay.starts().clone();
-      if (joined.remove(replay.view())) {
-        // It joins again below, unless it is behind in a partition that has just come here.
-        SortedMap<Integer, Long> now = live.positions();
-        before.keySet().stream()
-            .filter(now::containsKey)
-            .forEach(p -> starts[p] = requireNonNull(now.get(p)));
-      }
-      SourcePosition cursor =
-          replays.computeIfAbsent(
-              replay.view(), _ -> new SourcePosition(connectors, source, onArrival));
-      cursor.needs(feed.deletes().forReplay());
-      cursor.needsAllBefore(replay.wholeBefore());
-      cursor.expectBefore(new Places(feed.starts(), feed.marks()));
-      cursor.assign(feed.identity(), columns, partitions, starts, new int[0], false);
+      lateness.open(feed, watermark, source, columns, partitions);
     }
-    Set<RelationId> views = new HashSet<>();
+    liveViews = new HashSet<>(catalog.inputs().readersOf(source.id()));
     // An upsert source feeds a table of its own.
-    views.add(source.id());
-    views.addAll(catalog.inputs().readersOf(source.id()));
-    liveViews = views;
-    joinLevelReplays();
-  }
-
-  /** Has the events of the epoch that was just opened judged by their times. */
-  synchronized void judgeBy(
-      WatermarkPlan plan,
-      EpochPlan.Feed feed,
-      WantedColumns columns,
-      int[] partitions,
-      boolean rewinds) {
-    if (lateness == null || rewinds) {
-      lateness = new Lateness(source.id(), requireNonNull(Watermark.of(source)));
+    liveViews.add(source.id());
+    if (rewinds || feed.replays().isEmpty()) {
+      replays.close();
     }
-    lateness.open(feed, plan, source, columns, partitions);
-    SortedMap<Integer, Long> reached = live.positions();
-    for (EpochPlan.Replay replay : feed.replays()) {
-      lateness.level(replay.view(), replays.getOrDefault(replay.view(), live).positions(), reached);
+    if (!feed.replays().isEmpty()) {
+      Map<Integer, Long> fed = live.positions();
+      fed.keySet().retainAll(before);
+      replays.open(feed.replays(), partitions, lanes, fed, view -> kindOf(view, catalog),
+          (cursor, replay, starts) -> {
+            cursor.connectAs(source);
+            cursor.needs(feed.deletes().forReplay());
+            cursor.needsAllBefore(replay.wholeBefore());
+            cursor.expectBefore(new Places(feed.starts(), feed.marks()));
+            cursor.assign(feed.identity(), columns, partitions, starts, new int[0], false);
+          });
+      levelWatermarks();
+      joinLevelReplays();
     }
   }
 
-  /** Reads a batch for the live views, and returns its size. */
+  /** Views of different builds stay apart, since a costly one would hold the others back. */
+  private Object kindOf(RelationId view, Catalog catalog) {
+    return List.of(
+        catalog.buildOf(view).map(Build::id),
+        Optional.ofNullable(lateness).flatMap(judge -> judge.watermarksOfSkipper(view)));
+  }
+
+  private void levelWatermarks() {
+    if (lateness != null) {
+      for (Replays.Group group : replays.behind()) {
+        lateness.level(group.views, group.cursor.positions(), live.positions());
+      }
+    }
+  }
+
+  /** Returns whether no poll would find anything, until a reader announces it. It takes no lock. */
+  boolean isQuiet() {
+    return quietAt == chances.get();
+  }
+
+/** Reads a batch for the live views, and returns its size. */
   int pollLive(int maxEvents, long roomBytes, Dataflow dataflow) {
-    Ingestion sink;
-    synchronized (this) {
-      if (!reading || isHeldForMeeting()) {
+    long chance = chances.get();
+ Ingestion sink; synchronized (this) { if (!reading || isHeldForMeeting()) {
+ noteNothingAt(chance);
         return 0;
       }
       livePolls++;
@@ -193,7 +187,7 @@ final class SourceReading implements AutoCloseable {
               dataflow,
               source,
               liveViews::contains,
-              new Ingestion.Live(ledger, replayingViews()),
+              new Ingestion.Live(ledger, replays.behind()),
               roomBytes);
     }
     int events = 0;
@@ -201,7 +195,7 @@ final class SourceReading implements AutoCloseable {
       events = poll(live, sink.maxEvents(maxEvents), horizonMillis, sink);
       return events;
     } finally {
-      endLivePoll(events);
+      endLivePoll(events, chance);
     }
   }
 
@@ -220,33 +214,41 @@ final class SourceReading implements AutoCloseable {
     return events;
   }
 
-  private synchronized void endLivePoll(int events) {
+  private synchronized void endLivePoll(int events, long chance) {
     livePolls--;
-    allowances.replaceAll((_, left) -> left + (long) REPLAYED_PER_LIVE * events);
+    replays.allow((long) REPLAYED_PER_LIVE * events);
+    if (events > 0) {
+      chances.incrementAndGet();
+    } else {
+      noteNothingAt(chance);
+    }
   }
 
-  /** Reads a batch for each view that replays history, and returns the total size. */
+  private void noteNothingAt(long chance) {
+    if (polling() == Polling.NEVER) {
+      quietAt = chance;
+    }
+  }
+
+  /** Reads a batch for each group of views that replays history, and returns the total size. */
   int pollReplays(int maxEvents, long roomBytes, Dataflow dataflow) {
     int events = 0;
-    for (RelationId view : replayingViews()) {
-      SourcePosition replay;
+    for (Replays.Group group : replaying()) {
       long allowance;
       Ingestion.Role role;
       synchronized (this) {
-        role = new Ingestion.Replaying(ledger, view);
-        replay = replays.get(view);
-        allowance = allowances.getOrDefault(view, 0L);
-        if (replay == null || allowance <= 0) {
+        role = new Ingestion.Replaying(ledger, group.views);
+        allowance = group.allowance;
+        if (allowance <= 0 || !replays.behind().contains(group)) {
           continue;
         }
-        replay.limit(live.positions());
+        group.cursor.limit(live.positions());
       }
-      Ingestion sink = new Ingestion(dataflow, source, view::equals, role, roomBytes);
+      Ingestion sink = new Ingestion(dataflow, source, group.views::contains, role, roomBytes);
       int read =
-          poll(
-              replay, sink.maxEvents(Math.min(maxEvents, allowance)), SourceReader.UNLIMITED, sink);
+          poll(group.cursor, sink.maxEvents(Math.min(maxEvents, allowance)), SourceReader.UNLIMITED, sink);
       synchronized (this) {
-        allowances.computeIfPresent(view, (_, left) -> left - read);
+        group.allowance -= read;
         joinLevelReplays();
       }
       events += read;
@@ -256,19 +258,23 @@ final class SourceReading implements AutoCloseable {
 
   /** Returns how to find work that no reader announces, such as the end of a meeting. */
   synchronized Polling polling() {
-    return replays.isEmpty() ? live.polling() : Polling.OFTEN;
+    return replays.behind().isEmpty() ? live.polling() : Polling.OFTEN;
   }
 
-  private synchronized List<RelationId> replayingViews() {
-    return List.copyOf(replays.keySet());
+  private synchronized List<Replays.Group> replaying() {
+    return replays.behind();
   }
 
-  /** Returns the most events that a live poll takes, for want of time. */
+/** Returns the most events that a live poll takes, for want of time. */
   int pacedEvents() {
     return live.pace.events();
   }
 
-  void aimAt(long nanos) {
+  RelationId id() {
+ return source.id();
+}
+
+ void aimAt(long nanos) {
     live.aimAt(nanos);
   }
 
@@ -287,42 +293,58 @@ final class SourceReading implements AutoCloseable {
   /** Returns where all cursors stand. */
   synchronized List<EpochResult.Reading> readings() {
     List<EpochResult.Reading> readings = new ArrayList<>();
-    readings.add(reading(null, live));
-    joined.forEach(view -> readings.add(reading(view, live)));
-    replays.forEach((view, cursor) -> readings.add(reading(view, cursor)));
+    readings.add(liveReading());
+    replays.joined().forEach(group -> addReadings(group.views, live, readings));
+    replays.behind().forEach(group -> addReadings(group.views, group.cursor, readings));
     return readings;
   }
 
   @Override
   public synchronized void close() {
-    closeRetired();
     live.close();
-    replays.values().forEach(SourcePosition::close);
+    replays.close();
   }
 
-  private EpochResult.Reading reading(@Nullable RelationId view, SourcePosition cursor) {
-    // Each heartbeat repeats the readings, so they leave out offsets that cannot have moved.
-    boolean stands = view == null && !reading;
+  private EpochResult.Reading liveReading() {
     return new EpochResult.Reading(
         source.id(),
-        view,
-        stands ? new TreeMap<>() : cursor.positions(),
-        stands ? new TreeMap<>() : cursor.marks(),
+        null,
+        reading ? live.positions() : new TreeMap<>(),
+        reading ? live.marks() : new TreeMap<>(),
         // Only the views that need those events fail, and the source does not stop.
-        view == null && cursor.lacksEvents() ? null : cursor.failure(),
-        cursor.obstacle(),
-        cursor.isCutOff(),
-        view == null ? ledger.rejectedLive() : RejectedOffsets.NONE,
-        view == null ? RejectedOffsets.Tally.ZERO : ledger.owedBy(view),
-        view == null ? RejectedOffsets.Tally.ZERO : ledger.unmetBy(view),
-        view == null ? cursor.holes() : replayedHoles.plus(cursor.holes()),
-        lateness == null
-            ? null
-            : view == null ? lateness.reportLive() : lateness.reportReplay(view));
+        live.lacksEvents() ? null : live.failure(),
+        live.obstacle(),
+        live.isCutOff(),
+        ledger.rejectedLive(),
+        RejectedOffsets.Tally.ZERO,
+        RejectedOffsets.Tally.ZERO,
+        live.holes(),
+        lateness == null ? null : lateness.reportLive());
   }
 
-  private boolean isHeldForMeeting() {
-    if (replays.isEmpty() || !isAnyReplayClose()) {
+  private void addReadings(Set<RelationId> views, SourcePosition cursor, List<EpochResult.Reading> readings) {
+    SortedMap<Integer, Long> offsets = cursor.positions();
+    for (RelationId view : views) {
+      readings.add(
+          new EpochResult.Reading(
+              source.id(),
+              view,
+              offsets,
+              // Only the live cursor's marks are committed.
+              Collections.emptySortedMap(),
+              cursor.failure(),
+              cursor.obstacle(),
+              cursor.isCutOff(),
+              RejectedOffsets.NONE,
+              ledger.owedBy(view),
+              ledger.unmetBy(view),
+              replays.earlierHoles().plus(cursor.holes()),
+              lateness == null ? null : lateness.reportReplay(view)));
+    }
+  }
+
+private boolean isHeldForMeeting() {
+    if (replays.behind().isEmpty() || !isAnyReplayClose()) {
       return false;
     }
     if (clock.nanos() - heldNanos >= BETWEEN_MEETINGS_NANOS) {
@@ -333,35 +355,22 @@ final class SourceReading implements AutoCloseable {
 
   private boolean isAnyReplayClose() {
     long livePosition = total(live);
-    return replays.entrySet().stream()
-        .anyMatch(replay ->
-            livePosition - total(replay.getValue())
-                < Math.min(MEETING_DISTANCE, allowances.getOrDefault(replay.getKey(), 0L)));
+    return replays.behind().stream()
+        .anyMatch(group -> livePosition - total(group.cursor) < Math.min(MEETING_DISTANCE, group.allowance));
   }
 
-  /** A live poll that is under way may yet take events, which it would not give to the view. */
+  /** A live poll that is under way may yet take events, which it would not give to the views. */
   private void joinLevelReplays() {
-    for (RelationId view : livePolls > 0 ? List.<RelationId>of() : replayingViews()) {
-      if (requireNonNull(replays.get(view)).positions().equals(live.positions())) {
-        retired.add(requireNonNull(replays.remove(view)));
-        replayedHoles = replayedHoles.plus(retired.getLast().holes());
-        joined.add(view);
+    for (Replays.Group group : replays.behind()) {
+      if (livePolls == 0 && group.cursor.positions().equals(live.positions())) {
+        replays.join(group);
         liveViews = new HashSet<>(liveViews);
-        liveViews.add(view);
+        liveViews.addAll(group.views);
       }
     }
   }
 
-  private void closeRetired() {
-    retired.forEach(SourcePosition::close);
-    retired.clear();
-  }
-
-  private void endReplay(RelationId view) {
-    requireNonNull(replays.remove(view)).close();
-  }
-
-  private static long total(SourcePosition cursor) {
+private static long total(SourcePosition cursor) {
     return cursor.positions().values().stream().mapToLong(Long::longValue).sum();
   }
 }

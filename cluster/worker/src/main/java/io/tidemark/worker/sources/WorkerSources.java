@@ -1,5 +1,6 @@
 package io.tidemark.worker.sources;
 
+import java.util.ArrayList;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
@@ -36,7 +37,8 @@ public final class WorkerSources {
   private final int lanes;
   private final Runnable onArrival;
   private final SortedMap<RelationId, SourceReading> sources = new TreeMap<>();
-  private long generation = -1;
+  private SourceReading[] all = {};
+ private long generation = -1;
 
   /** Makes the sources for one thread, which polls it regularly. */
   public WorkerSources(Connectors connectors, Clock clock) {
@@ -75,12 +77,9 @@ public final class WorkerSources {
                   new SourceReading(
                       connectors, clock, (Relation.Source) catalog.get(id), onArrival));
       WantedColumns columns = columnsRead.apply(feed.source());
-      reading.open(feed, catalog, columns, partitions, rewinds, lanes);
       WatermarkPlan watermark = plan.watermarks().get(feed.source());
-      if (watermark != null) {
-        reading.judgeBy(watermark, feed, columns, partitions, rewinds);
-      }
-    }
+      reading.open(feed, watermark, catalog, columns, partitions, rewinds, lanes); }
+ all = sources.values().toArray(SourceReading[]::new);
   }
 
   /**
@@ -90,11 +89,11 @@ public final class WorkerSources {
    * @param roomBytes how much the views may make of them, whatever they contain
    */
   public int poll(Dataflow dataflow, int budget, long roomBytes) {
-    long share = shareOf(roomBytes);
+    List<SourceReading> awake = awake();
+ long share = shareOf(roomBytes, awake);
     int batch = Math.min(BATCH_EVENTS, budget);
     int events = 0;
-    for (SourceReading source : sources.values()) {
-      SourceReading oldest = oldestBeside(source);
+    for (SourceReading source : awake) { SourceReading oldest = oldestBeside(source, awake);
       int read = oldest.pollLive(batch, share, dataflow);
       events +=
           read == 0 && !oldest.equals(source) ? source.pollLive(batch, share, dataflow) : read;
@@ -106,9 +105,9 @@ public final class WorkerSources {
   /** Does the same for the sources whose reserve is more than the lane has used of all reserves. */
   public int pollReserved(Dataflow dataflow, int usedEvents, long roomBytes) {
     int events = 0;
-    for (SourceReading source : sources.values()) {
-      int left = source.reservedEvents() - usedEvents - events;
-      events += left > 0 ? source.pollLive(left, shareOf(roomBytes), dataflow) : 0;
+    List<SourceReading> awake = awake();
+for (SourceReading source : awake) { int left = source.reservedEvents() - usedEvents - events;
+      events += left > 0 ? source.pollLive(left, shareOf(roomBytes, awake), dataflow) : 0;
     }
     return events;
   }
@@ -117,10 +116,10 @@ public final class WorkerSources {
    * Sources that are cut at one horizon give their turns to the one that is furthest behind, since
    * their views are only as fresh as that one.
    */
-  private SourceReading oldestBeside(SourceReading source) {
+  private static SourceReading oldestBeside(SourceReading source, List<SourceReading> awake) {
     return source.horizonMillis() == SourceReader.UNLIMITED
         ? source
-        : sources.values().stream()
+        : awake.stream()
             .filter(other -> other.horizonMillis() == source.horizonMillis())
             .min(Comparator.comparingLong(SourceReading::oldestUnreadMillis))
             .orElseThrow();
@@ -132,10 +131,10 @@ public final class WorkerSources {
    */
   public int pollReplays(Dataflow dataflow, long roomBytes) {
     int events = 0;
-    for (SourceReading source : sources.values()) {
-      events +=
+    List<SourceReading> awake = awake();
+for (SourceReading source : awake) { events +=
           source.pollReplays(
-              SourceReading.REPLAYED_PER_LIVE * BATCH_EVENTS, shareOf(roomBytes), dataflow);
+              SourceReading.REPLAYED_PER_LIVE * BATCH_EVENTS, shareOf(roomBytes, awake), dataflow);
     }
     return events;
   }
@@ -143,15 +142,25 @@ public final class WorkerSources {
   /** Returns how many events the smallest of the batches that fill some room has. */
   public int smallestBatch(Dataflow dataflow, long roomBytes) {
     int events = BATCH_EVENTS;
-    for (Map.Entry<RelationId, SourceReading> source : sources.entrySet()) {
-      int fitting = dataflow.costOf(source.getKey()).rowsIn(shareOf(roomBytes));
-      events = Math.min(events, Math.min(fitting, source.getValue().pacedEvents()));
+    List<SourceReading> awake = awake();
+for (SourceReading source : awake) {
+      int fitting = dataflow.costOf(source.id()).rowsIn(shareOf(roomBytes, awake));
+      events = Math.min(events, Math.min(fitting, source.pacedEvents()));
     }
     return events;
   }
 
-  private long shareOf(long roomBytes) {
-    return roomBytes / Math.max(1, sources.size());
+  private static long shareOf(long roomBytes, List<SourceReading> awake) { return roomBytes / Math.max(1, awake.size()); }
+
+  /** Returns the sources that may have something to read. The others take neither time nor room. */
+  private List<SourceReading> awake() {
+    List<SourceReading> awake = new ArrayList<>();
+    for (SourceReading source : all) {
+      if (!source.isQuiet()) {
+        awake.add(source);
+      }
+    }
+    return awake;
   }
 
   /** See {@link SourceReader#aimAt}. */
@@ -160,8 +169,7 @@ public final class WorkerSources {
   }
 
   Polling polling() {
-    return sources.values().stream()
-        .map(SourceReading::polling)
+    return awake().stream().map(SourceReading::polling)
         .reduce(Polling.NEVER, Polling::atLeast);
   }
 
@@ -187,5 +195,6 @@ public final class WorkerSources {
       }
     });
     sources.keySet().retainAll(kept);
+ all = sources.values().toArray(SourceReading[]::new);
   }
 }
